@@ -17,11 +17,13 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.ArrayDeque;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The server's end of an HTTP/1.1 connection. Pipelined requests run one after another. */
 final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED = 16;
+  private static final Pattern UP_TO_THE_PATH = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private final ChannelHandlerContext context;
   private final ServerOptions options;
@@ -73,9 +75,14 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
       head = null;
       Headers headers = Http1.read(current.headers());
       HttpRequest request =
-          new HttpRequest(current.method().name(), current.uri(), headers, body.take());
+          new HttpRequest(current.method().name(), originForm(current.uri()), headers, body.take());
       enqueue(new Exchange(request, null, keepAlive, current.protocolVersion()));
     }
+  }
+
+  /** A server must accept a whole URL as the target (RFC 9112, section 3.2.2). */
+  private static String originForm(String target) {
+    return target.startsWith("/") ? target : UP_TO_THE_PATH.matcher(target).replaceFirst("/");
   }
 
   private void onMalformed(Throwable cause) {

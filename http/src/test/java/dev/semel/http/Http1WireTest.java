@@ -35,6 +35,27 @@ class Http1WireTest extends Loopback {
   }
 
   @Test
+  void aWholeUrlAsTheTargetCountsAsItsPathAndQuery() throws Exception {
+    URI url =
+        serve(
+            new ServerOptions(),
+            (request, out) -> out.respond(HttpResponse.text(200, "<" + request.target() + ">")));
+    String requests =
+        """
+        GET http://localhost:7400/v1/a%2Fb?c=d HTTP/1.1
+
+        GET HTTPS://localhost?e=/f HTTP/1.1
+
+        GET /g?h=http://localhost/i HTTP/1.1
+
+        """
+            .replace("\n", "\r\n");
+
+    assertThat(talk(url, requests + LAST))
+        .containsSubsequence("</v1/a%2Fb?c=d>", "</?e=/f>", "</g?h=http://localhost/i>");
+  }
+
+  @Test
   void readsChunksAndDeclinesAnUpgrade() throws Exception {
     String request =
         """
