@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs each command once: its receipt commits with its decisions, and answers every repeat. */
 final class Commands {
-  private static final int LONGEST_IDEMPOTENCY_KEY = 255;
   private static final int OK = 200;
 
   /** A client that waits for effects waits far longer than one that waits for a commit. */
@@ -53,16 +52,10 @@ final class Commands {
 
   void submit(Request.Command request, Handlers app, Consumer<Reply> then) {
     Handlers.Command<?> declared = app.command(request.name());
-    int keyLength = request.idempotencyKey().length();
     if (declared == null) {
       then.accept(
           new Reply.Failure(
               Problem.NOT_FOUND, request.app() + " has no command named " + request.name()));
-    } else if (keyLength == 0 || keyLength > LONGEST_IDEMPOTENCY_KEY) {
-      then.accept(
-          new Reply.Failure(
-              Problem.MALFORMED,
-              "an idempotency key has 1 to " + LONGEST_IDEMPOTENCY_KEY + " characters"));
     } else if (request.body().length > limits.bodyBytes()) {
       then.accept(
           new Reply.Failure(

@@ -26,8 +26,6 @@ final class Dispatcher {
 
   private static final int CALLS_A_CLOCK_READING = 16;
 
-  private static final long LONGEST_RETRY_AFTER_MILLIS = TimeUnit.HOURS.toMillis(1);
-
   private final Lane lane;
   private final PrimaryPorts ports;
   private final Counters counters;
@@ -168,7 +166,7 @@ final class Dispatcher {
       maybeTaken = failed.maybeTaken();
       retryAfterNanos =
           TimeUnit.MILLISECONDS.toNanos(
-              Math.min(failed.retryAfterMillis(), LONGEST_RETRY_AFTER_MILLIS));
+              failed.retryAfterMillis());
     }
     countFailure(effect, retryAfterNanos);
     onNoOutcome(effect, standing.onSetback(setback), maybeTaken, retryAfterNanos);

@@ -41,9 +41,7 @@ class FenceAuditTest {
   void acceptAfterAClientSawAHigherViewIsStale() {
     long order = run.placed(0);
     run.done(order, CHARGE, RESERVE_STOCK);
-    run.clientSees(6);
-    run.pass(200);
-    run.done(order, BOOK_COURIER, OPEN_TICKET, CONFIRM);
+    finishWellAfterANewViewWasSeen(order);
 
     assertThat(run.violations()).containsOnlyKeys(STALE_VIEW_ACCEPT);
   }
@@ -53,9 +51,7 @@ class FenceAuditTest {
     run.wasCutOff = "payment"::equals;
     long order = run.placed(0);
     run.done(order, CHARGE, RESERVE_STOCK);
-    run.clientSees(6);
-    run.pass(200);
-    run.done(order, BOOK_COURIER, OPEN_TICKET, CONFIRM);
+    finishWellAfterANewViewWasSeen(order);
 
     assertThat(run.violations()).isEmpty();
   }
@@ -72,13 +68,7 @@ class FenceAuditTest {
 
   @Test
   void lateCallAmongEquallySlowOnesIsReportedApart() {
-    long order = run.placed(0);
-    run.pass(500);
-    run.done(order, CHARGE, RESERVE_STOCK);
-    run.pass(600);
-    run.clientSees(6);
-    run.pass(200);
-    run.done(order, BOOK_COURIER, OPEN_TICKET, CONFIRM);
+    finishWellAfterANewViewWasSeen(orderWithSlowFirstCalls());
     assertThat(run.audit().lateInCongestion()).isEqualTo(1);
     assertThat(run.violations()).isEmpty();
   }
@@ -86,13 +76,7 @@ class FenceAuditTest {
   @Test
   void slowCallsToAnotherServiceExcuseNothing() {
     run.ledgerOf = action -> action == CHARGE || action == RESERVE_STOCK ? "slow" : "prompt";
-    long order = run.placed(0);
-    run.pass(500);
-    run.done(order, CHARGE, RESERVE_STOCK);
-    run.pass(600);
-    run.clientSees(6);
-    run.pass(200);
-    run.done(order, BOOK_COURIER, OPEN_TICKET, CONFIRM);
+    finishWellAfterANewViewWasSeen(orderWithSlowFirstCalls());
 
     assertThat(run.violations()).containsOnlyKeys(STALE_VIEW_ACCEPT);
   }
@@ -119,5 +103,19 @@ class FenceAuditTest {
     run.settled(0);
     run.ledgerNotes(Answer.FENCED, 6, 5);
     assertThat(run.violations()).containsOnlyKeys(LOST);
+  }
+
+  private long orderWithSlowFirstCalls() {
+    long order = run.placed(0);
+    run.pass(500);
+    run.done(order, CHARGE, RESERVE_STOCK);
+    run.pass(600);
+    return order;
+  }
+
+  private void finishWellAfterANewViewWasSeen(long order) {
+    run.clientSees(6);
+    run.pass(200);
+    run.done(order, BOOK_COURIER, OPEN_TICKET, CONFIRM);
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.node.peer;
 
+import dev.semel.storage.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,7 +19,7 @@ final class Frames extends ByteToMessageDecoder {
     return allocator
         .ioBuffer(HEADER_BYTES + payload.length)
         .writeInt(payload.length)
-        .writeInt(checksum(payload))
+        .writeInt(Envelope.checksum(payload, 0, payload.length))
         .writeBytes(payload);
   }
 
@@ -41,7 +42,7 @@ final class Frames extends ByteToMessageDecoder {
     int expected = in.skipBytes(Integer.BYTES).readInt();
     byte[] payload = new byte[length];
     in.readBytes(payload);
-    if (checksum(payload) != expected) {
+    if (Envelope.checksum(payload, 0, payload.length) != expected) {
       throw corrupt(in, "a frame was damaged on its way");
     }
     out.add(payload);
@@ -50,11 +51,5 @@ final class Frames extends ByteToMessageDecoder {
   private static CorruptedFrameException corrupt(ByteBuf in, String why) {
     in.skipBytes(in.readableBytes());
     return new CorruptedFrameException(why);
-  }
-
-  private static int checksum(byte[] payload) {
-    CRC32C crc = new CRC32C();
-    crc.update(payload);
-    return (int) crc.getValue();
   }
 }
