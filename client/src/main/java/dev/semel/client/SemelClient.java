@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * number of threads. Calls that are open at the same time may run in any order.
  */
 public final class SemelClient implements AutoCloseable {
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<LoopClient> parts = new ArrayList<>();
   private final Duration deadline;
 
   /** The loops, if this client started them. */
@@ -37,8 +37,8 @@ public final class SemelClient implements AutoCloseable {
     ownLoops = builder.loops == null ? loops : null;
     try {
       for (var loop : loops) {
-        lanes.add(
-            new Lane(
+        parts.add(
+            new LoopClient(
                 (EventLoop) loop,
                 builder.nodes,
                 builder.options,
@@ -70,15 +70,15 @@ public final class SemelClient implements AutoCloseable {
       limit = call.settleWithin() == null ? deadline : deadline.plus(call.settleWithin());
     }
     Job job = new Job(call, System.nanoTime() + limit.toNanos(), callback);
-    for (Lane lane : lanes) {
-      if (lane.loop.inEventLoop()) {
-        lane.send(job);
+    for (LoopClient part : parts) {
+      if (part.loop.inEventLoop()) {
+        part.send(job);
         return;
       }
     }
-    Lane lane = lanes.get(Math.floorMod(call.key().hashCode(), lanes.size()));
+    LoopClient part = parts.get(Math.floorMod(call.key().hashCode(), parts.size()));
     try {
-      lane.loop.execute(() -> lane.send(job));
+      part.loop.execute(() -> part.send(job));
     } catch (RejectedExecutionException e) {
       throw new IllegalStateException("the client was closed", e);
     }
@@ -109,9 +109,9 @@ public final class SemelClient implements AutoCloseable {
   /** Fails the calls that are still open, and closes the connections. Does not wait for either. */
   @Override
   public void close() {
-    for (Lane lane : lanes) {
-      if (!lane.loop.isShuttingDown()) {
-        lane.loop.execute(lane::close);
+    for (LoopClient part : parts) {
+      if (!part.loop.isShuttingDown()) {
+        part.loop.execute(part::close);
       }
     }
     if (ownLoops != null) {

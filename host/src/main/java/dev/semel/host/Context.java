@@ -88,10 +88,10 @@ final class Context {
     return log.append(chunk.array(), chunk.size());
   }
 
-  void send(Member to, int lane, Envelope.Kind kind, ByteWriter body) {
+  void send(Member to, int track, Envelope.Kind kind, ByteWriter body) {
     Mark mark = new Mark(identity.disk(), identity.boot(), log.durable());
     ports
         .network()
-        .send(to.node(), lane, new Envelope(kind, self.node(), mark, to.disk()).around(body));
+        .send(to.node(), track, new Envelope(kind, self.node(), mark, to.disk()).around(body));
   }
 }

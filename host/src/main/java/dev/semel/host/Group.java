@@ -130,7 +130,7 @@ final class Group {
   void send(Member to, SnapshotMessage message) {
     ByteWriter body = new ByteWriter().varint(number);
     message.writeTo(body);
-    context.send(to, Network.SNAPSHOT_LANE, Envelope.Kind.SNAPSHOT, body);
+    context.send(to, Network.SNAPSHOT_TRACK, Envelope.Kind.SNAPSHOT, body);
   }
 
   void takeSnapshot(Member source) {

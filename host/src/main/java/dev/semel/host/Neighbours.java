@@ -141,7 +141,7 @@ final class Neighbours {
             context.assignment.version(),
             context.outlook.own())
         .writeTo(body);
-    context.send(new Member(node, 0), Network.HEARTBEAT_LANE, Envelope.Kind.HEARTBEAT, body);
+    context.send(new Member(node, 0), Network.HEARTBEAT_TRACK, Envelope.Kind.HEARTBEAT, body);
   }
 
   private boolean isHeard(Neighbour neighbour) {

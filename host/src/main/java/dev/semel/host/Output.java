@@ -26,7 +26,7 @@ final class Output {
 
   private final Context context;
   private final Loop loop;
-  private final int lane;
+  private final int track;
   private final Map<Member, ByteWriter> frames = new LinkedHashMap<>();
   private final ArrayDeque<Written> unsynced = new ArrayDeque<>();
   private final ByteWriter chunk = new ByteWriter();
@@ -38,10 +38,10 @@ final class Output {
   private long bytesSent;
   private boolean flushQueued;
 
-  Output(Context context, Loop loop, int lane) {
+  Output(Context context, Loop loop, int track) {
     this.context = context;
     this.loop = loop;
-    this.lane = lane;
+    this.track = track;
   }
 
   /** Returns the record's ticket, with which {@code whenDurable} is called later. */
@@ -125,7 +125,7 @@ final class Output {
 
   private void flushFrame(Member to, ByteWriter frame) {
     if (frame.size() > 0) {
-      context.send(to, lane, Envelope.Kind.REPLICATION, frame);
+      context.send(to, track, Envelope.Kind.REPLICATION, frame);
       bytesSent += frame.size();
       frame.truncate(0);
     }

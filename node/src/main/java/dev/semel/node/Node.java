@@ -69,7 +69,7 @@ public final class Node {
     Workshop workshop = Workshop.open(options, threads, ports);
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
-    network = new PeerNetwork(self.id(), threads.lanes(), tls, gate);
+    network = new PeerNetwork(self.id(), threads.tracks(), tls, gate);
     NodeCalls calls = new NodeCalls(threads.bulk(), credentials);
     maps = new MapKeeper(self, options.file().nodes(), calls, threads.keeper(), gate);
     hosting =

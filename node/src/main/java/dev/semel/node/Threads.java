@@ -2,7 +2,7 @@ package dev.semel.node;
 
 import dev.semel.host.port.Loop;
 import dev.semel.http.Transport;
-import dev.semel.node.peer.Lanes;
+import dev.semel.node.peer.Tracks;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultEventExecutor;
@@ -48,7 +48,7 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop k
     return StreamSupport.stream(workers.spliterator(), false).map(EventLoop.class::cast).toList();
   }
 
-  Lanes lanes() {
-    return new Lanes(loops(), control, bulk);
+  Tracks tracks() {
+    return new Tracks(loops(), control, bulk);
   }
 }

@@ -164,9 +164,7 @@ final class Dispatcher {
     long retryAfterNanos = 0;
     if (setback instanceof Result.Failed failed) {
       maybeTaken = failed.maybeTaken();
-      retryAfterNanos =
-          TimeUnit.MILLISECONDS.toNanos(
-              failed.retryAfterMillis());
+      retryAfterNanos = TimeUnit.MILLISECONDS.toNanos(failed.retryAfterMillis());
     }
     countFailure(effect, retryAfterNanos);
     onNoOutcome(effect, standing.onSetback(setback), maybeTaken, retryAfterNanos);

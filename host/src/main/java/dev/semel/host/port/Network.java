@@ -1,20 +1,20 @@
 package dev.semel.host.port;
 
 /**
- * Carries frames to other nodes, where they are given to the host's {@code receive}. Each lane to a
- * peer is its own connection, so that heartbeats never queue behind entries, nor entries behind
+ * Carries frames to other nodes, where they are given to the host's {@code receive}. Each track to
+ * a peer is its own connection, so that heartbeats never queue behind entries, nor entries behind
  * snapshots. Frames may be lost, repeated or reordered; the protocol copes.
  */
 public interface Network {
-  /** The lane for heartbeats. Lanes from 0 up belong to the event loop with that index. */
-  int HEARTBEAT_LANE = -1;
+  /** The track for heartbeats. Tracks from 0 up belong to the event loop with that index. */
+  int HEARTBEAT_TRACK = -1;
 
-  /** The lane for snapshots. */
-  int SNAPSHOT_LANE = -2;
+  /** The track for snapshots. */
+  int SNAPSHOT_TRACK = -2;
 
   /** No frame is longer. */
   int MAX_FRAME_BYTES = 32 << 20;
 
   /** Never blocks. Drops the frame if the peer is unreachable or its queue is full. */
-  void send(int node, int lane, byte[] frame);
+  void send(int node, int track, byte[] frame);
 }

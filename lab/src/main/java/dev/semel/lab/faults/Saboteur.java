@@ -59,11 +59,11 @@ public final class Saboteur implements Ports {
 
   @Override
   public Network network(Network real) {
-    return (node, lane, frame) -> {
+    return (node, track, frame) -> {
       if (faults.muteTo.contains(node)) {
         count(Toll.DROPPED_FRAMES, 1);
       } else {
-        real.send(node, lane, frame);
+        real.send(node, track, frame);
       }
     };
   }

@@ -31,7 +31,7 @@ final class Desk implements HttpHandler {
       new HttpResponse(429, Headers.of("retry-after", "1"), new byte[0]);
 
   /** What belongs to one event loop. */
-  private record Lane(SplittableRandom random, DelayedReplies replies) {}
+  private record Clerk(SplittableRandom random, DelayedReplies replies) {}
 
   /** A call as it arrived, with the delay that was drawn for its reply. */
   private record Arrival(Call call, Job job, long micros, int delayMillis) {
@@ -57,7 +57,7 @@ final class Desk implements HttpHandler {
   private final TakeOvers takeOvers;
   private final SplittableRandom seeds;
   private final RateLimit rateLimit = new RateLimit();
-  private final Map<EventLoop, Lane> lanes = new ConcurrentHashMap<>();
+  private final Map<EventLoop, Clerk> clerks = new ConcurrentHashMap<>();
   private volatile Conditions conditions;
 
   Desk(ServiceSettings settings, Journal journal, Ledger ledger) {
@@ -92,7 +92,7 @@ final class Desk implements HttpHandler {
   }
 
   int heldReplies() {
-    return lanes.values().stream().mapToInt(lane -> lane.replies().heldCount()).sum();
+    return clerks.values().stream().mapToInt(clerk -> clerk.replies().heldCount()).sum();
   }
 
   @Override
@@ -124,8 +124,8 @@ final class Desk implements HttpHandler {
 
   private void onEffect(
       Call.Effect call, Job job, long arrivedMicros, Conditions now, Responder responder) {
-    Lane lane = lane(responder.loop());
-    HttpResponse fault = fault(call, arrivedMicros, now, lane.random());
+    Clerk clerk = clerk(responder.loop());
+    HttpResponse fault = fault(call, arrivedMicros, now, clerk.random());
     if (fault != null) {
       synchronized (ledger) {
         ledger.add(new Arrival(call, job, arrivedMicros, 0).line(LedgerRecord.Answer.UNAVAILABLE));
@@ -133,13 +133,14 @@ final class Desk implements HttpHandler {
       }
       return;
     }
-    Arrival arrival = new Arrival(call, job, arrivedMicros, now.drawDelayMillis(lane.random()));
+    Arrival arrival = new Arrival(call, job, arrivedMicros, now.drawDelayMillis(clerk.random()));
     PendingReply reply = new PendingReply(call.source().group(), responder);
     Answer answer = decide(arrival, now, reply);
-    boolean lost = answer instanceof Answer.Accepted && lane.random().nextDouble() < now.lostRate();
+    boolean lost =
+        answer instanceof Answer.Accepted && clerk.random().nextDouble() < now.lostRate();
     if (!lost) {
       reply.word(FencedHttp.reply(call, answer));
-      lane.replies().add(reply, arrival.delayMillis());
+      clerk.replies().add(reply, arrival.delayMillis());
     }
   }
 
@@ -186,12 +187,12 @@ final class Desk implements HttpHandler {
     };
   }
 
-  private Lane lane(EventLoop loop) {
-    Lane lane = lanes.get(loop);
-    return lane != null ? lane : lanes.computeIfAbsent(loop, this::newLane);
+  private Clerk clerk(EventLoop loop) {
+    Clerk clerk = clerks.get(loop);
+    return clerk != null ? clerk : clerks.computeIfAbsent(loop, this::newClerk);
   }
 
-  private synchronized Lane newLane(EventLoop loop) {
-    return new Lane(seeds.split(), new DelayedReplies(loop, () -> conditions));
+  private synchronized Clerk newClerk(EventLoop loop) {
+    return new Clerk(seeds.split(), new DelayedReplies(loop, () -> conditions));
   }
 }

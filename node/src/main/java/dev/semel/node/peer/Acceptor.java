@@ -22,27 +22,27 @@ import org.jspecify.annotations.Nullable;
 final class Acceptor extends ChannelInitializer<SocketChannel> {
   private final int self;
   private final Supplier<String> cluster;
-  private final Lanes lanes;
+  private final Tracks tracks;
   private final @Nullable PeerTls tls;
   private final Inbox inbox;
   private final IntConsumer onPeerSeen;
   private final Complaints complaints;
 
-  /** The latest connection for each sender and lane. */
+  /** The latest connection for each sender and track. */
   private final Map<Hello, Channel> admitted = new ConcurrentHashMap<>();
 
   /** The cluster's name is empty until this node has a map. */
   Acceptor(
       int self,
       Supplier<String> cluster,
-      Lanes lanes,
+      Tracks tracks,
       @Nullable PeerTls tls,
       Inbox inbox,
       IntConsumer onPeerSeen,
       Complaints complaints) {
     this.self = self;
     this.cluster = cluster;
-    this.lanes = lanes;
+    this.tracks = tracks;
     this.tls = tls;
     this.inbox = inbox;
     this.onPeerSeen = onPeerSeen;
@@ -128,7 +128,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       channel
           .deregister()
           .addListener(
-              _ -> lanes.loopOf(hello.lane()).register(channel).addListener(_ -> answer("")));
+              _ -> tracks.loopOf(hello.track()).register(channel).addListener(_ -> answer("")));
     }
 
     private ChannelFuture answer(String refusal) {
@@ -139,7 +139,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     public void channelInactive(ChannelHandlerContext context) {
       if (sender != null
           && admitted.remove(sender, channel)
-          && sender.lane() == Network.HEARTBEAT_LANE) {
+          && sender.track() == Network.HEARTBEAT_TRACK) {
         inbox.onDisconnected(sender.from());
       }
     }

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** Cuts a byte stream into frames: the payload's length, its CRC-32C, and the payload. */
 final class Frames extends ByteToMessageDecoder {

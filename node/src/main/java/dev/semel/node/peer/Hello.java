@@ -7,7 +7,7 @@ import dev.semel.vsr.ByteWriter;
  * The first frame of a connection, from the node that dialled. The answer is an empty frame, or the
  * reason for a refusal as text.
  */
-record Hello(String cluster, int from, int to, int lane) {
+record Hello(String cluster, int from, int to, int track) {
   /** Covers this handshake, the framing, and the host's messages within the frames. */
   static final int PROTOCOL = 1;
 
@@ -23,7 +23,7 @@ record Hello(String cluster, int from, int to, int lane) {
         .text(cluster)
         .varint(from)
         .varint(to)
-        .int32(lane)
+        .int32(track)
         .toArray();
   }
 

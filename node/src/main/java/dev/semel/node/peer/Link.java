@@ -21,7 +21,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The connection that carries one lane to one peer. It is dialled when there is a frame for it. */
+/**
+ * The connection that carries one track to one peer. It is dialled when there is a frame for it.
+ */
 final class Link {
   /** A frame is taken while less than this waits, so the largest frame always fits an idle link. */
   static final int MAX_QUEUED_BYTES = 16 << 20;

@@ -15,12 +15,12 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real {@link Network}. Each direction of each lane has its own connection, made on first use,
+ * The real {@link Network}. Each direction of each track has its own connection, made on first use,
  * so a node is connected only to the nodes that it has something to say to.
  */
 public final class PeerNetwork implements Network, AutoCloseable {
   private final int self;
-  private final Lanes lanes;
+  private final Tracks tracks;
   private final @Nullable PeerTls tls;
   private final Complaints complaints = new Complaints();
   private final Acceptor acceptor;
@@ -31,19 +31,19 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private volatile Map<Integer, Peer> peers = Map.of();
   private @Nullable Channel listener;
 
-  /** A node's address, and the links to it by lane. */
+  /** A node's address, and the links to it by track. */
   private record Peer(Address address, Map<Integer, Link> links) {}
 
-  public PeerNetwork(int self, Lanes lanes, @Nullable PeerTls tls, Inbox inbox) {
+  public PeerNetwork(int self, Tracks tracks, @Nullable PeerTls tls, Inbox inbox) {
     this.self = self;
-    this.lanes = lanes;
+    this.tracks = tracks;
     this.tls = tls;
-    acceptor = new Acceptor(self, () -> cluster, lanes, tls, inbox, this::onPeerSeen, complaints);
+    acceptor = new Acceptor(self, () -> cluster, tracks, tls, inbox, this::onPeerSeen, complaints);
   }
 
   /** Binds. Nobody is admitted before the first call of {@link #follow}. */
   public void listen(InetSocketAddress address) throws IOException {
-    ChannelFuture bound = Sockets.acceptor(lanes.control()).childHandler(acceptor).bind(address);
+    ChannelFuture bound = Sockets.acceptor(tracks.control()).childHandler(acceptor).bind(address);
     if (!bound.awaitUninterruptibly().isSuccess()) {
       throw new IOException(bound.cause().getMessage(), bound.cause());
     }
@@ -69,9 +69,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public void send(int node, int lane, byte[] frame) {
+  public void send(int node, int track, byte[] frame) {
     Peer peer = peers.get(node);
-    if (peer != null && linkTo(peer, node, lane).send(frame)) {
+    if (peer != null && linkTo(peer, node, track).send(frame)) {
       sentBytes.add(frame.length);
     } else {
       droppedFrames.increment();
@@ -98,15 +98,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
     acceptor.closeAll();
   }
 
-  private Link linkTo(Peer peer, int node, int lane) {
-    Link link = peer.links().get(lane);
+  private Link linkTo(Peer peer, int node, int track) {
+    Link link = peer.links().get(track);
     if (link != null) {
       return link;
     }
-    Hello hello = new Hello(cluster, self, node, lane);
+    Hello hello = new Hello(cluster, self, node, track);
     return peer.links()
         .computeIfAbsent(
-            lane, _ -> new Link(hello, peer.address(), lanes.loopOf(lane), tls, complaints));
+            track, _ -> new Link(hello, peer.address(), tracks.loopOf(track), tls, complaints));
   }
 
   private void onPeerSeen(int node) {

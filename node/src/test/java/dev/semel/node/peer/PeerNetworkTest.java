@@ -51,14 +51,14 @@ class PeerNetworkTest {
   /** One node's network, and what it has heard. */
   private final class End implements Inbox {
     final EventLoopGroup threads = Transport.loops("peer-test", 4);
-    final Lanes lanes =
-        new Lanes(List.of(threads.next(), threads.next()), threads.next(), threads.next());
+    final Tracks tracks =
+        new Tracks(List.of(threads.next(), threads.next()), threads.next(), threads.next());
     final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
     final PeerNetwork network;
 
     End(int id, PeerTls tls) throws IOException {
-      network = new PeerNetwork(id, lanes, tls, this);
+      network = new PeerNetwork(id, tracks, tls, this);
       network.follow(map);
       network.listen(nodes.get(id - 1).peer().resolve());
       ends.add(this);
@@ -91,22 +91,22 @@ class PeerNetworkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void framesArriveWholeInOrderOnTheLoopOfTheirLane(boolean secure) throws Exception {
+  void framesArriveWholeInOrderOnTheLoopOfTheirTrack(boolean secure) throws Exception {
     End one = new End(1, secure ? tls("ours", 1) : null);
     End two = new End(2, secure ? tls("ours", 2) : null);
     Random random = new Random(1);
 
-    for (int lane : new int[] {0, 1, Network.HEARTBEAT_LANE, Network.SNAPSHOT_LANE}) {
+    for (int track : new int[] {0, 1, Network.HEARTBEAT_TRACK, Network.SNAPSHOT_TRACK}) {
       List<byte[]> frames = new ArrayList<>();
       for (int length : new int[] {0, 1, 5000, 700_000, 9, Network.MAX_FRAME_BYTES}) {
         frames.add(new byte[length]);
         random.nextBytes(frames.getLast());
-        one.network.send(2, lane, frames.getLast());
+        one.network.send(2, track, frames.getLast());
       }
       for (byte[] frame : frames) {
         Arrival arrival = two.arrivals.take();
         assertThat(arrival.frame()).isEqualTo(frame);
-        assertThat(two.lanes.loopOf(lane).inEventLoop(arrival.thread())).isTrue();
+        assertThat(two.tracks.loopOf(track).inEventLoop(arrival.thread())).isTrue();
       }
     }
   }
@@ -131,7 +131,7 @@ class PeerNetworkTest {
     one.network.send(2, 0, new byte[1]);
     two.arrivals.take();
     CountDownLatch wake = new CountDownLatch(1);
-    two.lanes.loopOf(0).submit(() -> wake.await(60, SECONDS));
+    two.tracks.loopOf(0).submit(() -> wake.await(60, SECONDS));
 
     byte[] frame = new byte[1 << 20];
     for (int i = 0; i < 500; i++) {
@@ -185,7 +185,7 @@ class PeerNetworkTest {
     for (PeerTls tls : new PeerTls[] {trustingUs, null}) {
       End stranger = new End(1, tls);
       for (int i = 0; i < 20; i++) {
-        stranger.network.send(2, Network.HEARTBEAT_LANE, new byte[] {7});
+        stranger.network.send(2, Network.HEARTBEAT_TRACK, new byte[] {7});
         assertThat(two.arrivals.poll(50, MILLISECONDS)).isNull();
       }
       stranger.network.close();
@@ -195,7 +195,7 @@ class PeerNetworkTest {
 
   private static byte[] sendUntilHeard(End from, int id, End to) throws InterruptedException {
     while (true) {
-      from.network.send(id, Network.HEARTBEAT_LANE, new byte[] {1});
+      from.network.send(id, Network.HEARTBEAT_TRACK, new byte[] {1});
       Arrival arrival = to.arrivals.poll(20, MILLISECONDS);
       if (arrival != null) {
         return arrival.frame();

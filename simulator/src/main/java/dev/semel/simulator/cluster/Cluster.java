@@ -105,8 +105,8 @@ public final class Cluster {
     return host == null ? List.of() : host.status().groups();
   }
 
-  void send(Machine from, int to, int lane, byte[] frame) {
-    if (lane != Network.HEARTBEAT_LANE) {
+  void send(Machine from, int to, int track, byte[] frame) {
+    if (track != Network.HEARTBEAT_TRACK) {
       for (Frames.Part part : Frames.read(frame)) {
         taps.forEach(tap -> tap.onPart(from, machine(to), part));
         if (part.message() instanceof Message message && !from.isTampered()) {
@@ -114,19 +114,19 @@ public final class Cluster {
         }
       }
     }
-    network.send(from.node(), to, lane, frame);
+    network.send(from.node(), to, track, frame);
   }
 
   void announceDisconnect(int node) {
     for (Machine peer : machines) {
-      if (!network.isCut(node, peer.node(), Network.HEARTBEAT_LANE)) {
+      if (!network.isCut(node, peer.node(), Network.HEARTBEAT_TRACK)) {
         world.after(shape.networkNanos(), () -> call(peer, host -> host.onDisconnected(node)));
       }
     }
   }
 
-  private void deliver(int from, int to, int lane, byte[] frame) {
-    if (lane != Network.HEARTBEAT_LANE) {
+  private void deliver(int from, int to, int track, byte[] frame) {
+    if (track != Network.HEARTBEAT_TRACK) {
       world.trace(() -> from + " -> " + to + " " + Frames.read(frame));
     }
     call(machine(to), host -> host.receive(frame));

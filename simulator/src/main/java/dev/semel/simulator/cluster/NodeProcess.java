@@ -165,12 +165,12 @@ public final class NodeProcess implements HostListener {
         this);
   }
 
-  private void send(int node, int lane, byte[] frame) {
+  private void send(int node, int track, byte[] frame) {
     if (life.isAlive()) {
-      if (lane == Network.HEARTBEAT_LANE) {
+      if (track == Network.HEARTBEAT_TRACK) {
         lastHeartbeats.put(node, frame);
       }
-      cluster.send(machine, node, lane, frame);
+      cluster.send(machine, node, track, frame);
     }
   }
 

@@ -87,7 +87,7 @@ record NetworkFaults(Stage stage) {
   }
 
   static Route withoutHeartbeats(Route route) {
-    return (from, to, lane) -> lane != Network.HEARTBEAT_LANE && route.includes(from, to, lane);
+    return (from, to, track) -> track != Network.HEARTBEAT_TRACK && route.includes(from, to, track);
   }
 
   private static List<Integer> nodes(List<Machine> machines) {

@@ -78,10 +78,10 @@ record Siege(Stage stage) {
         .network()
         .add(
             Hazard.cut(
-                (from, to, lane) ->
+                (from, to, track) ->
                     from == sender.node()
                         && to == recipient.node()
-                        && !(heartbeatsPass && lane == Network.HEARTBEAT_LANE)));
+                        && !(heartbeatsPass && track == Network.HEARTBEAT_TRACK)));
   }
 
   private Machine note(Machine machine, String what) {

@@ -7,24 +7,24 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Carries frames between nodes. Each lane is in order and reliable, like a connection, except as
+ * Carries frames between nodes. Each track is in order and reliable, like a connection, except as
  * far as a {@link Hazard} says otherwise.
  */
 public final class FakeNetwork {
   /** Where frames end up. */
   public interface Endpoints {
-    void deliver(int from, int to, int lane, byte[] frame);
+    void deliver(int from, int to, int track, byte[] frame);
   }
 
   /** Which frames a hazard applies to. */
   public interface Route {
-    boolean includes(int from, int to, int lane);
+    boolean includes(int from, int to, int track);
   }
 
   /** What a hazard does to a frame. */
   public enum Harm {
     LOSE,
-    /** The frames behind it on its lane wait too. */
+    /** The frames behind it on its track wait too. */
     DELAY,
     /** Later frames overtake it. */
     REORDER,
@@ -39,7 +39,7 @@ public final class FakeNetwork {
     }
   }
 
-  private record Lane(int from, int to, int lane) {}
+  private record Track(int from, int to, int track) {}
 
   private final World world;
   private final long usualDelayNanos;
@@ -47,7 +47,7 @@ public final class FakeNetwork {
   private final List<Hazard> hazards = new ArrayList<>();
   private final List<Route> severed = new ArrayList<>();
   private final List<Route> shields = new ArrayList<>();
-  private final Map<Lane, long[]> busyUntilNanos = new HashMap<>();
+  private final Map<Track, long[]> busyUntilNanos = new HashMap<>();
 
   public FakeNetwork(World world, long usualDelayNanos, Endpoints endpoints) {
     this.world = world;
@@ -70,45 +70,49 @@ public final class FakeNetwork {
   /** Exempts a route from every hazard, and returns what ends that. */
   public Runnable shield(Route route) {
     shields.add(route);
-    busyUntilNanos.keySet().removeIf(lane -> route.includes(lane.from(), lane.to(), lane.lane()));
+    busyUntilNanos
+        .keySet()
+        .removeIf(track -> route.includes(track.from(), track.to(), track.track()));
     return () -> shields.remove(route);
   }
 
-  /** Whether every frame on this lane is lost. */
-  public boolean isCut(int from, int to, int lane) {
-    return !isShielded(from, to, lane)
+  /** Whether every frame on this track is lost. */
+  public boolean isCut(int from, int to, int track) {
+    return !isShielded(from, to, track)
         && hazards.stream()
             .anyMatch(
                 h ->
-                    h.harm() == Harm.LOSE && h.chance() == 1 && h.route().includes(from, to, lane));
+                    h.harm() == Harm.LOSE
+                        && h.chance() == 1
+                        && h.route().includes(from, to, track));
   }
 
-  private void arrive(int from, int to, int lane, byte[] frame) {
-    if (!anyIncludes(severed, from, to, lane) || isShielded(from, to, lane)) {
-      endpoints.deliver(from, to, lane, frame);
+  private void arrive(int from, int to, int track, byte[] frame) {
+    if (!anyIncludes(severed, from, to, track) || isShielded(from, to, track)) {
+      endpoints.deliver(from, to, track, frame);
     }
   }
 
-  private boolean isShielded(int from, int to, int lane) {
-    return anyIncludes(shields, from, to, lane);
+  private boolean isShielded(int from, int to, int track) {
+    return anyIncludes(shields, from, to, track);
   }
 
-  private static boolean anyIncludes(List<Route> routes, int from, int to, int lane) {
+  private static boolean anyIncludes(List<Route> routes, int from, int to, int track) {
     for (Route route : routes) {
-      if (route.includes(from, to, lane)) {
+      if (route.includes(from, to, track)) {
         return true;
       }
     }
     return false;
   }
 
-  public void send(int from, int to, int lane, byte[] frame) {
+  public void send(int from, int to, int track, byte[] frame) {
     world.absorb(Arrays.hashCode(frame));
     long now = world.now();
-    Runnable arrival = () -> arrive(from, to, lane, frame);
+    Runnable arrival = () -> arrive(from, to, track, frame);
     long delayNanos = world.dice().nextLong(usualDelayNanos / 2, 2 * usualDelayNanos);
-    for (Hazard hazard : isShielded(from, to, lane) ? List.<Hazard>of() : hazards) {
-      if (!hazard.route().includes(from, to, lane) || !world.dice().chance(hazard.chance())) {
+    for (Hazard hazard : isShielded(from, to, track) ? List.<Hazard>of() : hazards) {
+      if (!hazard.route().includes(from, to, track) || !world.dice().chance(hazard.chance())) {
         continue;
       }
       long extraNanos = world.dice().nextLong(hazard.maxDelayNanos() + 1);
@@ -124,7 +128,7 @@ public final class FakeNetwork {
         case DUPLICATE -> world.after(delayNanos + extraNanos, arrival);
       }
     }
-    long[] busyUntil = busyUntilNanos.computeIfAbsent(new Lane(from, to, lane), _ -> new long[1]);
+    long[] busyUntil = busyUntilNanos.computeIfAbsent(new Track(from, to, track), _ -> new long[1]);
     busyUntil[0] = Math.max(busyUntil[0], now + delayNanos);
     world.after(busyUntil[0] - now, arrival);
   }

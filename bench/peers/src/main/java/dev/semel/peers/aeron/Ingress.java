@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.peers.app.Front;
-import dev.semel.peers.app.Lane;
 import dev.semel.peers.app.Work;
+import dev.semel.peers.app.Worker;
 import dev.semel.vsr.ByteWriter;
 import io.aeron.Publication;
 import io.aeron.cluster.client.AeronCluster;
@@ -14,8 +14,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.agrona.DirectBuffer;
 
-/** Offers a lane's work to its cluster, many items to a message. On the lane's loop. */
-final class Ingress implements Lane.Backend {
+/** Offers a worker's work to its cluster, many items to a message. On the worker's loop. */
+final class Ingress implements Worker.Backend {
   private static final int FULL_MESSAGE_BYTES = 24 << 10;
 
   private final AeronCluster session;
@@ -56,7 +56,7 @@ final class Ingress implements Lane.Backend {
     replication.write(work, messages.getLast());
   }
 
-  /** All lanes keep one beat, so that their messages share a sync. */
+  /** All workers keep one beat, so that their messages share a sync. */
   private void flushOnBeat() {
     long sinceBeat = Math.floorMod(System.nanoTime() / 1000, lingerMicros);
     loop.schedule(this::flush, lingerMicros - sinceBeat, MICROSECONDS);

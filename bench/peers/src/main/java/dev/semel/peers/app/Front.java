@@ -28,7 +28,7 @@ public final class Front implements Cluster {
   private final int self;
   private final ClusterMap map;
   private final Destinations destinations;
-  private final Map<Integer, Lane> lanes = new HashMap<>();
+  private final Map<Integer, Worker> workers = new HashMap<>();
 
   /** {@code leaders} has, for each group, the number of the node that serves it. */
   public Front(ClusterFile file, int self, List<Integer> leaders) {
@@ -46,7 +46,7 @@ public final class Front implements Cluster {
   }
 
   /** Connects this node's groups, fences the services, and only then listens at the addresses. */
-  public void serve(int loopCount, Lane.Connector connector, List<NodeEntry> addresses)
+  public void serve(int loopCount, Worker.Connector connector, List<NodeEntry> addresses)
       throws Exception {
     EventLoopGroup loops = Transport.loops("loop", loopCount);
     Map<EventLoop, Sender> senders = new HashMap<>();
@@ -54,9 +54,10 @@ public final class Front implements Cluster {
       if (primary(group) == self) {
         EventLoop loop = loops.next();
         Sender sender = senders.computeIfAbsent(loop, destinations::sender);
-        Lane lane = new Lane(group, map.groups(), loop, sender, destinations.declared(), connector);
-        lane.fence();
-        lanes.put(group, lane);
+        Worker worker =
+            new Worker(group, map.groups(), loop, sender, destinations.declared(), connector);
+        worker.fence();
+        workers.put(group, worker);
       }
     }
     Router router = new Router(new Tokens(null, null));
@@ -89,11 +90,11 @@ public final class Front implements Cluster {
 
   @Override
   public void submit(int group, Request request, Consumer<Reply> onReply) {
-    Lane lane = lanes.get(group);
-    if (lane == null) {
+    Worker worker = workers.get(group);
+    if (worker == null) {
       onReply.accept(new Reply.NotPrimary(primary(group)));
     } else {
-      lane.submit(request, onReply);
+      worker.submit(request, onReply);
     }
   }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
- * Lets lanes commit asynchronously and go on, while their results wait for the quorum. The log is
+ * Lets workers commit asynchronously and go on, while their results wait for the quorum. The log is
  * one sequence, so a synchronous commit that starts after theirs proves them just as durable.
  */
 final class QuorumBarrier {

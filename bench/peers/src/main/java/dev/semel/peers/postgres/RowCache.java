@@ -8,9 +8,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that a lane has lately used, and those that the open batch has changed. A lane is the
- * only writer of its tables, so what it has cached stays true, and an order in progress is never
- * read back.
+ * The rows that a worker has lately used, and those that the open batch has changed. A worker is
+ * the only writer of its tables, so what it has cached stays true, and an order in progress is
+ * never read back.
  */
 final class RowCache implements RecordStore {
   /** No record of Larkfield's is empty. */

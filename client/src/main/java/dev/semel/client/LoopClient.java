@@ -25,8 +25,8 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a client that lives on one event loop. Lanes share no state. */
-final class Lane {
+/** The part of a client that lives on one event loop. They share no state. */
+final class LoopClient {
   private static final long FIRST_BACK_OFF_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_BACK_OFF_DOUBLINGS = 5;
   private static final String CLOSED = "the client was closed";
@@ -49,7 +49,8 @@ final class Lane {
   private int delivering;
   private boolean closed;
 
-  Lane(EventLoop loop, List<URI> seeds, ClientOptions options, Headers credentials, int maxCalls) {
+  LoopClient(
+      EventLoop loop, List<URI> seeds, ClientOptions options, Headers credentials, int maxCalls) {
     this.loop = loop;
     this.options = options;
     this.maxCalls = maxCalls;
