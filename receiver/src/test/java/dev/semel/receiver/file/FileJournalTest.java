@@ -48,6 +48,25 @@ class FileJournalTest {
     }
   }
 
+  /** After a failed sync Linux still serves the batch from memory, but will never write it. */
+  @Test
+  void aBatchWhoseSyncFailedSurvivesARestartAndThenAPowerCut() throws Exception {
+    acceptInNewLife(1);
+    int synced = (int) Files.size(firstFile());
+    acceptInNewLife(2);
+    byte[] inMemory = Files.readAllBytes(firstFile());
+    byte[] onDisk = inMemory.clone();
+    Arrays.fill(onDisk, synced, onDisk.length, (byte) 0);
+    Files.write(firstFile(), onDisk);
+
+    // The restart reads memory, and from then on reports effect 2 as taken.
+    try (FileChannel disk = FileChannel.open(firstFile(), WRITE)) {
+      Segment.parse(firstFile(), inMemory).resume(disk);
+    }
+
+    assertThat(openInNewLife()).containsExactly(1, 2);
+  }
+
   @Test
   void damageBeforeTheLastBatchIsRefusedWhereverItIs() throws Exception {
     acceptInNewLife(1);
