@@ -11,11 +11,14 @@ import dev.semel.engine.store.Row;
 import dev.semel.engine.store.Rows;
 import dev.semel.vsr.Entry;
 import dev.semel.vsr.Term;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -23,26 +26,56 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The world of a {@link Rehearsal}: a log that commits at once, an empty store, and a service that
- * accepts everything. No time passes in it.
+ * One primary's whole world, in memory: a log with no backups, and a service that accepts
+ * everything. No time passes in it, as a {@link Rehearsal} wants, unless a subclass keeps time.
  */
-final class LoneGroup implements Term, PrimaryPorts {
+public class LoneGroup implements Term, PrimaryPorts {
+  private static final int COMMIT_MILLIS = 3;
+
+  /** The entries since the last checkpoint. */
   private final List<Entry> log = new ArrayList<>();
+
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(0);
   private final Service service = new Service();
   private @Nullable Primary primary;
   private long view;
   private long round;
+  private long lastOp;
+  private long commit;
 
   /** Starts the next view, and returns its primary once it has nothing left to do. */
   Primary elect(Engine engine) {
+    lead(engine, new NoRows());
+    runUntilIdle();
+    return primary();
+  }
+
+  /** Starts the next view over a store that holds what {@link #checkpoint} has given out. */
+  protected Primary lead(Engine engine, Rows store) {
     view++;
     service.holdsOutcomes = false;
     add(Entry.Kind.VIEW_START, new byte[0]);
-    primary = engine.lead(new GroupId(0, 0, 1), this, List.copyOf(log), new NoRows(), this);
-    runUntilIdle();
-    return primary();
+    commit = lastOp;
+    primary = engine.lead(new GroupId(0, 0, 1), this, List.copyOf(log), store, this);
+    return primary;
+  }
+
+  /** Commits the log, has it stored, and drops it. */
+  protected void checkpoint(Consumer<List<Entry>> store) {
+    commit = lastOp;
+    store.accept(log);
+    log.clear();
+    primary().onCheckpoint(commit);
+  }
+
+  /** Runs a task later. Here it only waits its turn. */
+  protected void after(long delayMillis, Runnable task) {
+    tasks.add(task);
+  }
+
+  protected long callMillis(String destination) {
+    return 1;
   }
 
   /** Until the next view, the service takes effects and does not reply. */
@@ -66,19 +99,25 @@ final class LoneGroup implements Term, PrimaryPorts {
 
   @Override
   public long lastOp() {
-    return log.size();
+    return lastOp;
   }
 
   @Override
   public long commit() {
-    return lastOp();
+    return commit;
   }
 
   @Override
   public long append(byte[] body) {
     add(Entry.Kind.DECISIONS, body);
-    tasks.add(primary()::onProgress);
-    return lastOp();
+    long op = lastOp;
+    after(
+        COMMIT_MILLIS,
+        () -> {
+          commit = Math.max(commit, op);
+          primary().onProgress();
+        });
+    return op;
   }
 
   @Override
@@ -103,7 +142,7 @@ final class LoneGroup implements Term, PrimaryPorts {
 
   @Override
   public long nanos() {
-    return 0;
+    return TimeUnit.MILLISECONDS.toNanos(wallMillis());
   }
 
   @Override
@@ -118,12 +157,12 @@ final class LoneGroup implements Term, PrimaryPorts {
 
   @Override
   public <T> void background(Supplier<T> task, Consumer<T> then) {
-    tasks.add(() -> then.accept(task.get()));
+    after(1, () -> then.accept(task.get()));
   }
 
   @Override
   public void requestFlush() {
-    tasks.add(() -> primary().flush());
+    after(1, () -> primary().flush());
   }
 
   @Override
@@ -138,11 +177,11 @@ final class LoneGroup implements Term, PrimaryPorts {
 
   @Override
   public void warn(String message, @Nullable Throwable cause) {
-    throw new IllegalStateException("the rehearsal went wrong: " + message, cause);
+    throw new IllegalStateException("a lone group went wrong: " + message, cause);
   }
 
   private void add(Entry.Kind kind, byte[] body) {
-    log.add(new Entry(lastOp() + 1, view, log.isEmpty() ? 0 : log.getLast().stamp(), kind, body));
+    log.add(new Entry(++lastOp, view, log.isEmpty() ? 0 : log.getLast().stamp(), kind, body));
   }
 
   private Primary primary() {
@@ -151,32 +190,35 @@ final class LoneGroup implements Term, PrimaryPorts {
 
   private final class Service implements Sender {
     private static final Answer DONE = new Answer(true, 200, new byte[] {'{', '}'});
+    private static final Result.Accepted ACCEPTED = new Result.Accepted(DONE, false);
+
+    /** By destination number. */
+    private final Int2LongMap highest = new Int2LongOpenHashMap();
 
     private boolean holdsOutcomes;
-    private long highest;
 
     @Override
     public void send(
         Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
-      highest = Math.max(highest, sequence);
+      highest.mergeLong(channel.number(), sequence, Math::max);
       if (!holdsOutcomes) {
-        tasks.add(() -> then.accept(new Result.Accepted(DONE, false)));
+        after(callMillis(channel.destination().name()), () -> then.accept(ACCEPTED));
       }
     }
 
     @Override
     public void fence(Channel channel, Consumer<Result.OfFence> then) {
-      tasks.add(() -> then.accept(new Result.Fenced("store", highest)));
+      after(1, () -> then.accept(new Result.Fenced("store", highest.get(channel.number()))));
     }
 
     @Override
     public void taken(
         Channel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then) {
       List<Result.Taken> taken =
-          LongStream.rangeClosed(after + 1, Math.min(upTo, highest))
+          LongStream.rangeClosed(after + 1, Math.min(upTo, highest.get(channel.number())))
               .mapToObj(sequence -> new Result.Taken(sequence, DONE))
               .toList();
-      tasks.add(() -> then.accept(new Result.Page(taken, false)));
+      after(1, () -> then.accept(new Result.Page(taken, false)));
     }
 
     @Override
