@@ -46,7 +46,6 @@ final class Checkpointer {
       running = true;
       dueNanos = now + intervalNanos;
       intervalNanos = context.settings.checkpointNanos();
-      context.roundBytes = backlogBytes();
       runRound(context.log.appended());
     }
   }

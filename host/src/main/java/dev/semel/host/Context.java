@@ -12,16 +12,12 @@ import dev.semel.vsr.ByteWriter;
 import dev.semel.vsr.Member;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 
 /** What all of a host's threads share. Each part is immutable or thread-safe. */
 final class Context {
   static final long TICK_NANOS = MILLISECONDS.toNanos(10);
-
-  /** How many snapshots a node takes at once. */
-  static final int SNAPSHOT_SLOTS = 4;
 
   final long cluster;
   final Identity identity;
@@ -33,7 +29,9 @@ final class Context {
   final SharedLog log;
   final Executor readers;
   final Executor writers;
-  final Semaphore snapshotSlots = new Semaphore(SNAPSHOT_SLOTS);
+  final Executor copiers;
+  final SnapshotIntake snapshotIntake;
+  final SpareMemory spareMemory;
   final LongAdder viewChanges = new LongAdder();
   final LongAdder handOvers = new LongAdder();
 
@@ -43,9 +41,6 @@ final class Context {
   final AtomicIntegerArray recentCallsByLoop;
 
   volatile Assignment assignment;
-
-  /** How much of the log the latest checkpoint round covers. Written by the control loop alone. */
-  volatile long roundBytes;
 
   /** Written by the control loop alone. */
   volatile Outlook outlook;
@@ -70,6 +65,9 @@ final class Context {
     self = new Member(identity.node(), identity.disk());
     readers = life.bind(ports.readers());
     writers = life.bind(ports.writers());
+    copiers = life.bind(ports.copiers());
+    snapshotIntake = new SnapshotIntake(settings.snapshotBytesPerSecond(), ports.log().nanoTime());
+    spareMemory = new SpareMemory(settings.spareBytes(), assignment.groups().size());
     outlook = Outlook.initial(self);
     int[] unknown = new int[assignment.groups().size()];
     Arrays.fill(unknown, -1);

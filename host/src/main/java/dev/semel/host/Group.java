@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Group {
   final Shard shard;
   final int number;
-  final StoreQueue storeQueue;
+  private final StoreQueue storeQueue;
   private final Context context;
   private final SnapshotSource snapshotSource;
 
@@ -78,6 +78,11 @@ final class Group {
     return held != null && held.replica.serves(other);
   }
 
+  /** The op that the store has durably reached; 0 without a replica. */
+  long checkpointOp() {
+    return held == null ? 0 : held.replica.log().checkpoint().op();
+  }
+
   void submit(Request request, Consumer<Reply> then) {
     if (held != null) {
       held.submit(request, then);
@@ -111,7 +116,7 @@ final class Group {
       shard.output.send(from, number, new Message.Standing(leftTo.firstView(), 0, leftTo, true));
     } else {
       // The sender counts on this disk. It refuses the snapshot if that is no longer so.
-      takeSnapshot(from);
+      takeSnapshot(from, /* urgent= */ false);
       if (message instanceof Message.Prepare) {
         inviter = from.node();
         invitedUntilNanos = shard.clock.nanos() + context.settings.silenceNanos();
@@ -133,8 +138,8 @@ final class Group {
     context.send(to, Network.SNAPSHOT_TRACK, Envelope.Kind.SNAPSHOT, body);
   }
 
-  void takeSnapshot(Member source) {
-    if (taker == null && !swappingStore && context.snapshotSlots.tryAcquire()) {
+  void takeSnapshot(Member source, boolean urgent) {
+    if (taker == null && !swappingStore && context.snapshotIntake.tryBegin(urgent)) {
       taker = new SnapshotTaker(this, source);
     }
   }
@@ -181,6 +186,7 @@ final class Group {
     }
     close();
     held = null;
+    context.spareMemory.release(number);
     leftTo = members;
     swappingStore = true;
     shard.output.write(
@@ -221,8 +227,16 @@ final class Group {
           Folded folded = Engine.fold(store.rows(number), entries);
           store.write(number, reached, folded.changes(), folded.horizonSeconds());
         },
-        () -> written.complete(() -> replica.onCheckpoint(reached)));
+        () -> written.complete(() -> onCheckpoint(replica, reached)));
     return written;
+  }
+
+  private void onCheckpoint(HostedReplica replica, Checkpoint reached) {
+    if (replica.equals(held)) {
+      replica.onCheckpoint(reached);
+      long snapshotOp = snapshotSource.oldestOp(replica.replica.log().baseOp());
+      context.spareMemory.trim(number, replica.replica, snapshotOp, context.outlook);
+    }
   }
 
   void tick() {
@@ -232,7 +246,7 @@ final class Group {
     context.primaries.lazySet(number, servingNode());
     if (taker != null && !taker.tick()) {
       taker = null;
-      context.snapshotSlots.release();
+      context.snapshotIntake.end();
     }
     snapshotSource.tick();
   }

@@ -18,7 +18,8 @@ import java.util.function.Supplier;
  * @param senders one for each loop, in the same order
  * @param control a loop of its own for heartbeats, so that busy replicas never look dead
  * @param readers for short reads of the store, which requests wait for
- * @param writers for checkpoints and snapshots, which take long
+ * @param writers for checkpoints, which take long
+ * @param copiers for reading and storing snapshots, so that no chunk waits for a checkpoint
  * @param log its clock and its randomness serve the whole host
  * @param unreachable the destinations to which this node has no connection
  */
@@ -28,6 +29,7 @@ public record HostPorts(
     Loop control,
     Executor readers,
     Executor writers,
+    Executor copiers,
     Network network,
     SharedLog.Ports log,
     StateStore store,

@@ -138,27 +138,9 @@ final class HostedReplica implements ReplicaHost {
 
   /** The store has flushed this checkpoint. */
   void onCheckpoint(Checkpoint checkpoint) {
-    ReplicaLog log = replica.log();
-    long roundBytes = log.bytesAfter(log.checkpoint().op()) - log.bytesAfter(checkpoint.op());
     replica.onCheckpoint(checkpoint);
     if (engine != null) {
       engine.onCheckpoint(checkpoint.op());
-    }
-    // A member that lags is fed by the primary, so that gets most of the spare memory. A backup
-    // keeps a little while any member is unwell, in case it has to take over. A hot group gets
-    // more,
-    // or its log would outrun every snapshot of it.
-    Leadership leadership = replica.leadership();
-    long spare = context.settings.spareBytes();
-    long share = spare / context.outlook.heldGroups();
-    if (leadership != null) {
-      double traffic = (double) roundBytes / Math.max(1, context.roundBytes);
-      log.trim(
-          leadership.opHeldByAll(), Math.max(3 * share, (long) (Math.min(1, traffic) * spare)));
-    } else {
-      boolean allWell =
-          replica.members().slots().stream().allMatch(member -> healthOf(member) == Health.SOUND);
-      log.trim(allWell ? checkpoint.op() : 0, share / 4);
     }
   }
 
@@ -274,8 +256,8 @@ final class HostedReplica implements ReplicaHost {
   }
 
   @Override
-  public void onSnapshotNeeded(Member source) {
-    group.takeSnapshot(source);
+  public void onSnapshotNeeded(Member source, boolean urgent) {
+    group.takeSnapshot(source, urgent);
   }
 
   @Override

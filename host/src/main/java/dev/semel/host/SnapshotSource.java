@@ -1,6 +1,5 @@
 package dev.semel.host;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.host.wire.SnapshotMessage.Chunk;
@@ -14,22 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one group's snapshots. */
 final class SnapshotSource {
-  /** An open snapshot keeps files alive, so one that nobody reads is closed. */
-  private static final long IDLE_NANOS = SECONDS.toNanos(5);
-
-  private static final class Transfer {
-    final long id;
-    StateStore.@Nullable Snapshot snapshot;
-
-    /** The latest chunk, kept in case it is asked for again; null while the next is being read. */
-    @Nullable Chunk chunk;
-
-    long askedNanos;
-
-    Transfer(long id) {
-      this.id = id;
-    }
-  }
+  /**
+   * A transfer keeps files and entries alive, so one that nobody asks for is closed. By then a
+   * taker that has the last chunk has installed it, and is being fed the entries.
+   */
+  private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
   private final Group group;
   private final Context context;
@@ -48,50 +36,111 @@ final class SnapshotSource {
       return;
     }
     if (transfer == null || !known) {
-      close(transfer);
-      transfer = new Transfer(request.transfer());
+      if (transfer != null) {
+        transfer.close();
+      }
+      transfer = new Transfer(from, request.transfer());
       transfers.put(from, transfer);
-      read(from, transfer, 0);
-    } else if (transfer.chunk != null && request.index() == transfer.chunk.index()) {
-      group.send(from, transfer.chunk);
-    } else if (transfer.chunk != null && request.index() == transfer.chunk.index() + 1) {
-      read(from, transfer, request.index());
+      transfer.read(0);
     }
-    transfer.askedNanos = group.shard.clock.nanos();
+    transfer.onRequest(request.index());
+  }
+
+  /** The takers will need the entries after this op. Those already gone are not asked for. */
+  long oldestOp(long baseOp) {
+    return transfers.values().stream()
+        .mapToLong(transfer -> transfer.op)
+        .filter(op -> op >= baseOp)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   void tick() {
     if (!transfers.isEmpty()) {
       long idleSince = group.shard.clock.nanos() - IDLE_NANOS;
-      transfers.values().stream().filter(open -> open.askedNanos < idleSince).forEach(this::close);
-      transfers.values().removeIf(open -> open.askedNanos < idleSince);
+      transfers.values().stream().filter(t -> t.askedNanos < idleSince).forEach(Transfer::close);
+      transfers.values().removeIf(t -> t.askedNanos < idleSince);
     }
   }
 
-  private void read(Member to, Transfer transfer, int index) {
-    transfer.chunk = null;
-    StateStore store = context.ports.store();
-    group.storeQueue.call(
-        () -> {
-          if (index == 0) {
-            transfer.snapshot = store.openSnapshot(group.number);
-          }
-          StateStore.Snapshot snapshot = requireNonNull(transfer.snapshot);
-          return Chunk.of(
-              transfer.id,
-              index,
-              snapshot.checkpoint(),
-              snapshot.next(context.settings.snapshotChunkBytes()));
-        },
-        chunk -> {
-          transfer.chunk = chunk;
-          group.send(to, chunk);
-        });
-  }
+  /** One snapshot on its way to one taker. It is read a chunk ahead of the requests. */
+  private final class Transfer {
+    final long id;
+    private final Member taker;
+    private final StoreQueue queue = new StoreQueue(context.copiers, group.shard.loop);
 
-  private void close(@Nullable Transfer transfer) {
-    if (transfer != null) {
-      group.storeQueue.add(() -> requireNonNull(transfer.snapshot).close(), () -> {});
+    /** The snapshot's op; until it is open, a lower bound. */
+    long op = group.checkpointOp();
+
+    long askedNanos;
+    private int askedIndex;
+
+    /** Belongs to the queue's tasks. */
+    private StateStore.@Nullable Snapshot snapshot;
+
+    /** Kept in case it is asked for again. */
+    private @Nullable Chunk sent;
+
+    private @Nullable Chunk ahead;
+    private boolean closed;
+
+    Transfer(Member taker, long id) {
+      this.taker = taker;
+      this.id = id;
+    }
+
+    void onRequest(int index) {
+      askedNanos = group.shard.clock.nanos();
+      askedIndex = Math.max(askedIndex, index);
+      if (sent != null && sent.index() == index) {
+        group.send(taker, sent);
+      }
+      sendIfAsked();
+    }
+
+    void read(int index) {
+      queue.add(() -> readChunk(index), () -> {});
+    }
+
+    void close() {
+      closed = true;
+      queue.add(
+          () -> {
+            if (snapshot != null) {
+              snapshot.close();
+            }
+          },
+          () -> {});
+    }
+
+    private void readChunk(int index) {
+      if (index == 0) {
+        snapshot = context.ports.store().openSnapshot(group.number);
+      }
+      // The group may have left since it was asked. It refuses the taker's next request.
+      if (snapshot != null) {
+        int bytes = context.settings.snapshotChunkBytes();
+        Chunk chunk = Chunk.of(id, index, snapshot.checkpoint(), snapshot.next(bytes));
+        group.shard.loop.execute(() -> onRead(chunk));
+      }
+    }
+
+    private void onRead(Chunk chunk) {
+      op = chunk.checkpoint().op();
+      ahead = chunk;
+      sendIfAsked();
+    }
+
+    private void sendIfAsked() {
+      if (closed || ahead == null || ahead.index() != askedIndex) {
+        return;
+      }
+      sent = ahead;
+      ahead = null;
+      group.send(taker, sent);
+      if (!sent.isLast()) {
+        read(askedIndex + 1);
+      }
     }
   }
 }

@@ -2,9 +2,9 @@ package dev.semel.host;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.semel.engine.store.Row;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.SnapshotMessage.Chunk;
 import dev.semel.host.wire.SnapshotMessage.GetChunk;
@@ -12,20 +12,33 @@ import dev.semel.host.wire.SnapshotMessage.Refused;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.Checkpoint;
 import dev.semel.vsr.Member;
-import java.util.List;
+import dev.semel.vsr.Members;
+import dev.semel.vsr.ReplicaHost.Health;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Pulls one snapshot into the store, beside the group's current rows. */
+/**
+ * Pulls one snapshot into the store, beside the group's current rows. The next chunk travels while
+ * the last ones are stored.
+ */
 final class SnapshotTaker {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotTaker.class);
+
   private static final long RESEND_NANOS = MILLISECONDS.toNanos(500);
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(4);
 
   /** After a failure, so that a source which keeps refusing is not asked in a tight circle. */
   private static final long REST_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final int MOST_UNSTORED_CHUNKS = 3;
+
   private enum Step {
+    /** Between chunks: for the rate, or for the store. */
+    PAUSING,
     ASKING,
-    STORING,
+    /** The last chunk has come. */
+    FINISHING,
     OVER
   }
 
@@ -33,14 +46,21 @@ final class SnapshotTaker {
   private final Context context;
   private final Member source;
   private final long transfer;
+  private final StoreQueue queue;
+  private final long begunNanos;
+
+  /** Made by the queue's first task. */
   private StateStore.@Nullable Install install;
-  private Step step = Step.ASKING;
+
+  private Step step = Step.PAUSING;
   private int index;
+  private int unstoredChunks;
+  private long bytes;
 
   /** When the current chunk was first asked for. */
   private long askedNanos;
 
-  /** When to ask again; once over, when to make way for the next attempt. */
+  /** When to ask next; once over, when to make way for the next attempt. */
   private long dueNanos;
 
   SnapshotTaker(Group group, Member source) {
@@ -48,16 +68,18 @@ final class SnapshotTaker {
     this.source = source;
     context = group.shard.context;
     transfer = group.shard.random.nextLong();
-    askForNext();
+    queue = new StoreQueue(context.copiers, group.shard.loop);
+    begunNanos = now();
+    dueNanos = begunNanos;
+    askIfDue();
   }
 
   /** Returns whether the transfer still needs its slot. */
   boolean tick() {
     if (step == Step.ASKING && now() - askedNanos > GIVE_UP_NANOS) {
-      abort();
-    } else if (step == Step.ASKING && now() >= dueNanos) {
-      ask();
+      abort("no answer came");
     }
+    askIfDue();
     return step != Step.OVER || now() < dueNanos;
   }
 
@@ -66,69 +88,90 @@ final class SnapshotTaker {
       return;
     }
     if (answer instanceof Refused refused && refused.transfer() == transfer) {
-      abort();
+      abort("it was refused");
     } else if (answer instanceof Chunk chunk
         && chunk.transfer() == transfer
         && chunk.index() == index) {
       if (group.wants(chunk.checkpoint())) {
-        store(chunk);
+        take(chunk);
       } else {
-        abort();
+        abort("it is of no use any more");
       }
     }
   }
 
+  private void take(Chunk chunk) {
+    step = chunk.isLast() ? Step.FINISHING : Step.PAUSING;
+    index++;
+    unstoredChunks++;
+    bytes += chunk.packed().length;
+    boolean repair = lacksCopy(chunk.checkpoint().members());
+    dueNanos = now() + context.snapshotIntake.pauseNanosAfter(chunk.packed().length, repair);
+    queue.add(() -> store(chunk), () -> onStored(chunk));
+    askIfDue();
+  }
+
+  private boolean lacksCopy(Members members) {
+    return members.slots().stream()
+        .anyMatch(
+            member ->
+                member.node() == context.self.node()
+                    || context.outlook.healthOf(member) == Health.DOWN);
+  }
+
   private void store(Chunk chunk) {
-    step = Step.STORING;
-    int transfers = Context.SNAPSHOT_SLOTS - context.snapshotSlots.availablePermits();
-    long bytesPerSecond = context.settings.snapshotBytesPerSecond() / Math.max(1, transfers);
-    long nextNanos = askedNanos + SECONDS.toNanos(chunk.packed().length) / bytesPerSecond;
-    group.storeQueue.call(
-        () -> {
-          if (install == null) {
-            install = context.ports.store().beginInstall(group.number);
-          }
-          List<Row> rows = chunk.rows();
-          install.add(rows);
-          return rows.isEmpty();
-        },
-        last -> {
-          if (last) {
-            finish(chunk.checkpoint());
-          } else {
-            index++;
-            group.shard.loop.schedule(Math.max(0, nextNanos - now()), this::askForNext);
-          }
-        });
+    if (install == null) {
+      install = context.ports.store().beginInstall(group.number);
+    }
+    install.add(chunk.rows());
+  }
+
+  private void onStored(Chunk chunk) {
+    unstoredChunks--;
+    if (chunk.isLast()) {
+      finish(chunk.checkpoint());
+    } else {
+      askIfDue();
+    }
   }
 
   private void finish(Checkpoint checkpoint) {
-    if (group.wants(checkpoint)) {
-      group.install(requireNonNull(install), checkpoint);
-      step = Step.OVER;
-      dueNanos = now();
-    } else {
-      abort();
+    if (!group.wants(checkpoint)) {
+      abort("it is of no use any more");
+      return;
     }
+    LOG.info(
+        "group {}: took a snapshot of {} KB from node {} in {} ms",
+        group.number,
+        bytes / 1000,
+        source.node(),
+        NANOSECONDS.toMillis(now() - begunNanos));
+    group.install(requireNonNull(install), checkpoint);
+    step = Step.OVER;
+    dueNanos = now();
   }
 
-  private void abort() {
+  private void abort(String reason) {
     step = Step.OVER;
     dueNanos = now() + REST_NANOS;
-    if (install != null) {
-      group.storeQueue.add(install::abort, () -> {});
+    if (index > 0) {
+      LOG.info("group {}: gave up node {}'s snapshot: {}", group.number, source.node(), reason);
+      queue.add(() -> requireNonNull(install).abort(), () -> {});
     }
   }
 
-  private void askForNext() {
-    step = Step.ASKING;
-    askedNanos = now();
-    ask();
-  }
-
-  private void ask() {
-    dueNanos = now() + RESEND_NANOS;
-    group.send(source, new GetChunk(transfer, index));
+  private void askIfDue() {
+    if (now() < dueNanos) {
+      return;
+    }
+    if (step == Step.PAUSING && unstoredChunks < MOST_UNSTORED_CHUNKS) {
+      step = Step.ASKING;
+      askedNanos = now();
+    }
+    if (step == Step.ASKING) {
+      dueNanos = now() + RESEND_NANOS;
+      group.send(source, new GetChunk(transfer, index));
+    }
   }
 
   private long now() {

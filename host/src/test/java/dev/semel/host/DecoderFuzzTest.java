@@ -76,7 +76,7 @@ class DecoderFuzzTest {
             new Message.Standing(VIEW, -1, MEMBERS, true),
             new Message.GetCommitted(VIEW, 40),
             new Message.Committed(VIEW, ENTRIES),
-            new Message.TakeSnapshot(VIEW));
+            new Message.TakeSnapshot(VIEW, true));
 
     fuzz(messages, MessageCodec::write, MessageCodec::read);
   }

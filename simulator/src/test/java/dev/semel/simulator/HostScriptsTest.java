@@ -16,6 +16,7 @@ import dev.semel.simulator.world.Rare;
 import dev.semel.vsr.ReplicaSettings;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Stalls that whole hosts once had, each replayed as a script in simulated time. */
@@ -68,6 +69,55 @@ class HostScriptsTest {
     long startNanos = semel.world.now();
     semel.await("a snapshot", () -> semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED) > 0);
     assertThat(semel.world.now() - startNanos).isBetween(9 * SECOND, 15 * SECOND);
+  }
+
+  @Test
+  void groupsThatCannotCommitWithoutASnapshotGetTheirsFirst() {
+    int groups = 24;
+    ScriptedCluster semel = new ScriptedCluster(6, groups, SETTINGS);
+    List<Machine> late = List.of(semel.cluster.machine(1), semel.cluster.machine(2));
+    late.forEach(Machine::kill);
+    semel.run(2 * SECOND);
+    for (int group = 0; group < groups; group++) {
+      for (int stored = 0; stored < SNAPSHOT_BYTES_PER_SECOND; stored += RECORD_BYTES) {
+        semel.store(group, RECORD_BYTES);
+      }
+    }
+    semel.run(3 * SECOND);
+
+    // The others restart, and so forget what they kept for those two. The third stays down.
+    semel.cluster.machines().stream().filter(m -> !late.contains(m)).forEach(Machine::kill);
+    semel.cluster.machines().stream().filter(m -> m.node() != 3).forEach(Machine::start);
+    long stuck =
+        semel.cluster.assignment().groups().stream()
+            .filter(nodes -> nodes.containsAll(List.of(1, 2, 3)))
+            .count();
+    long startNanos = semel.world.now();
+    IntStream.range(0, groups).forEach(semel::primary);
+
+    // A snapshot takes a second. Grace periods and snapshots begun too soon take a few more.
+    assertThat(stuck).isBetween(8L, 12L);
+    assertThat(semel.world.now() - startNanos).isLessThan((stuck + 5) * SECOND);
+  }
+
+  @Test
+  void theLogThatFollowsASlowSnapshotIsKeptForIt() {
+    int groups = 32;
+    ScriptedCluster semel = new ScriptedCluster(5, groups, SETTINGS);
+    for (int stored = 0; stored < 10 * SNAPSHOT_BYTES_PER_SECOND; stored += RECORD_BYTES) {
+      semel.store(0, RECORD_BYTES);
+    }
+    Machine emptied = semel.cluster.machine(semel.primary(0).node() % 5 + 1);
+    emptied.wipe();
+    emptied.start();
+
+    // Group 0 is not the hottest, and during its snapshot writes several even shares of log.
+    for (int step = 0; step < 100; step++) {
+      semel.overwrite(0, RECORD_BYTES);
+      semel.overwrite(1, 10 * RECORD_BYTES);
+      semel.run(200 * MILLI);
+    }
+    assertThat(status(semel.primary(0), 0).orElseThrow().epoch()).isEqualTo(1);
   }
 
   @Test

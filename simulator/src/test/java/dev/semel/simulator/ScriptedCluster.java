@@ -33,6 +33,8 @@ final class ScriptedCluster {
 
   /** Its one command stores bytes that do not compress. */
   private static final class Ballast implements Application {
+    private final Random random = new Random(1);
+
     @Override
     public String name() {
       return "ballast";
@@ -46,7 +48,7 @@ final class ScriptedCluster {
           Set.of(),
           (transaction, length) -> {
             byte[] bytes = new byte[length];
-            new Random(transaction.key().hashCode()).nextBytes(bytes);
+            random.nextBytes(bytes);
             transaction.put("bytes", bytes);
             return length;
           });
@@ -95,11 +97,19 @@ final class ScriptedCluster {
         .isPresent();
   }
 
-  /** Commits a record of this size. */
+  /** Commits a new record of this size. */
   void store(int group, int bytes) {
-    String key = "key " + commands++;
-    Request command =
-        new Request.Command("ballast", key, "store", "once", ("" + bytes).getBytes(UTF_8), 0);
+    store(group, "key " + commands, bytes);
+  }
+
+  /** Adds so much to the group's log, and nothing to its state but a receipt. */
+  void overwrite(int group, int bytes) {
+    store(group, "one key", bytes);
+  }
+
+  private void store(int group, String key, int bytes) {
+    byte[] body = ("" + bytes).getBytes(UTF_8);
+    Request command = new Request.Command("ballast", key, "store", "" + commands++, body, 0);
     List<Reply> replies = new ArrayList<>();
     primary(group).knock(handler -> handler.submit(group, command, replies::add));
     await("a reply", () -> !replies.isEmpty());

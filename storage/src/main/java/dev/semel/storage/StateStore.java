@@ -6,6 +6,7 @@ import dev.semel.engine.store.Rows;
 import dev.semel.vsr.Checkpoint;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed state of a node's groups. After a crash each group is at one of its checkpoints, no
@@ -33,8 +34,8 @@ public interface StateStore extends AutoCloseable {
   /** Makes every finished write durable, then frees the space of expired buckets. */
   void flush();
 
-  /** The group as it is now, whatever is written later. The group must have a checkpoint. */
-  Snapshot openSnapshot(int group);
+  /** The group as it is now, whatever is written later; null if it has no checkpoint. */
+  @Nullable Snapshot openSnapshot(int group);
 
   /** Starts to replace a group. It stays as it is, and may be written to, until the commit. */
   Install beginInstall(int group);
@@ -61,6 +62,7 @@ public interface StateStore extends AutoCloseable {
 
   /** The receiving end of a {@link Snapshot}. Use it from one thread at a time. */
   interface Install {
+    /** Each bucket's rows must come in key order, as a snapshot gives them. */
     void add(List<Row> rows);
 
     /** Swaps the added rows in for all of the group's rows, atomically and durably. */

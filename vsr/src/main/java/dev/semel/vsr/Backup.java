@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Normal operation at a backup: take the primary's entries, and acknowledge them once durable. */
 final class Backup implements Role {
-  private static final int BEHIND_OPS = 200;
-
   private final Seat seat;
 
   /** This log is known to match the primary's up to here. */
@@ -53,7 +51,7 @@ final class Backup implements Role {
   }
 
   boolean isBehind() {
-    return primaryCommit - seat.log.commit() > BEHIND_OPS;
+    return primaryCommit - seat.log.commit() > ReplicaLog.FAR_BEHIND_OPS;
   }
 
   long heardNanos() {

@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A new primary finds the best log of a majority, and fetches what its own lacks of it. */
+/**
+ * A new primary finds the best log of a majority, and fetches what its own lacks of it. If that is
+ * much, it yields to that log's holder, since wishes go by nodes and cannot know of single logs.
+ */
 final class Candidacy {
   private final Seat seat;
   private final Map<Member, DoViewChange> reports = new LinkedHashMap<>();
@@ -30,6 +33,9 @@ final class Candidacy {
 
   /** This log is known to match the best one up to here. */
   private long fetchedOp;
+
+  /** The holder of the best log no longer has in memory what this one lacks. */
+  private boolean outOfReach;
 
   Candidacy(Seat seat) {
     this.seat = seat;
@@ -57,6 +63,20 @@ final class Candidacy {
     }
   }
 
+  void onTakeSnapshot(Member from) {
+    outOfReach |= best != null && best.getKey().equals(from);
+  }
+
+  /** The holder of the best log, if it could lead much sooner than this replica. */
+  @Nullable Member betterPrimary() {
+    if (best == null) {
+      return null;
+    }
+    boolean farBehind = best.getValue().op() - seat.log.lastOp() > ReplicaLog.FAR_BEHIND_OPS;
+    boolean asFit = seat.looksAtLeast(seat.host.healthOf(seat.self), best.getKey());
+    return outOfReach || (farBehind && asFit) ? best.getKey() : null;
+  }
+
   void proceed() {
     if (best != null && fetchedOp == 0 && seat.now() - chosenNanos > Timeouts.FETCH_NANOS) {
       // The reports of any majority hold all that has committed, so try one without this member.
@@ -73,7 +93,7 @@ final class Candidacy {
               Map.Entry.comparingByValue(
                   comparingLong(DoViewChange::stamp).thenComparingLong(DoViewChange::op)));
     }
-    if (best != null && !isWon() && fetches.take(seat.now())) {
+    if (best != null && !isWon() && betterPrimary() == null && fetches.take(seat.now())) {
       seat.host.send(best.getKey(), new GetEntries(seat.view(), seat.log.end(fetchedOp)));
     }
   }

@@ -3,7 +3,6 @@ package dev.semel.vsr;
 import dev.semel.vsr.Message.Gap;
 import dev.semel.vsr.Message.Prepare;
 import dev.semel.vsr.Message.PrepareOk;
-import dev.semel.vsr.Message.TakeSnapshot;
 import java.util.List;
 
 /** A primary's stream of entries to one backup, and what that backup has confirmed. */
@@ -13,6 +12,9 @@ final class Feed {
 
   /** The backup durably holds the primary's log up to here. */
   private long acknowledgedOp;
+
+  /** Where memory began when the feed did. A backup that has not answered may need all of that. */
+  private final long firstOp;
 
   private long echoedRound;
   private long heardNanos;
@@ -32,6 +34,7 @@ final class Feed {
   Feed(Seat seat, Member backup, long op) {
     this.seat = seat;
     this.backup = backup;
+    firstOp = seat.log.baseOp();
     heardNanos = seat.now();
     resume(op);
   }
@@ -50,6 +53,19 @@ final class Feed {
 
   long heardNanos() {
     return heardNanos;
+  }
+
+  boolean wasHeardWithin(long nanos) {
+    return seat.now() - heardNanos < nanos;
+  }
+
+  /** The backup may still need the entries after this op. */
+  long neededOp() {
+    return Math.max(firstOp, acknowledgedOp);
+  }
+
+  boolean isOutOfReach() {
+    return outOfReach;
   }
 
   /** Whether entries wait that only a full window has held back. */
@@ -74,7 +90,6 @@ final class Feed {
     long commonOp = seat.log.commonOp(gap.end());
     outOfReach = !seat.log.canServeAfter(commonOp);
     if (outOfReach) {
-      seat.host.send(backup, new TakeSnapshot(seat.view()));
       return false;
     }
     resume(commonOp);

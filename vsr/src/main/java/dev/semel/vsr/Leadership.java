@@ -4,9 +4,11 @@ import static dev.semel.vsr.Invariant.check;
 
 import dev.semel.vsr.Message.Gap;
 import dev.semel.vsr.Message.PrepareOk;
+import dev.semel.vsr.Message.TakeSnapshot;
 import dev.semel.vsr.ReplicaHost.Health;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -134,14 +136,24 @@ public final class Leadership implements Role, Term {
         ? replica.equals(seat.self)
         : feed.acknowledgedOp() >= viewStartOp
             && seat.log.canServeAfter(feed.acknowledgedOp())
-            && seat.now() - feed.heardNanos() < Timeouts.CONTACT_NANOS
+            && feed.wasHeardWithin(Timeouts.CONTACT_NANOS)
             && seat.log.bytesAfter(feed.acknowledgedOp())
                 <= seat.settings.windowBytes() / CAUGHT_UP_FRACTION_OF_WINDOW;
   }
 
-  /** The highest op that every backup holds. */
-  public long opHeldByAll() {
-    return feeds.stream().mapToLong(Feed::acknowledgedOp).min().orElse(lastOp());
+  /**
+   * The lowest op from which a backup can still be fed out of memory.
+   *
+   * @param silentToo whether backups that do not answer count
+   */
+  public long oldestNeededOp(boolean silentToo) {
+    return feeds.stream()
+        .filter(feed -> !feed.isOutOfReach())
+        .filter(feed -> silentToo || feed.wasHeardWithin(Timeouts.SILENCE_NANOS))
+        .mapToLong(Feed::neededOp)
+        .filter(seat.log::canServeAfter)
+        .min()
+        .orElse(lastOp());
   }
 
   /** Ends the epoch, giving the leaver's slot to the newcomer. Nothing more may be appended. */
@@ -160,11 +172,9 @@ public final class Leadership implements Role, Term {
     handOverNanos = seat.now() + Timeouts.HAND_OVER_NANOS;
   }
 
-  /** The view to move to now if a hand-over is due; otherwise this view. */
-  long viewAfterHandOver() {
-    return successor != null && (commit() == lastOp() || seat.now() >= handOverNanos)
-        ? seat.members().nextViewLedBy(successor, view)
-        : view;
+  @Override
+  public @Nullable Member successor() {
+    return commit() == lastOp() || seat.now() >= handOverNanos ? successor : null;
   }
 
   void onPrepareOk(Member from, PrepareOk ok) {
@@ -182,6 +192,8 @@ public final class Leadership implements Role, Term {
     Feed feed = feedTo(from);
     if (feed != null && feed.onGap(gap, round + 1)) {
       requestRound();
+    } else if (feed != null && feed.isOutOfReach()) {
+      seat.host.send(from, new TakeSnapshot(view, isNeededForMajority(feed)));
     }
   }
 
@@ -242,6 +254,15 @@ public final class Leadership implements Role, Term {
       round++;
       feeds.forEach(feed -> feed.flush(round));
     }
+  }
+
+  /** Of the members that need a snapshot, only the first few count: the rest have other groups. */
+  private boolean isNeededForMajority(Feed lagging) {
+    return feeds.subList(0, votes.length - 1).stream()
+        .filter(feed -> feed.wasHeardWithin(Timeouts.CONTACT_NANOS))
+        .sorted(Comparator.comparing(Feed::isOutOfReach))
+        .limit(seat.members().majority() - 1)
+        .anyMatch(lagging::equals);
   }
 
   private long silenceNanos() {

@@ -65,8 +65,12 @@ public sealed interface Message {
   /** The answer to {@link GetCommitted}. */
   record Committed(long view, List<Entry> entries) implements Message {}
 
-  /** The entries that the recipient needs are gone; it should take the sender's snapshot. */
-  record TakeSnapshot(long view) implements Message {}
+  /**
+   * The entries that the recipient needs are gone; it should take the sender's snapshot.
+   *
+   * @param urgent the group cannot commit without that replica
+   */
+  record TakeSnapshot(long view, boolean urgent) implements Message {}
 
   /**
    * Where to resume sending to a replica.

@@ -76,7 +76,7 @@ public final class MessageCodec {
           m.members().writeTo(Tag.STANDING.start(out).int64(m.nonce()).bool(m.settled()));
       case GetCommitted m -> Tag.GET_COMMITTED.start(out).varint(m.op());
       case Committed m -> Tag.COMMITTED.start(out).list(m.entries(), Entry::writeTo);
-      case TakeSnapshot _ -> Tag.TAKE_SNAPSHOT.start(out);
+      case TakeSnapshot m -> Tag.TAKE_SNAPSHOT.start(out).bool(m.urgent());
     }
   }
 
@@ -98,7 +98,7 @@ public final class MessageCodec {
       case STANDING -> readStanding(view, in);
       case GET_COMMITTED -> new GetCommitted(view, in.varint());
       case COMMITTED -> new Committed(view, in.list(Entry::readFrom));
-      case TAKE_SNAPSHOT -> new TakeSnapshot(view);
+      case TAKE_SNAPSHOT -> new TakeSnapshot(view, in.bool());
     };
   }
 

@@ -107,7 +107,7 @@ public final class Replica {
       case Standing standing -> onStanding(from, standing);
       case GetCommitted request -> onGetCommitted(from, request);
       case Committed committed -> onCommitted(from, committed);
-      case TakeSnapshot _ -> seat.host.onSnapshotNeeded(from);
+      case TakeSnapshot advice -> onTakeSnapshot(from, advice);
       default -> {
         if (admit(from, message)) {
           onMessageInView(from, message);
@@ -214,7 +214,16 @@ public final class Replica {
         from,
         log.canServeAfter(op)
             ? new Entries(seat.view(), batchAfter(op, log.lastOp()))
-            : new TakeSnapshot(seat.view()));
+            : new TakeSnapshot(seat.view(), !seat.hasViewCommitted()));
+  }
+
+  private void onTakeSnapshot(Member from, TakeSnapshot advice) {
+    seat.host.onSnapshotNeeded(from, advice.urgent());
+    if (advice.view() == seat.view()
+        && role instanceof ViewChange change
+        && change.candidacy() != null) {
+      change.candidacy().onTakeSnapshot(from);
+    }
   }
 
   private void onProbe(Member from, Probe probe) {
@@ -264,7 +273,7 @@ public final class Replica {
           from,
           log.canServeAfter(request.op())
               ? new Committed(seat.view(), batchAfter(request.op(), log.commit()))
-              : new TakeSnapshot(seat.view()));
+              : new TakeSnapshot(seat.view(), !seat.hasViewCommitted()));
     }
   }
 
@@ -295,7 +304,7 @@ public final class Replica {
   /** Makes whatever move the last event has made due. */
   private void advance() {
     followLog();
-    if (failedViews > 0 && log.stampAt(log.commit()) == seat.view()) {
+    if (failedViews > 0 && seat.hasViewCommitted()) {
       failedViews = 0;
     }
     switch (role) {
@@ -309,12 +318,14 @@ public final class Replica {
       case ViewChange change when change.candidacy() != null && change.candidacy().isWon() -> {
         role = new Leadership(seat);
       }
-      case Leadership primary when primary.viewAfterHandOver() > seat.view() -> {
-        enterView(primary.viewAfterHandOver(), "the primary handed over");
-        // Sent before the view is durable here, since a slow disk is one reason to hand over.
-        seat.broadcast(new ViewRose(seat.view()));
-      }
       default -> {}
+    }
+    Member successor = role.successor();
+    if (successor != null) {
+      String reason = role instanceof Leadership ? "the primary handed over" : "its log is better";
+      enterView(seat.members().nextViewLedBy(successor, seat.view()), reason);
+      // Sent before the view is durable here, since a slow disk is one reason to hand over.
+      seat.broadcast(new ViewRose(seat.view()));
     }
     long wanted = wishes.outcome();
     if (wanted > seat.view()) {

@@ -44,8 +44,12 @@ public interface ReplicaHost {
 
   void onTermEnd();
 
-  /** Only a snapshot from {@code source} can bring this replica up to date. */
-  void onSnapshotNeeded(Member source);
+  /**
+   * Only a snapshot from {@code source} can bring this replica up to date.
+   *
+   * @param urgent the group cannot commit without that replica
+   */
+  void onSnapshotNeeded(Member source, boolean urgent);
 
   /** The group has settled on these members and no longer needs this replica's copy. */
   void onRetired(Members members);

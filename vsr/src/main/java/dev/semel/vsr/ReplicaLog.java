@@ -11,6 +11,9 @@ import java.util.List;
  * entry above the checkpoint, and some below for backups that lag.
  */
 public final class ReplicaLog {
+  /** A log that lacks more entries than this, a second of a busy group's, is far behind. */
+  static final int FAR_BEHIND_OPS = 200;
+
   /** What an entry costs in memory beside its body. */
   private static final int ENTRY_OVERHEAD_BYTES = 96;
 
@@ -97,15 +100,19 @@ public final class ReplicaLog {
     return bytesThrough(lastOp()) - bytesThrough(op);
   }
 
-  /**
-   * Lets go of checkpointed entries: all up to {@code unneededOp}, and later ones while they take
-   * more than {@code spareBytes}.
-   */
-  public void trim(long unneededOp, long spareBytes) {
+  /** The last op that has left memory. */
+  public long baseOp() {
+    return baseOp;
+  }
+
+  /** The memory that the checkpointed entries above {@code op} take. */
+  public long spareBytesAfter(long op) {
+    return bytesThrough(checkpoint.op()) - bytesThrough(Math.min(op, checkpoint.op()));
+  }
+
+  /** Lets go of the entries up to {@code unneededOp}, as far as they are checkpointed. */
+  public void forgetThrough(long unneededOp) {
     long op = Math.clamp(unneededOp, baseOp, checkpoint.op());
-    while (bytesThrough(checkpoint.op()) - bytesThrough(op) > spareBytes) {
-      op++;
-    }
     baseStamp = stampAt(op);
     baseBytes = bytesThrough(op);
     packed.dropThrough(op);

@@ -12,4 +12,9 @@ sealed interface Role permits Recovery, ViewChange, Backup, Leadership {
 
   /** Why this view should end, or null if it is doing well. */
   @Nullable String complaint();
+
+  /** The member that this replica, as its view's primary, now gives the group up to. */
+  default @Nullable Member successor() {
+    return null;
+  }
 }

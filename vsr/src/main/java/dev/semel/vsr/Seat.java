@@ -63,6 +63,11 @@ final class Seat {
     return durableTicket >= viewTicket;
   }
 
+  /** Whether an entry of this view is known to have committed. */
+  boolean hasViewCommitted() {
+    return log.stampAt(log.commit()) == view;
+  }
+
   void onDurable(long ticket) {
     durableTicket = ticket;
     log.onDurable(ticket);

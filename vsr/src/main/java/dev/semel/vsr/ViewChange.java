@@ -74,6 +74,11 @@ final class ViewChange implements Role {
     return seat.now() >= deadlineNanos ? "the view change did not finish" : null;
   }
 
+  @Override
+  public @Nullable Member successor() {
+    return candidacy == null ? null : candidacy.betterPrimary();
+  }
+
   private void report() {
     ReplicaLog log = seat.log;
     DoViewChange report =

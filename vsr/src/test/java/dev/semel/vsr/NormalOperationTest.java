@@ -64,9 +64,7 @@ class NormalOperationTest extends Script {
   @Test
   void aBackupBeyondThePrimarysMemoryIsToldToTakeASnapshot() {
     lose(post -> post.to() == e);
-    long op = a.append("x");
-    a.replica.onCheckpoint(new Checkpoint(op, a.term.view(), a.replica.members()));
-    a.replica.log().trim(op, 0);
+    a.forgetThrough(a.append("x"));
     heal();
     runMillis(100);
 

@@ -61,6 +61,12 @@ final class ScriptedNode implements ReplicaHost {
     return op;
   }
 
+  /** Checkpoints, and keeps none of the checkpointed entries in memory. */
+  void forgetThrough(long op) {
+    replica.onCheckpoint(replica.log().checkpointAt(op));
+    replica.log().forgetThrough(op);
+  }
+
   List<String> committed() {
     return decisionsThrough(replica.log().commit());
   }
@@ -148,7 +154,7 @@ final class ScriptedNode implements ReplicaHost {
   }
 
   @Override
-  public void onSnapshotNeeded(Member source) {
+  public void onSnapshotNeeded(Member source, boolean urgent) {
     snapshotSource = source;
   }
 

@@ -91,6 +91,35 @@ class ViewChangeTest extends Script {
   }
 
   @Test
+  void aNewPrimaryThatWouldNeedASnapshotYieldsToTheBestLog() {
+    lose(post -> post.to() == b);
+    long op = a.append("x");
+    runMillis(100);
+    List.of(c, d, e).forEach(node -> node.forgetThrough(op));
+
+    crash(a);
+    heal();
+    runMillis(200);
+
+    assertThat(primary()).isIn(c, d, e);
+  }
+
+  @Test
+  void aNewPrimaryThatLacksManyEntriesYieldsWithoutFetchingThem() {
+    lose(post -> post.to() == b);
+    for (int i = 0; i <= ReplicaLog.FAR_BEHIND_OPS; i++) {
+      a.append("x");
+    }
+
+    crash(a);
+    heal();
+    runMillis(200);
+
+    assertThat(primary()).isIn(c, d, e);
+    assertThat(sentBy(b, GetEntries.class)).isEmpty();
+  }
+
+  @Test
   void aLoneReplicaCannotDeposeAWorkingPrimary() {
     long view = a.term.view();
     cutOff(e);

@@ -23,13 +23,23 @@ public sealed interface SnapshotMessage {
     private static final int ZSTD_LEVEL = 1;
 
     public static Chunk of(long transfer, int index, Checkpoint checkpoint, List<Row> rows) {
+      if (rows.isEmpty()) {
+        return new Chunk(transfer, index, checkpoint, 0, new byte[0]);
+      }
       ByteWriter out = new ByteWriter();
       out.list(rows, (row, item) -> item.bytes(row.key()).bytes(row.value()).varint(row.bucket()));
       return new Chunk(
           transfer, index, checkpoint, out.size(), Zstd.compress(out.toArray(), ZSTD_LEVEL));
     }
 
+    public boolean isLast() {
+      return rowBytes == 0;
+    }
+
     public List<Row> rows() {
+      if (isLast()) {
+        return List.of();
+      }
       if (rowBytes > Network.MAX_FRAME_BYTES) {
         throw new ByteReader.Malformed("a snapshot chunk is too large");
       }

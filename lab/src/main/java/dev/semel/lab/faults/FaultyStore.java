@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The state store, on the same slow or full disk as the log. */
 record FaultyStore(StateStore real, Saboteur saboteur) implements StateStore {
@@ -43,7 +44,7 @@ record FaultyStore(StateStore real, Saboteur saboteur) implements StateStore {
   }
 
   @Override
-  public Snapshot openSnapshot(int group) {
+  public @Nullable Snapshot openSnapshot(int group) {
     return real.openSnapshot(group);
   }
 

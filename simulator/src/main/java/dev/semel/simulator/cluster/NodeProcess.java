@@ -149,6 +149,7 @@ public final class NodeProcess implements HostListener {
         newLoop(),
         newPool(),
         newPool(),
+        newPool(),
         this::send,
         new SharedLog.Ports(
             machine.data().log().open(life), newLoop(), newLoop(), life::nanos, dice),

@@ -149,12 +149,9 @@ public final class FakeStore {
     }
 
     @Override
-    public Snapshot openSnapshot(int group) {
+    public @Nullable Snapshot openSnapshot(int group) {
       Version latest = versions(group).latest();
-      if (latest == null) {
-        throw new IllegalStateException("group " + group + " has no checkpoint");
-      }
-      return new Reader(latest);
+      return latest == null ? null : new Reader(latest);
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * visible, all at once.
  *
  * @param generation starts the group's keys in RocksDB; an install takes a new one, never reused
- * @param checkpoint null while an install is under way
+ * @param checkpoint null only before a new group's first write
  * @param tables those that have not expired, latest bucket first, so the permanent one is last
  * @param runs the writes that RocksDB does not have yet, oldest first; they hide the tables
  */

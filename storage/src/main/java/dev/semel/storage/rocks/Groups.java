@@ -1,39 +1,39 @@
 package dev.semel.storage.rocks;
 
 import dev.semel.vsr.Checkpoint;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
-/** The current state of every group and install. No method here touches the disk. */
+/** The current state of every group. No method here touches the disk. */
 final class Groups {
   /**
    * Everything at one instant, to be flushed.
    *
-   * @param states the catalog's groups, and the installs under way
    * @param changed whether anything has changed since the last cut
    */
-  record Cut(Catalog catalog, List<GroupState> states, boolean changed) {}
+  record Cut(Catalog catalog, boolean changed) {
+    Collection<GroupState> states() {
+      return catalog.groups().values();
+    }
+  }
 
   private final Database database;
   private final Map<Integer, GroupRows> rows = new ConcurrentHashMap<>();
 
-  /** By generation. */
-  private final Map<Integer, GroupState> installs = new HashMap<>();
-
   private long flush;
   private int nextGeneration;
+  private int flushedNextGeneration;
   private boolean changed;
 
   Groups(Database database, Catalog catalog) {
     this.database = database;
     this.flush = catalog.flush();
     this.nextGeneration = catalog.nextGeneration();
+    flushedNextGeneration = nextGeneration;
     catalog.groups().forEach((group, state) -> rows(group).publish(state));
   }
 
@@ -59,31 +59,23 @@ final class Groups {
     changed = true;
   }
 
-  /** Returns the install's generation. */
-  synchronized int beginInstall() {
-    int generation = nextGeneration++;
-    installs.put(generation, GroupState.empty(generation));
-    return generation;
-  }
-
-  synchronized void addToInstall(int generation, Run run) {
-    installs.put(generation, install(generation).plus(run, 0));
+  synchronized void replace(int group, GroupState state) {
+    rows(group).publish(state);
     changed = true;
   }
 
-  synchronized void commitInstall(int generation, int group, Checkpoint checkpoint) {
-    rows(group).publish(install(generation).at(checkpoint));
-    installs.remove(generation);
+  synchronized int takeGeneration() {
     changed = true;
+    return nextGeneration++;
   }
 
-  synchronized void abortInstall(int generation) {
-    installs.remove(generation);
+  synchronized boolean isTakenDurably(int generation) {
+    return generation < flushedNextGeneration;
   }
 
   synchronized Cut cut() {
     flush += changed ? 1 : 0;
-    Cut cut = new Cut(new Catalog(flush, nextGeneration, states()), all(), changed);
+    Cut cut = new Cut(new Catalog(flush, nextGeneration, states()), changed);
     changed = false;
     return cut;
   }
@@ -93,24 +85,14 @@ final class Groups {
     Set<Run> flushed =
         cut.states().stream().flatMap(state -> state.runs().stream()).collect(Collectors.toSet());
     states().forEach((group, state) -> rows(group).publish(state.without(flushed)));
-    installs.replaceAll((_, state) -> state.without(flushed));
+    flushedNextGeneration = cut.catalog().nextGeneration();
   }
 
   synchronized long unflushedBytes() {
-    return all().stream().mapToLong(GroupState::heapBytes).sum();
+    return states().values().stream().mapToLong(GroupState::heapBytes).sum();
   }
 
   void close() {
     rows.values().forEach(GroupRows::close);
-  }
-
-  private List<GroupState> all() {
-    List<GroupState> all = new ArrayList<>(states().values());
-    all.addAll(installs.values());
-    return all;
-  }
-
-  private GroupState install(int generation) {
-    return Objects.requireNonNull(installs.get(generation), "the install has ended");
   }
 }

@@ -30,6 +30,12 @@ public final class RocksStore implements StateStore {
   /** A write that takes the unflushed changes past this much heap flushes them itself. */
   private static final long MAX_UNFLUSHED_BYTES = 384 << 20;
 
+  private static final String INCOMING = "incoming";
+
+  private interface DiskWork {
+    void run() throws IOException, RocksDBException;
+  }
+
   private final Path folder;
   private final Database database;
   private final Staging staging;
@@ -37,6 +43,7 @@ public final class RocksStore implements StateStore {
   private final Janitor janitor;
   private final Scrubber scrubber;
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
+  private final Set<Incoming> installs = ConcurrentHashMap.newKeySet();
 
   private volatile long bytesOnDisk;
   private volatile boolean closed;
@@ -75,6 +82,7 @@ public final class RocksStore implements StateStore {
     }
     Folders.create(rocks);
     Folders.create(folder.resolve("staged"));
+    Incoming.clear(folder.resolve(INCOMING));
     Database database = null;
     try {
       database = Database.open(rocks, catalog.flush() == 0);
@@ -149,10 +157,10 @@ public final class RocksStore implements StateStore {
   }
 
   @Override
-  public synchronized Snapshot openSnapshot(int group) {
+  public synchronized @Nullable Snapshot openSnapshot(int group) {
     GroupState flushed = flushCut().catalog().groups().get(group);
     if (flushed == null) {
-      throw new IllegalArgumentException("group " + group + " has no checkpoint");
+      return null;
     }
     RocksSnapshot snapshot = new RocksSnapshot(flushed, database, snapshots::remove);
     snapshots.add(snapshot);
@@ -162,25 +170,25 @@ public final class RocksStore implements StateStore {
   @Override
   public Install beginInstall(int group) {
     checkUsable();
-    int generation = groups.beginInstall();
+    Incoming incoming = new Incoming(folder.resolve(INCOMING), groups.takeGeneration(), database);
+    installs.add(incoming);
     return new Install() {
       @Override
       public void add(List<Row> rows) {
-        checkUsable();
-        groups.addToInstall(generation, new Run(rows.stream().map(RocksStore::put).toList()));
-        flushIfFull();
+        change(() -> incoming.add(rows));
       }
 
       @Override
       public void commit(Checkpoint checkpoint) {
-        checkUsable();
-        groups.commitInstall(generation, group, checkpoint);
-        flush();
+        change(incoming::finish);
+        installs.remove(incoming);
+        install(group, incoming, checkpoint);
       }
 
       @Override
       public void abort() {
-        groups.abortInstall(generation);
+        change(incoming::discard);
+        installs.remove(incoming);
       }
     };
   }
@@ -206,6 +214,7 @@ public final class RocksStore implements StateStore {
       scrubber.close();
       janitor.close();
       snapshots.forEach(RocksSnapshot::close);
+      installs.forEach(Incoming::close);
       database.close();
     }
   }
@@ -221,18 +230,34 @@ public final class RocksStore implements StateStore {
     }
   }
 
+  /** The files are garbage in RocksDB until the last flush names their generation. */
+  private synchronized void install(int group, Incoming incoming, Checkpoint checkpoint) {
+    if (!groups.isTakenDurably(incoming.generation())) {
+      flush(); // Or a crash could give the generation, with that garbage, to another group.
+    }
+    change(() -> groups.replace(group, incoming.ingest(checkpoint)));
+    flush();
+  }
+
   private synchronized Groups.Cut flushCut() {
+    Groups.Cut cut = groups.cut();
+    change(
+        () -> {
+          if (cut.changed()) {
+            staging.stage(cut.catalog().flush(), cut.states());
+            cut.catalog().write(folder);
+            staging.ingest(cut.catalog().flush());
+            groups.onFlushed(cut);
+          }
+          tidy(cut);
+        });
+    return cut;
+  }
+
+  private void change(DiskWork work) {
     checkUsable();
     try {
-      Groups.Cut cut = groups.cut();
-      if (cut.changed()) {
-        staging.stage(cut.catalog().flush(), cut.states());
-        cut.catalog().write(folder);
-        staging.ingest(cut.catalog().flush());
-        groups.onFlushed(cut);
-      }
-      tidy(cut);
-      return cut;
+      work.run();
     } catch (RocksDBException cause) {
       throw fail(Database.translate(cause));
     } catch (IOException cause) {
@@ -242,7 +267,7 @@ public final class RocksStore implements StateStore {
 
   private synchronized void tidy(Groups.Cut cut) throws RocksDBException {
     janitor.tidy(cut.states());
-    long bytes = 0;
+    long bytes = installs.stream().mapToLong(Incoming::bytes).sum();
     for (Family family : database.families()) {
       bytes += family.bytes();
     }
@@ -266,10 +291,6 @@ public final class RocksStore implements StateStore {
     if (closed) {
       throw new IllegalStateException("the state store is closed");
     }
-  }
-
-  private static Change put(Row row) {
-    return new Change(row.key(), row.value(), row.bucket(), Change.NOTHING);
   }
 
   private static Checkpoint checkpointOf(GroupState state) {

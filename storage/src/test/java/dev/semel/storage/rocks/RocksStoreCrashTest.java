@@ -3,6 +3,7 @@ package dev.semel.storage.rocks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.storage.StateStore;
 import java.io.BufferedReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,15 @@ class RocksStoreCrashTest {
 
   @Test
   void aKilledProcessKeepsWhatItFlushed() throws Exception {
+    killAgainAndAgain(Writer.class);
+  }
+
+  @Test
+  void aKilledProcessKeepsASnapshotWholeOrNotAtAll() throws Exception {
+    killAgainAndAgain(Installer.class);
+  }
+
+  private void killAgainAndAgain(Class<?> program) throws Exception {
     Random random = new Random(SEED);
     Path data = folder.resolve("data");
     for (int life = 0; life < 8; life++) {
@@ -46,7 +56,7 @@ class RocksStoreCrashTest {
                   "-Djava.io.tmpdir=" + folder,
                   "-cp",
                   System.getProperty("java.class.path"),
-                  Writer.class.getName(),
+                  program.getName(),
                   data.toString())
               .redirectErrorStream(true)
               .start();
@@ -80,6 +90,22 @@ class RocksStoreCrashTest {
         model.writeNext(store, 0);
         store.flush();
         System.out.println(model.op());
+      }
+    }
+  }
+
+  /** Installs ever later snapshots, and prints the op of each. */
+  static final class Installer {
+    private Installer() {}
+
+    static void main(String[] args) throws Exception {
+      RocksStore store = RocksStore.open(Path.of(args[0]));
+      long op = store.checkpoints().isEmpty() ? 0 : store.checkpoints().get(0).op();
+      while (!System.out.checkError()) {
+        StateStore.Install install = store.beginInstall(0);
+        install.add(Model.at(SEED, ++op).rows());
+        install.commit(Model.checkpoint(op));
+        System.out.println(op);
       }
     }
   }

@@ -77,10 +77,10 @@ class RocksStorePropertyTest {
     Model source = Model.at(random.nextLong(), random.nextInt(5, 30));
     List<Row> rows = source.rows();
     StateStore.Install install = store.beginInstall(group);
-    install.add(rows.subList(rows.size() / 2, rows.size()));
+    install.add(rows.subList(0, rows.size() / 2));
     models[group].writeNext(store, group);
     store.flush();
-    install.add(rows.subList(0, rows.size() / 2));
+    install.add(rows.subList(rows.size() / 2, rows.size()));
     models[group].check(store, group);
     if (random.nextInt(3) == 0) {
       install.abort();

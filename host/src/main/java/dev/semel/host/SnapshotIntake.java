@@ -1,0 +1,61 @@
+package dev.semel.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.LongSupplier;
+
+/** Limits how many snapshots a node takes at once, and how fast they come. Thread-safe. */
+final class SnapshotIntake {
+  private static final int SLOTS = 4;
+
+  /** A group that lacks no copy is only moving, and gets this fraction of the rate. */
+  private static final int MOVE_FRACTION_OF_RATE = 4;
+
+  /** A primary repeats its advice to take a snapshot several times within this. */
+  private static final long URGENCY_NANOS = MILLISECONDS.toNanos(300);
+
+  /** Takers look at the time only every tick, and may make up for that. */
+  private static final long CREDIT_NANOS = 2 * Context.TICK_NANOS;
+
+  private final long bytesPerSecond;
+  private final LongSupplier nanoTime;
+  private int transfers;
+  private long urgentUntilNanos;
+
+  /** By then the rate has allowed for every chunk that has come. */
+  private long paidNanos;
+
+  SnapshotIntake(long bytesPerSecond, LongSupplier nanoTime) {
+    this.bytesPerSecond = bytesPerSecond;
+    this.nanoTime = nanoTime;
+    urgentUntilNanos = nanoTime.getAsLong();
+    paidNanos = urgentUntilNanos;
+  }
+
+  /** Takes a slot if one is free, and no urgent snapshot is waiting for it. */
+  synchronized boolean tryBegin(boolean urgent) {
+    long now = nanoTime.getAsLong();
+    if (transfers < SLOTS && (urgent || now - urgentUntilNanos >= 0)) {
+      transfers++;
+      return true;
+    }
+    if (urgent) {
+      urgentUntilNanos = now + URGENCY_NANOS;
+    }
+    return false;
+  }
+
+  synchronized void end() {
+    transfers--;
+  }
+
+  /** Counts a chunk that has come, and returns how long its taker is to wait before the next. */
+  synchronized long pauseNanosAfter(int bytes, boolean repair) {
+    long now = nanoTime.getAsLong();
+    long costNanos = SECONDS.toNanos(bytes) / bytesPerSecond * (repair ? 1 : MOVE_FRACTION_OF_RATE);
+    long pauseNanos = Math.max(paidNanos - now, -CREDIT_NANOS) + costNanos;
+    paidNanos = now + pauseNanos;
+    return pauseNanos;
+  }
+}
