@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 /** What load to offer. The defaults are the reference workload. */
 public final class Workload {
-  private static final int ORDERS_A_SHOPPER = 40_000;
+  private static final int ORDERS_A_SHOPPER = 30_000;
 
   @Option(names = "--rate", paramLabel = "N", description = "Orders a second (${DEFAULT-VALUE}).")
   public int rate = 1000;

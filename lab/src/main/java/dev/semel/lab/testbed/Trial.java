@@ -25,15 +25,6 @@ import java.util.stream.Stream;
 
 /** One run on a fresh {@link Testbed}: a load process, the audit, and a script beside them. */
 public final class Trial {
-  /** A collector's pause in the load would be measured as the cluster's. */
-  private static final List<String> LOAD_OPTIONS =
-      List.of(
-          "-XX:+UseZGC",
-          "-Xms2g",
-          "-XX:+AlwaysPreTouch",
-          "-XX:ConcGCThreads=2",
-          "-XX:+ExitOnOutOfMemoryError");
-
   /** Runs on its own thread from the start of the warm-up. If it throws, the trial does. */
   public interface Script {
     Script NOTHING = _ -> {};
@@ -106,7 +97,9 @@ public final class Trial {
     if (bed.certificates() != null) {
       arguments.add("--certs=" + bed.certificates());
     }
-    JavaProcess process = bed.startProcess("load", LOAD_OPTIONS, LoadCommand.class, arguments);
+    // The load runs as a node does: its pauses and page faults would be measured as the cluster's.
+    JavaProcess process =
+        bed.startProcess("load", JavaProcess.NODE_OPTIONS, LoadCommand.class, arguments);
     Source load = new Source(URI.create("http://" + address));
     Services.await(process, load);
     return load;
