@@ -144,7 +144,7 @@ final class BadDisks {
         victim,
         nanos,
         old -> {
-          stage.part(three, stage.dice.millis(2_000, 4_000));
+          stage.split(three, stage.dice.millis(2_000, 4_000));
           rollBack(victim, old);
         });
   }

@@ -97,12 +97,12 @@ record MachineFaults(Stage stage) {
     List<Machine> three = stage.around(victim, 3);
     List<Machine> turncoats = three.subList(1, 3).stream().filter(stage::mayHarm).toList();
     long nanos = stage.dice.millis(300, 1_000);
-    stage.part(List.of(victim), nanos);
+    stage.split(List.of(victim), nanos);
     turncoats.forEach(machine -> machine.drive().stall(nanos));
     stage.after(
         nanos - 1,
         () -> {
-          stage.part(three, stage.dice.millis(1_000, 3_000));
+          stage.split(three, stage.dice.millis(1_000, 3_000));
           turncoats.forEach(machine -> stop(machine, Machine::cutPower));
         });
   }

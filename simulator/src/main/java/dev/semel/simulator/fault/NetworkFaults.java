@@ -32,7 +32,7 @@ record NetworkFaults(Stage stage) {
     if (stage.cluster.shape().groupSize() == 5) {
       stage.history.record(new Event.Isolated(victim.node(), stage.world.now() + nanos));
     }
-    stage.part(List.of(victim), nanos);
+    stage.split(List.of(victim), nanos);
     // Late answers from before would rightly make it believe that it still has a majority.
     stage.after(nanos, stage.cluster.network().sever(stage.between(List.of(victim))));
   }

@@ -67,8 +67,8 @@ final class Stage {
     return !spared.contains(machine) && !machine.isDestroyed();
   }
 
-  /** Parts these machines from the rest for a while. */
-  void part(List<Machine> side, long nanos) {
+  /** Splits these machines from the rest for a while. */
+  void split(List<Machine> side, long nanos) {
     after(nanos, cluster.network().add(Hazard.cut(between(side))));
   }
 

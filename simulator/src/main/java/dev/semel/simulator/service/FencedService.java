@@ -64,7 +64,7 @@ final class FencedService implements Service {
       Channel channel, EffectCall call, byte[] body, Consumer<Result.OfSend> reply) {
     EffectId id = new EffectId(source(channel), call.id().sequence());
     Call effect = Call.Effect.of(id, channel.view(), channel.store(), body);
-    Consumer<Answer> answer = replying(channel, Result.OfSend.class, reply);
+    Consumer<Answer> answer = replying(channel, effect, Result.OfSend.class, reply);
     if (provider == Provider.COURIER) {
       receiver.reserve(effect, reservation -> act(call, reservation), answer);
     } else if (receiver.transact(effect, this::decide, answer) instanceof Answer.Accepted taken) {
@@ -79,11 +79,7 @@ final class FencedService implements Service {
   void onTaken(Channel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> reply) {
     int page = Math.min(limit, world.dice().oneOf(1, 3, limit));
     Call call = new Call.Taken(source(channel), channel.view(), channel.store(), after, upTo, page);
-    long arrivedNanos = world.now();
-    receiver.transact(
-        call,
-        this::decide,
-        answer -> reply.accept((Result.OfTaken) translate(channel, arrivedNanos, answer, upTo)));
+    control(channel, call, Result.OfTaken.class, reply);
   }
 
   void onClosed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> reply) {
@@ -95,12 +91,13 @@ final class FencedService implements Service {
   }
 
   private <R> void control(Channel channel, Call call, Class<R> type, Consumer<R> reply) {
-    receiver.transact(call, this::decide, replying(channel, type, reply));
+    receiver.transact(call, this::decide, replying(channel, call, type, reply));
   }
 
-  private <R> Consumer<Answer> replying(Channel channel, Class<R> type, Consumer<R> reply) {
+  private <R> Consumer<Answer> replying(
+      Channel channel, Call call, Class<R> type, Consumer<R> reply) {
     long arrivedNanos = world.now();
-    return answer -> reply.accept(type.cast(translate(channel, arrivedNanos, answer, 0)));
+    return answer -> reply.accept(type.cast(translate(channel, call, arrivedNanos, answer)));
   }
 
   private Outcome decide() {
@@ -133,7 +130,7 @@ final class FencedService implements Service {
   }
 
   /** What the node's HTTP sender would make of the answer. */
-  private Result translate(Channel channel, long arrivedNanos, Answer answer, long askedUpTo) {
+  private Result translate(Channel channel, Call call, long arrivedNanos, Answer answer) {
     if (!(answer instanceof Answer.StaleView) && answer != Answer.Refusal.WRONG_STORE) {
       history.record(new Event.Admitted(provider, channel.group(), channel.view(), arrivedNanos));
     }
@@ -146,7 +143,9 @@ final class FencedService implements Service {
           counted(Rare.STALE_VIEW_REJECTED, new Result.StaleView(fence));
       case Answer.Position(String store, long highest) -> new Result.Fenced(store, highest);
       case Answer.Page(List<Answer.Page.Item> items, long through) ->
-          new Result.Page(items.stream().map(FencedService::taken).toList(), through < askedUpTo);
+          new Result.Page(
+              items.stream().map(FencedService::taken).toList(),
+              through < ((Call.Taken) call).through());
       case Answer.Refusal.IN_PROGRESS ->
           counted(Rare.CALL_FOUND_IN_PROGRESS, new Result.InProgress());
       case Answer.Refusal.CLOSED -> new Result.Closed();

@@ -39,7 +39,7 @@ public final class FakeNetwork {
     }
   }
 
-  private record Track(int from, int to, int track) {}
+  private record Connection(int from, int to, int track) {}
 
   private final World world;
   private final long usualDelayNanos;
@@ -47,7 +47,7 @@ public final class FakeNetwork {
   private final List<Hazard> hazards = new ArrayList<>();
   private final List<Route> severed = new ArrayList<>();
   private final List<Route> shields = new ArrayList<>();
-  private final Map<Track, long[]> busyUntilNanos = new HashMap<>();
+  private final Map<Connection, Long> busyUntilNanos = new HashMap<>();
 
   public FakeNetwork(World world, long usualDelayNanos, Endpoints endpoints) {
     this.world = world;
@@ -70,9 +70,7 @@ public final class FakeNetwork {
   /** Exempts a route from every hazard, and returns what ends that. */
   public Runnable shield(Route route) {
     shields.add(route);
-    busyUntilNanos
-        .keySet()
-        .removeIf(track -> route.includes(track.from(), track.to(), track.track()));
+    busyUntilNanos.keySet().removeIf(it -> route.includes(it.from(), it.to(), it.track()));
     return () -> shields.remove(route);
   }
 
@@ -128,8 +126,8 @@ public final class FakeNetwork {
         case DUPLICATE -> world.after(delayNanos + extraNanos, arrival);
       }
     }
-    long[] busyUntil = busyUntilNanos.computeIfAbsent(new Track(from, to, track), _ -> new long[1]);
-    busyUntil[0] = Math.max(busyUntil[0], now + delayNanos);
-    world.after(busyUntil[0] - now, arrival);
+    long dueNanos =
+        busyUntilNanos.merge(new Connection(from, to, track), now + delayNanos, Math::max);
+    world.after(dueNanos - now, arrival);
   }
 }
