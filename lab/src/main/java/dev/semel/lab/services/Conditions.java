@@ -15,9 +15,7 @@ import java.util.random.RandomGenerator;
  * @param lostRate calls that are accepted and never answered
  * @param refusalRate orders whose card is declined, stock sold out, or courier or ticket refused
  * @param stuckRate effects that get 503 on every attempt
- * @param callsPerSecond calls beyond this rate get 429; 0 for no limit
  * @param holdReplies whether effects are accepted with their replies kept back until this is unset
- * @param holdGroup the only group whose replies are kept back, or {@link #ALL_GROUPS}
  */
 public record Conditions(
     double medianMillis,
@@ -26,11 +24,8 @@ public record Conditions(
     double lostRate,
     double refusalRate,
     double stuckRate,
-    int callsPerSecond,
     Outage outage,
-    boolean holdReplies,
-    int holdGroup) {
-  public static final int ALL_GROUPS = -1;
+    boolean holdReplies) {
 
   /** The ways in which a service can be out of order. */
   public enum Outage {
@@ -57,19 +52,18 @@ public record Conditions(
         throw new IllegalArgumentException("a rate is from 0 to 1, not " + rate);
       }
     }
-    if (callsPerSecond < 0 || holdGroup < ALL_GROUPS || outage == null) {
-      throw new IllegalArgumentException("needs callsPerSecond >= 0, holdGroup >= -1, an outage");
+    if (outage == null) {
+      throw new IllegalArgumentException("needs an outage");
     }
   }
 
   static Conditions reference(double medianMillis, double p99Millis) {
-    return new Conditions(
-        medianMillis, p99Millis, 0.001, 0.0002, 0, 0, 0, Outage.NONE, false, ALL_GROUPS);
+    return new Conditions(medianMillis, p99Millis, 0.001, 0.0002, 0, 0, Outage.NONE, false);
   }
 
   /** No delay and no faults. Cards are still declined. */
   public Conditions instant() {
-    return new Conditions(0, 0, 0, 0, refusalRate, 0, 0, Outage.NONE, false, ALL_GROUPS);
+    return new Conditions(0, 0, 0, 0, refusalRate, 0, Outage.NONE, false);
   }
 
   /** These conditions, with the fields of a JSON object put in place of their own. */
@@ -91,10 +85,6 @@ public record Conditions(
     double delay =
         medianMillis * Math.pow(p99Millis / medianMillis, random.nextGaussian() / NORMAL_P99);
     return (int) Math.min(Math.round(delay), MAX_DELAY_MILLIS);
-  }
-
-  boolean holds(int group) {
-    return holdReplies && (holdGroup == ALL_GROUPS || holdGroup == group);
   }
 
   /** Picks the same effects at every attempt. */

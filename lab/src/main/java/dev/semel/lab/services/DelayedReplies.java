@@ -4,7 +4,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +20,10 @@ final class DelayedReplies {
   private static final int MAX_HELD = 1_000_000;
 
   private final EventLoop loop;
-  private final Supplier<Conditions> conditions;
+  private final BooleanSupplier onHold;
   private final List<@Nullable List<PendingReply>> wheel = new ArrayList<>();
   private final List<PendingReply> held = new ArrayList<>();
   private final long startNanos = System.nanoTime();
-
-  /** The conditions under which everything in {@link #held} was last found to be held. */
-  private Conditions holding;
 
   /** The first tick whose replies have not left. */
   private long nextTick;
@@ -35,10 +32,9 @@ final class DelayedReplies {
   private boolean ticking;
   private volatile int heldCount;
 
-  DelayedReplies(EventLoop loop, Supplier<Conditions> conditions) {
+  DelayedReplies(EventLoop loop, BooleanSupplier onHold) {
     this.loop = loop;
-    this.conditions = conditions;
-    this.holding = conditions.get();
+    this.onHold = onHold;
     for (int slot = 0; slot < SLOTS; slot++) {
       wheel.add(null);
     }
@@ -58,11 +54,9 @@ final class DelayedReplies {
     return heldCount;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Any change of conditions makes a new object.
   private void tick() {
-    Conditions now = conditions.get();
-    if (now != holding) {
-      holding = now;
+    boolean holding = onHold.getAsBoolean();
+    if (!holding) {
       held.forEach(reply -> addAt(nextTick, reply));
       held.clear();
     }
@@ -70,7 +64,7 @@ final class DelayedReplies {
       List<PendingReply> due = wheel.set((int) (nextTick % SLOTS), null);
       if (due != null) {
         waiting -= due.size();
-        due.forEach(reply -> send(reply, end));
+        due.forEach(reply -> send(reply, holding, end));
       }
     }
     heldCount = held.size();
@@ -81,8 +75,8 @@ final class DelayedReplies {
     }
   }
 
-  private void send(PendingReply reply, long retryTick) {
-    if (holding.holds(reply.group())) {
+  private void send(PendingReply reply, boolean holding, long retryTick) {
+    if (holding) {
       if (held.size() < MAX_HELD) {
         held.add(reply);
       }

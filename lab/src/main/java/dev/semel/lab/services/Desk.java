@@ -56,7 +56,6 @@ final class Desk implements HttpHandler {
   private final Receiver receiver;
   private final TakeOvers takeOvers;
   private final SplittableRandom seeds;
-  private final RateLimit rateLimit = new RateLimit();
   private final Map<EventLoop, Clerk> clerks = new ConcurrentHashMap<>();
   private volatile Conditions conditions;
 
@@ -125,7 +124,7 @@ final class Desk implements HttpHandler {
   private void onEffect(
       Call.Effect call, Job job, long arrivedMicros, Conditions now, Responder responder) {
     Clerk clerk = clerk(responder.loop());
-    HttpResponse fault = fault(call, arrivedMicros, now, clerk.random());
+    HttpResponse fault = fault(call, now, clerk.random());
     if (fault != null) {
       synchronized (ledger) {
         ledger.add(new Arrival(call, job, arrivedMicros, 0).line(LedgerRecord.Answer.UNAVAILABLE));
@@ -134,7 +133,7 @@ final class Desk implements HttpHandler {
       return;
     }
     Arrival arrival = new Arrival(call, job, arrivedMicros, now.drawDelayMillis(clerk.random()));
-    PendingReply reply = new PendingReply(call.source().group(), responder);
+    PendingReply reply = new PendingReply(responder);
     Answer answer = decide(arrival, now, reply);
     boolean lost =
         answer instanceof Answer.Accepted && clerk.random().nextDouble() < now.lostRate();
@@ -145,10 +144,8 @@ final class Desk implements HttpHandler {
   }
 
   /** The response with which the conditions turn this call away, if they do. */
-  private @Nullable HttpResponse fault(
-      Call.Effect call, long arrivedMicros, Conditions now, SplittableRandom random) {
-    if (now.outage() == Outage.THROTTLED
-        || (now.callsPerSecond() > 0 && !rateLimit.admits(now.callsPerSecond(), arrivedMicros))) {
+  private @Nullable HttpResponse fault(Call.Effect call, Conditions now, SplittableRandom random) {
+    if (now.outage() == Outage.THROTTLED) {
       return THROTTLED;
     }
     boolean fails =
@@ -193,6 +190,6 @@ final class Desk implements HttpHandler {
   }
 
   private synchronized Clerk newClerk(EventLoop loop) {
-    return new Clerk(seeds.split(), new DelayedReplies(loop, () -> conditions));
+    return new Clerk(seeds.split(), new DelayedReplies(loop, () -> conditions.holdReplies()));
   }
 }

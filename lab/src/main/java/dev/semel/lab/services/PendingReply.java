@@ -20,13 +20,11 @@ final class PendingReply implements Consumer<Answer> {
   /** Header names and results, in the form that HTTP/2 sends only once a connection. */
   private static final Map<String, AsciiString> CONSTANTS = new ConcurrentHashMap<>();
 
-  private final int group;
   private final Responder responder;
   private @Nullable HttpResponse response;
   private volatile boolean durable;
 
-  PendingReply(int group, Responder responder) {
-    this.group = group;
+  PendingReply(Responder responder) {
     this.responder = responder;
   }
 
@@ -37,10 +35,6 @@ final class PendingReply implements Consumer<Answer> {
   @Override
   public void accept(Answer answer) {
     durable = true;
-  }
-
-  int group() {
-    return group;
   }
 
   /** Sends the reply, unless it is not ready yet. */

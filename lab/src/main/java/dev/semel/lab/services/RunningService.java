@@ -68,17 +68,12 @@ public final class RunningService implements AutoCloseable {
         "/v1/conditions",
         request -> {
           String changes = new String(request.getRequestBody().readAllBytes(), UTF_8);
-          return JSON.writeValueAsBytes(changeConditions(changes.isBlank() ? "{}" : changes));
+          return JSON.writeValueAsBytes(desk.changeConditions(changes.isBlank() ? "{}" : changes));
         });
   }
 
   public InetSocketAddress address() {
     return server.address();
-  }
-
-  /** Changes the fields of {@link Conditions} that the JSON object has. */
-  public Conditions changeConditions(String json) {
-    return desk.changeConditions(json);
   }
 
   public Counters counters() {

@@ -46,14 +46,6 @@ class ConditionsTest {
     assertThat(job.outcome(Service.STOCK.referenceConditions()).status()).isEqualTo(409);
   }
 
-  @Test
-  void theRateLimitAdmitsItsRate() {
-    RateLimit limit = new RateLimit();
-    long admitted =
-        IntStream.range(0, 10_000).filter(millis -> limit.admits(100, millis * 1000L)).count();
-    assertThat(admitted).isBetween(990L, 1010L);
-  }
-
   private long refusals(Action action, Conditions conditions) {
     return IntStream.rangeClosed(1, 100_000)
         .filter(order -> new Job(action, order, 0, 0, false).outcome(conditions).status() != 200)

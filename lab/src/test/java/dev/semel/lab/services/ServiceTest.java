@@ -150,7 +150,7 @@ class ServiceTest {
 
   @Test
   void heldRepliesAreAcceptedListedAndSentWhenTheHoldEnds() throws Exception {
-    change("{\"holdReplies\":true,\"holdGroup\":7}");
+    change("{\"holdReplies\":true}");
     CompletableFuture<HttpResponse> held = charge(1, 1, "tok");
     while (json(get("/v1/counters")).path("held").intValue() == 0) {
       Thread.sleep(10);
