@@ -36,14 +36,14 @@ final class OpenDisk implements Closeable {
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
   OpenDisk(DataFolder folder, Ports ports) throws DamagedDisk, IOException {
-    store = ports.store(RocksStore.open(folder.store()), folder.store());
+    store = ports.store(RocksStore.open(folder.store()));
     files = new FileDisk(folder.log());
     log =
         new SharedLog.Ports(
-            ports.disk(files, folder.log()),
+            ports.disk(files),
             pool("log-writer", 1, Thread.NORM_PRIORITY),
             pool("log-keeper", 1, Thread.NORM_PRIORITY),
-            ports::nanos,
+            System::nanoTime,
             new SecureRandom());
   }
 

@@ -4,7 +4,6 @@ import dev.semel.engine.port.Sender;
 import dev.semel.host.port.Network;
 import dev.semel.storage.Disk;
 import dev.semel.storage.StateStore;
-import java.nio.file.Path;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
@@ -15,13 +14,13 @@ import java.util.concurrent.ScheduledExecutorService;
 public interface Ports {
   Ports REAL = new Ports() {};
 
-  /** The shared log's files, which lie in {@code folder}. Called again for a new disk identity. */
-  default Disk disk(Disk real, Path folder) {
+  /** The shared log's files. Called again for a new disk identity. */
+  default Disk disk(Disk real) {
     return real;
   }
 
-  /** The state store, which lies in {@code folder}. Called again for a new disk identity. */
-  default StateStore store(StateStore real, Path folder) {
+  /** The state store. Called again for a new disk identity. */
+  default StateStore store(StateStore real) {
     return real;
   }
 
@@ -38,10 +37,6 @@ public interface Ports {
   /** Whether probes of a destination count as answered. */
   default boolean reaches(String destination, boolean really) {
     return really;
-  }
-
-  default long nanos() {
-    return System.nanoTime();
   }
 
   default long wallMillis() {

@@ -64,8 +64,7 @@ public final class Chaos {
       report.notes().putAll(claims.notes());
       report.notes().put("passed", outcome.passed());
       if (!outcome.passed() && report.audit().clean()) {
-        bed.keepFolder();
-        out.println("Data and logs are kept in " + bed.folder());
+        bed.keepFolder(out);
       }
       return outcome;
     }
@@ -97,12 +96,10 @@ public final class Chaos {
   }
 
   private static Setup setup(ChaosOptions options) {
-    Setup setup = new Setup();
+    Setup setup = options.brief ? Setup.small() : new Setup();
     setup.folder = options.folder;
     setup.syncDelay = Duration.ofMillis(2);
-    setup.light = options.brief;
     if (options.brief) {
-      setup.settings.add("loops = 1");
       setup.destinationSettings.add("timeout = \"3s\"");
     }
     return setup;

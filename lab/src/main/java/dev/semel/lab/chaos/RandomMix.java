@@ -134,14 +134,14 @@ final class RandomMix implements Scenario {
         nodes.afflict(nodes.all(), (_, faults) -> faults.losesFences = true);
         nodes.kill(node);
       }
-      case OUTAGE, SERVICE_CRASH, HELD_REPLIES -> strike(drill, fault, service);
+      case OUTAGE, SERVICE_CRASH, HELD_REPLIES -> strikeService(drill, fault, service);
       case SURGE -> drill.stage.pace(3);
       case POWER_CUT -> PowerCut.strike(drill);
       case BAD_DISK -> {}
     }
   }
 
-  private static void strike(Drill drill, Fault fault, Service service) throws Exception {
+  private static void strikeService(Drill drill, Fault fault, Service service) throws Exception {
     drill.outside.heal();
     if (fault == Fault.HELD_REPLIES) {
       drill.outside.set(service, "holdReplies", true);

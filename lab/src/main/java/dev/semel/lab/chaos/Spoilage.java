@@ -1,5 +1,6 @@
 package dev.semel.lab.chaos;
 
+import dev.semel.storage.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -47,9 +48,9 @@ enum Spoilage {
     drill.nodes.kill(node);
     drill.stage.mark("node " + node + " is killed and " + done);
     switch (this) {
-      case EMPTIED -> delete(data);
+      case EMPTIED -> Folders.delete(data);
       case SAME_BOOT, EARLIER_BOOT -> {
-        delete(data);
+        Folders.delete(data);
         Files.move(copy, data);
       }
       case LOG_ROT -> flipBits(files(data, ".segment"), drill.random);
@@ -94,12 +95,6 @@ enum Spoilage {
   private static void copy(Path from, Path to) throws IOException {
     for (Path path : tree(from)) {
       Files.copy(path, to.resolve(from.relativize(path)));
-    }
-  }
-
-  private static void delete(Path folder) throws IOException {
-    for (Path path : tree(folder).reversed()) {
-      Files.delete(path);
     }
   }
 

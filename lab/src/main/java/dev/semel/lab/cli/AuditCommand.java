@@ -87,11 +87,10 @@ final class AuditCommand implements Callable<Integer> {
       Run run = audit.begin();
       List<Source> all = Stream.concat(loads.stream(), services.stream()).toList();
       try (Gauges gauges = new Gauges(run, operator, all)) {
-        out.println(Summary.PROGRESS_HEADING);
         Findings findings =
             audit.follow(
                 run,
-                (index, second) -> out.println(Summary.progress(index, second)),
+                Summary.progressTo(out),
                 ledger -> cutOff.stream().anyMatch(ledger::startsWith));
         report = new Reporter(run, findings).report(gauges, List.of(), Map.of());
       }

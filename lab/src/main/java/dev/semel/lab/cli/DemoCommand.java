@@ -26,14 +26,11 @@ final class DemoCommand implements Callable<Integer> {
     workload.warmUp = 2;
     workload.duration = 12;
     workload.customers = 100_000;
-    Setup setup = new Setup();
-    setup.light = true;
-    setup.settings.add("loops = 1");
 
     PrintWriter out = spec.commandLine().getOut();
     out.printf("Seed %d. Starting five nodes and five outside services.%n", workload.seed);
     Report report;
-    try (Testbed bed = Testbed.start(setup, workload)) {
+    try (Testbed bed = Testbed.start(Setup.small(), workload)) {
       report = Trial.run(bed, workload, NodeFault.KILL.between(4, 7), out);
     }
     out.println();

@@ -15,7 +15,7 @@ import picocli.CommandLine.ScopeType;
     footer =
         "%n`larkfield node [--sync-delay TIME] ...` is `semel node ...` with Larkfield loaded.",
     mixinStandardHelpOptions = true,
-    version = "Semel 1.0.0",
+    version = Semel.VERSION,
     scope = ScopeType.INHERIT,
     sortOptions = false,
     subcommands = {

@@ -23,9 +23,7 @@ final class ServeCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     Workload workload = new Workload();
     workload.retention = Duration.ofDays(7);
-    Setup setup = new Setup();
-    setup.light = true;
-    setup.settings.add("loops = 1");
+    Setup setup = Setup.small();
     setup.firstPort = port;
     try (Testbed bed = Testbed.start(setup, workload)) {
       spec.commandLine()

@@ -9,7 +9,6 @@ import dev.semel.node.Ports;
 import dev.semel.storage.Disk;
 import dev.semel.storage.StateStore;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,14 +45,14 @@ public final class Saboteur implements Ports {
   }
 
   @Override
-  public Disk disk(Disk real, Path folder) {
+  public Disk disk(Disk real) {
     FaultyDisk faulty = new FaultyDisk(real, this);
     disk = faulty;
     return faulty;
   }
 
   @Override
-  public StateStore store(StateStore real, Path folder) {
+  public StateStore store(StateStore real) {
     return new FaultyStore(real, this);
   }
 

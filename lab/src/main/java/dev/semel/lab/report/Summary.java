@@ -2,7 +2,9 @@ package dev.semel.lab.report;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.semel.lab.audit.Audit;
 import dev.semel.lab.audit.Timeline;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -11,15 +13,17 @@ import java.util.TreeMap;
 
 /** A run in words, for the terminal. */
 public final class Summary {
-  public static final String PROGRESS_HEADING =
-      "second   orders  settled    calls  wait p50    p99    max (ms)";
-
   private static final int MOST_NODES_LISTED = 10;
 
   private Summary() {}
 
-  /** One line under {@link #PROGRESS_HEADING}. */
-  public static String progress(int index, Timeline.Second second) {
+  /** Prints a heading now, and then a line for each second. */
+  public static Audit.Progress progressTo(PrintWriter out) {
+    out.println("second   orders  settled    calls  wait p50    p99    max (ms)");
+    return (index, second) -> out.println(progress(index, second));
+  }
+
+  private static String progress(int index, Timeline.Second second) {
     return text(
         "%6d %,8d %,8d %,8d %9.1f %6.1f %6.1f",
         index + 1,

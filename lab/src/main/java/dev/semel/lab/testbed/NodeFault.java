@@ -32,7 +32,7 @@ public enum NodeFault {
   public Trial.Script between(double fromSeconds, double toSeconds) {
     return stage -> {
       stage.at(fromSeconds - 1);
-      int node = stage.bed().nodesByPrimaries().getFirst();
+      int node = stage.bed().busiestNode();
       stage.at(fromSeconds);
       stage.mark("node " + node + " " + done);
       strike(stage.bed(), node);
@@ -45,7 +45,7 @@ public enum NodeFault {
     };
   }
 
-  public void strike(Testbed bed, int node) throws IOException, InterruptedException {
+  private void strike(Testbed bed, int node) throws IOException, InterruptedException {
     JavaProcess process = bed.cluster().node(node);
     switch (this) {
       case KILL -> process.kill();
@@ -55,7 +55,7 @@ public enum NodeFault {
     }
   }
 
-  public void heal(Testbed bed, int node) throws IOException, InterruptedException {
+  private void heal(Testbed bed, int node) throws IOException, InterruptedException {
     switch (this) {
       case KILL, SILENCE, STOP -> bed.cluster().start(node);
       case PAUSE -> bed.cluster().node(node).resume();
@@ -64,7 +64,7 @@ public enum NodeFault {
   }
 
   /** Waits until, in each of its groups, the node has committed what any had a moment before. */
-  public static void awaitCaughtUp(LocalCluster cluster, int node)
+  private static void awaitCaughtUp(LocalCluster cluster, int node)
       throws IOException, InterruptedException, TimeoutException {
     Map<Integer, Long> earlier = new HashMap<>();
     cluster.await(

@@ -69,4 +69,12 @@ public final class Setup {
 
   /** The first node's HTTP port; 0 for any. */
   public int firstPort;
+
+  /** Small JVMs with one event loop each, which fit a laptop. */
+  public static Setup small() {
+    Setup setup = new Setup();
+    setup.light = true;
+    setup.settings.add("loops = 1");
+    return setup;
+  }
 }

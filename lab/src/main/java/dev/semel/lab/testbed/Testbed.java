@@ -14,10 +14,12 @@ import dev.semel.node.security.Authority;
 import dev.semel.node.security.Credentials;
 import dev.semel.storage.Folders;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -88,21 +90,12 @@ public final class Testbed implements AutoCloseable {
     return folder;
   }
 
-  /** What the nodes say now. One that is paused holds this up for a few seconds. */
-  public Survey survey() throws IOException {
+  /** The running node that leads the most groups. */
+  int busiestNode() throws IOException {
     try (Operator operator = new Operator(cluster.file())) {
-      return operator.survey();
+      Survey survey = operator.survey();
+      return Collections.max(survey.answers().keySet(), Comparator.comparingLong(survey::ledBy));
     }
-  }
-
-  /** The running nodes, those that lead the most groups first. */
-  public List<Integer> nodesByPrimaries() throws IOException {
-    return survey().answers().values().stream()
-        .sorted(
-            Comparator.comparingLong(
-                node -> -node.groups().stream().filter(group -> group.view() != null).count()))
-        .map(node -> node.node())
-        .toList();
   }
 
   /** Where a node's faults are set, whether or not it runs. */
@@ -111,8 +104,9 @@ public final class Testbed implements AutoCloseable {
   }
 
   /** Leaves the data and logs in place at the end, for a look at what went wrong. */
-  public void keepFolder() {
+  public void keepFolder(PrintWriter out) {
     keepFolder = true;
+    out.println("Data and logs are kept in " + folder);
   }
 
   @Override
@@ -139,18 +133,10 @@ public final class Testbed implements AutoCloseable {
     for (Service service : Service.values()) {
       addresses.put(service, new Services.Addresses(freeAddress(), freeAddress()));
     }
-    String settings = clusterSettings(workload, addresses);
-    if (setup.firstPort == 0) {
-      cluster.configure(settings, 0);
-      for (int id = 1; id <= setup.nodes; id++) {
-        cluster.declare(id, setup.zones == 0 ? "" : "zone-" + id % setup.zones);
-      }
-    } else {
-      cluster.configure(
-          settings + LocalCluster.nodeTable(1, setup.firstPort, FreePorts.next(), ""), 0);
-      for (int id = 2; id <= setup.nodes; id++) {
-        cluster.declare(id, "");
-      }
+    cluster.configure(clusterSettings(workload, addresses), 0);
+    for (int id = 1; id <= setup.nodes; id++) {
+      int port = id == 1 && setup.firstPort != 0 ? setup.firstPort : FreePorts.next();
+      cluster.declare(id, port, setup.zones == 0 ? "" : "zone-" + id % setup.zones);
     }
     List<String> options = new ArrayList<>(List.of("--seed=" + workload.seed));
     options.addAll(setup.serviceOptions);

@@ -44,8 +44,7 @@ public final class Trial {
       return report;
     } finally {
       if (!clean) {
-        bed.keepFolder();
-        out.println("Data and logs are kept in " + bed.folder());
+        bed.keepFolder(out);
       }
     }
   }
@@ -67,13 +66,9 @@ public final class Trial {
                 return stage;
               });
       try (gauges) {
-        out.println(Summary.PROGRESS_HEADING);
+        Audit.Progress progress = Summary.progressTo(out);
         Thread.ofPlatform().name("script").daemon().start(playing);
-        Findings findings =
-            audit.follow(
-                run,
-                (index, second) -> out.println(Summary.progress(index, second)),
-                stage::excuses);
+        Findings findings = audit.follow(run, progress, stage::excuses);
         playing.get();
         return new Reporter(stage.run(), findings).report(gauges, stage.marks(), stage.notes());
       } catch (ExecutionException e) {

@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
     name = "semel",
     description = "Runs and operates a Semel cluster.",
     mixinStandardHelpOptions = true,
-    version = "Semel 1.0.0",
+    version = Semel.VERSION,
     scope = ScopeType.INHERIT,
     showDefaultValues = true,
     subcommands = {
@@ -34,6 +34,8 @@ import picocli.CommandLine.ScopeType;
       CheckReceiverCommand.class,
     })
 public final class Semel {
+  public static final String VERSION = "Semel 1.0.0";
+
   private final Ports ports;
 
   private Semel(Ports ports) {

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,7 +55,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Adds a node on free ports to the cluster file. */
   public void declare(int id, String zone) throws IOException {
-    String table = nodeTable(id, FreePorts.next(), FreePorts.next(), zone);
+    declare(id, FreePorts.next(), zone);
+  }
+
+  public void declare(int id, int httpPort, String zone) throws IOException {
+    String table = nodeTable(id, httpPort, FreePorts.next(), zone);
     Files.writeString(config(), table, StandardOpenOption.APPEND);
   }
 
@@ -139,7 +142,7 @@ public final class LocalCluster implements AutoCloseable {
   private void checkRunning() throws IOException {
     for (Map.Entry<Integer, JavaProcess> node : processes.entrySet()) {
       if (!node.getValue().process().isAlive()) {
-        List<String> lines = new ArrayList<>(node.getValue().output().lines().toList());
+        List<String> lines = node.getValue().output().lines().toList();
         throw new IOException(
             "node %d has exited; %s ends with:%n%s"
                 .formatted(
