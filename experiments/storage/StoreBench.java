@@ -52,6 +52,19 @@ public final class StoreBench {
     }
   }
 
+  /** Leaves a store with the customers, and so many rounds of orders that have not expired. */
+  static void fill(StateStore store, int rounds) {
+    StoreBench bench = new StoreBench(store);
+    bench.loadCustomers();
+    for (int round = 0; round < rounds; round++) {
+      for (int group = 0; group < GROUPS; group++) {
+        Checkpoint checkpoint = new Checkpoint(++bench.op, 0, MEMBERS);
+        store.write(group, checkpoint, bench.orders(1000 + round / 8), 0);
+      }
+      store.flush();
+    }
+  }
+
   private void run(int rounds, long retentionSeconds) throws Exception {
     loadCustomers();
     long width = Long.highestOneBit(retentionSeconds * 3 / 4);
@@ -191,11 +204,11 @@ public final class StoreBench {
     return ("larkfield/" + (1_000_000 + customer) + "/" + name).getBytes(US_ASCII);
   }
 
-  private static long threadNanos() {
+  static long threadNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
-  private static long processNanos() {
+  static long processNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 
