@@ -91,7 +91,7 @@ public final class Workload {
   @Option(
       names = "--shoppers",
       paramLabel = "N",
-      description = "Load threads in all; by default one for each 40,000 orders a second.")
+      description = "Load threads in all; by default one for each 30,000 orders a second.")
   public int shoppers = 0;
 
   /** Reads a time such as {@code 2ms} or {@code 5m}. */
