@@ -44,7 +44,7 @@ class ExpiryTest {
 
   @Test
   void whatAnOutcomeHandlerNeedsOutlivesItsLifetimeEvenWhenSpilled() {
-    group.limits = Limits.DEFAULT.withMemory(2, 0);
+    group.limits = Limits.DEFAULT.withLittleMemory(2);
     group.newView().ask(new Request.SetPaused("pay", true));
     IntStream.range(0, 10).forEach(i -> group.order("o" + i));
     for (int i = 0; i < 4; i++) {
@@ -59,7 +59,7 @@ class ExpiryTest {
 
   @Test
   void aStuckEffectKeepsOnlyTheRecordsOfItsOwnKey() {
-    group.limits = Limits.DEFAULT.withIdempotencyRetention(Shop.ORDER_LIFETIME).withMemory(2, 0);
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Shop.ORDER_LIFETIME).withLittleMemory(2);
     group.rows.cold = group.random::nextBoolean;
     Service pay = group.services.get("pay");
     pay.instead = body -> body.startsWith("stuck") ? FakeServices.REFUSED : null;

@@ -62,7 +62,7 @@ class FencedOutboxTest {
 
   @Test
   void aNewPrimarySettlesTakenEffectsWithoutSendingThemAgain() {
-    group.limits = Limits.DEFAULT.withMemory(64, 0);
+    group.limits = Limits.DEFAULT.withLittleMemory(64);
     group.newView();
     pay.pageLimit = 7;
     for (int i = 0; i < 1000; i++) {
@@ -116,7 +116,7 @@ class FencedOutboxTest {
 
   @Test
   void anOutageSpillsIsProbedSlowlyAndDrainsByARamp() {
-    group.limits = Limits.DEFAULT.withMemory(100, 0);
+    group.limits = Limits.DEFAULT.withLittleMemory(100);
     group.newView();
     ship.down = true;
     for (int i = 0; i < 1000; i++) {

@@ -59,7 +59,7 @@ class ManyStuckTest {
 
   @Test
   void unknownOnesLeaveMemoryAndAnOperatorStillFindsAndSettlesEach() {
-    group.limits = Limits.DEFAULT.withMemory(WINDOW, 0);
+    group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
     group.destinations =
         List.of(
             Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO), Destination.fenced("ship"));
@@ -89,7 +89,7 @@ class ManyStuckTest {
 
   @Test
   void pendingOutcomesLeaveMemoryAndEachHandlerStillRunsOnce() {
-    group.limits = Limits.DEFAULT.withMemory(WINDOW, 0);
+    group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
     group.shop.outcomeHandlerIsBroken = true;
     group.newView();
     IntStream.range(0, 100).forEach(i -> group.order("o" + i));

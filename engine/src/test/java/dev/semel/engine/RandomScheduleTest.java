@@ -40,7 +40,7 @@ class RandomScheduleTest {
     Kind kind = Kind.values()[(int) (seed % 3)];
     Duration lifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
     group.destinations = List.of(Destination.of("pay", kind, lifetime), Destination.fenced("ship"));
-    group.limits = Limits.DEFAULT.withMemory(1 + random.nextInt(8), 0);
+    group.limits = Limits.DEFAULT.withLittleMemory(1 + random.nextInt(8));
     group.rows.cold = random::nextBoolean;
     List<Service> services = List.of(group.services.get("pay"), group.services.get("ship"));
     for (Service service : services) {

@@ -172,7 +172,7 @@ class ThirdPartyTest {
 
   @Test
   void aListPagesThroughMemoryAndSpillAndSaysWhyEffectsWait() {
-    group.limits = Limits.DEFAULT.withMemory(3, 0);
+    group.limits = Limits.DEFAULT.withLittleMemory(3);
     start(Kind.AT_MOST_ONCE);
     group.ask(new Request.SetPaused("pay", true));
     IntStream.range(0, 20).forEach(i -> group.order("o" + i));

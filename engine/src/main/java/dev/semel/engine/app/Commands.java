@@ -61,7 +61,7 @@ final class Commands {
           new Reply.Failure(
               Problem.TOO_LARGE, "a command's body has at most " + limits.bodyBytes() + " bytes"));
     } else {
-      new Attempt(request, declared, then).run();
+      new Attempt(request, app.subject(request.key()), declared, then).run();
     }
   }
 
@@ -73,11 +73,15 @@ final class Commands {
     private final Subject subject;
     private final byte[] body;
 
-    Attempt(Request.Command request, Handlers.Command<?> declared, Consumer<Reply> then) {
+    Attempt(
+        Request.Command request,
+        Subject subject,
+        Handlers.Command<?> declared,
+        Consumer<Reply> then) {
       this.request = request;
       this.declared = declared;
       this.then = then;
-      this.subject = Subject.of(request.app(), request.key());
+      this.subject = subject;
       this.body = Json.normalize(request.body());
     }
 

@@ -7,6 +7,7 @@ import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.engine.log.Subject;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,11 @@ public final class Handlers {
           }
         },
         settings);
+  }
+
+  /** Its name here is this very string, which is quicker to look up than a request's copy. */
+  Subject subject(String key) {
+    return Subject.of(app, key);
   }
 
   @Nullable Command<?> command(String name) {

@@ -2,19 +2,18 @@ package dev.semel.engine.outbox;
 
 import dev.semel.engine.log.Origin;
 import dev.semel.engine.port.Range;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every effect of one lane that has a row at the tip: in memory, spilled or on the shelf. */
 final class Backlog {
-  private final Long2ObjectOpenHashMap<OpenEffect> inMemory = new Long2ObjectOpenHashMap<>();
+  private final EffectTable inMemory = new EffectTable();
   private final Multiset origins;
 
   // The group times of the origins in memory, by whether the effect has a handler.
@@ -49,12 +48,12 @@ final class Backlog {
     return inMemory.get(sequence);
   }
 
-  Collection<OpenEffect> inMemory() {
-    return inMemory.values();
+  Stream<OpenEffect> inMemory() {
+    return inMemory.sequences().longStream().mapToObj(this::require);
   }
 
   void add(OpenEffect effect) {
-    inMemory.put(effect.sequence, effect);
+    inMemory.add(effect);
     long origin = effect.row.origin();
     origins.add(origin);
     (effect.row.intent().hasHandler() ? secondsWithHandler : secondsWithout)
@@ -63,7 +62,7 @@ final class Backlog {
 
   /** Returns whether it was the last of its origin in memory. */
   boolean remove(OpenEffect effect) {
-    inMemory.remove(effect.sequence);
+    inMemory.remove(effect);
     long origin = effect.row.origin();
     (effect.row.intent().hasHandler() ? secondsWithHandler : secondsWithout)
         .remove(Origin.seconds(origin));
@@ -86,9 +85,9 @@ final class Backlog {
 
   /** The sequences through {@code issued} that are sure to have an acknowledgement at the tip. */
   List<Range> closedRanges(long issued, boolean anyAnswered) {
-    LongArrayList unanswered = new LongArrayList(inMemory.keySet());
+    LongArrayList unanswered = inMemory.sequences();
     if (anyAnswered) {
-      unanswered.removeIf((long sequence) -> inMemory.get(sequence).isAnswered());
+      unanswered.removeIf((long sequence) -> require(sequence).isAnswered());
     }
     shelf.forEach(unanswered::add);
     Arrays.sort(unanswered.elements(), 0, unanswered.size());

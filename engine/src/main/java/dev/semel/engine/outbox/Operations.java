@@ -161,7 +161,8 @@ public final class Operations {
       }
       long above = lane.number() == after.destination() ? after.sequence() : 0;
       Backlog backlog = lane.backlog();
-      backlog.inMemory().stream()
+      backlog
+          .inMemory()
           .filter(effect -> effect.sequence > above && (!stuckOnly || isStuck(effect)))
           .sorted(Comparator.comparingLong(effect -> effect.sequence))
           .limit(limit)

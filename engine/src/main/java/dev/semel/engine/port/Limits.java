@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param uncommittedBytes the log that may await a majority before commands are refused
  * @param window the open effects of a destination kept in memory; the others spill to the store
  * @param cachedBytes the memory for stored rows that were used lately
+ * @param lastingBytes the memory for small permanent rows; unlike the rest, for the whole node
  */
 public record Limits(
     Duration idempotencyRetention,
@@ -23,14 +24,11 @@ public record Limits(
     int waitingRequests,
     long uncommittedBytes,
     int window,
-    long cachedBytes) {
+    long cachedBytes,
+    long lastingBytes) {
   public static final Limits DEFAULT =
-      new Limits(Duration.ofDays(7), 256 << 10, 1 << 20, 64, 8192, 8 << 20, 16_384, 4 << 20);
-
-  /** The memory for small permanent rows, which unlike the rest holds for the whole node. */
-  public long lastingBytes() {
-    return 96 * cachedBytes;
-  }
+      new Limits(
+          Duration.ofDays(7), 256 << 10, 1 << 20, 64, 8192, 8 << 20, 16_384, 4 << 20, 384 << 20);
 
   public Limits withIdempotencyRetention(Duration retention) {
     return new Limits(
@@ -41,10 +39,12 @@ public record Limits(
         waitingRequests,
         uncommittedBytes,
         window,
-        cachedBytes);
+        cachedBytes,
+        lastingBytes);
   }
 
-  public Limits withMemory(int newWindow, long newCachedBytes) {
+  /** With this window and no caches, so that a small run already leans on the store. */
+  public Limits withLittleMemory(int newWindow) {
     return new Limits(
         idempotencyRetention,
         bodyBytes,
@@ -53,6 +53,7 @@ public record Limits(
         waitingRequests,
         uncommittedBytes,
         newWindow,
-        newCachedBytes);
+        0,
+        0);
   }
 }

@@ -14,13 +14,6 @@ public interface Rows {
   /** Like {@link #get}, but never waits for a disk, so an event loop may call it. */
   @Nullable Row peek(byte[] key);
 
-  /**
-   * Like {@link #peek}, but gives up sooner: it takes none of the store's own caches into account.
-   */
-  default @Nullable Row glance(byte[] key) {
-    return peek(key);
-  }
-
   /** The row with this key, or null. */
   @Nullable Row get(byte[] key);
 

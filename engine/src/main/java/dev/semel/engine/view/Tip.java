@@ -27,9 +27,6 @@ public final class Tip {
   /** Waking a reader costs as much as a read. Fewer rows wait for a fetch to end, or for a tick. */
   private static final int ROWS_WORTH_A_FETCH = 32;
 
-  /** Beyond this many stored rows in a tick, as in a take-over, the readers find the rest. */
-  private static final int PEEKS_A_TICK = 64;
-
   /** Work that needs a row from the disk. */
   public interface Retry {
     /** The row is loaded: start afresh. */
@@ -53,7 +50,6 @@ public final class Tip {
 
   private final ArrayDeque<Slot> toFetch = new ArrayDeque<>();
   private int fetches;
-  private int peeks;
   private long checkpointOp;
 
   public Tip(ViewContext context, DecisionLog log, GroupClock clock, ChangeTable inherited) {
@@ -80,7 +76,8 @@ public final class Tip {
       return slot;
     }
     byte[] kept = lasting.find(key.bytes());
-    Row row = kept != null ? new Row(key.bytes(), kept, Row.PERMANENT) : peek(key);
+    Row row =
+        kept != null ? new Row(key.bytes(), kept, Row.PERMANENT) : context.rows().peek(key.bytes());
     if (row == Rows.NOT_IN_MEMORY) {
       slot.waiters = new ArrayList<>(1);
       unloaded.put(key, slot);
@@ -136,15 +133,7 @@ public final class Tip {
   public void tick() {
     recent.tick(log.tipOp(), checkpointOp);
     lasting.tick();
-    peeks = 0;
     fetch();
-  }
-
-  private @Nullable Row peek(Key key) {
-    Rows rows = context.rows();
-    Row row = peeks < PEEKS_A_TICK ? rows.peek(key.bytes()) : rows.glance(key.bytes());
-    peeks += row == null ? 0 : 1;
-    return row;
   }
 
   private void set(Slot slot, byte @Nullable [] value, long bucket) {

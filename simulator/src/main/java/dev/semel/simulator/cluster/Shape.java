@@ -72,15 +72,21 @@ public record Shape(
 
   private static Limits drawLimits(Dice dice) {
     Limits usual = Limits.DEFAULT;
+    Duration retention = Duration.ofSeconds(dice.oneOf(1, 2, 4, 3600));
+    int waitingRequests = (int) dice.scaled(16, 2000);
+    long uncommittedBytes = dice.scaled(2_000, 1_000_000);
+    int window = (int) dice.scaled(2, 100);
+    long cachedBytes = dice.oneOf(0L, 500L, 100_000L);
     return new Limits(
-        Duration.ofSeconds(dice.oneOf(1, 2, 4, 3600)),
+        retention,
         usual.bodyBytes(),
         usual.decisionBytes(),
         usual.effectsPerHandler(),
-        (int) dice.scaled(16, 2000),
-        dice.scaled(2_000, 1_000_000),
-        (int) dice.scaled(2, 100),
-        dice.oneOf(0L, 500L, 100_000L));
+        waitingRequests,
+        uncommittedBytes,
+        window,
+        cachedBytes,
+        96 * cachedBytes);
   }
 
   private static Destination drawDestination(Provider provider, Dice dice) {

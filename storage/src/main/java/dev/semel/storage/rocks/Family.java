@@ -43,8 +43,14 @@ final class Family {
     return bucket;
   }
 
-  /** Looks in RocksDB's cache alone, and gives {@link Rows#NOT_IN_MEMORY} if that is not enough. */
+  /**
+   * Looks in RocksDB's cache alone, and gives {@link Rows#NOT_IN_MEMORY} if that is not enough. An
+   * expiring row is so seldom there that asking would only waste the caller's time.
+   */
   @Nullable Row peek(byte[] storedKey, byte[] key) {
+    if (bucket != Row.PERMANENT) {
+      return Rows.NOT_IN_MEMORY;
+    }
     if (!enter()) {
       return null;
     }

@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * answer is right if the group's state was the same object before and after it was worked out.
  */
 final class GroupRows implements Rows {
-  /** How far into RocksDB a search may go. */
-  private enum Depth {
-    FILTERS,
-    CACHE,
-    DISK
+  private interface Read {
+    @Nullable Row from(Family family, byte[] storedKey, byte[] key);
   }
 
   private final Database database;
@@ -46,17 +43,12 @@ final class GroupRows implements Rows {
 
   @Override
   public @Nullable Row peek(byte[] key) {
-    return find(key, Depth.CACHE);
-  }
-
-  @Override
-  public @Nullable Row glance(byte[] key) {
-    return find(key, Depth.FILTERS);
+    return find(key, Family::peek);
   }
 
   @Override
   public @Nullable Row get(byte[] key) {
-    return find(key, Depth.DISK);
+    return find(key, Family::get);
   }
 
   @Override
@@ -100,11 +92,11 @@ final class GroupRows implements Rows {
     }
   }
 
-  private @Nullable Row find(byte[] key, Depth depth) {
+  private @Nullable Row find(byte[] key, Read read) {
     long hash = KeyFilter.hash(key);
     while (true) {
       GroupState seen = state;
-      Row row = seen == null ? null : find(seen, key, hash, depth);
+      Row row = seen == null ? null : find(seen, key, hash, read);
       if (isStill(seen)) {
         return row;
       }
@@ -119,7 +111,7 @@ final class GroupRows implements Rows {
     return state == seen;
   }
 
-  private @Nullable Row find(GroupState seen, byte[] key, long hash, Depth depth) {
+  private @Nullable Row find(GroupState seen, byte[] key, long hash, Read read) {
     List<Run> runs = seen.runs();
     for (int i = runs.size() - 1; i >= 0; i--) {
       Change change = runs.get(i).find(key);
@@ -132,13 +124,7 @@ final class GroupRows implements Rows {
       Table table = tables.get(i);
       Family family = table.mayContain(hash) ? database.find(table.bucket()) : null;
       if (family != null) {
-        byte[] storedKey = table.storedKey(key);
-        Row row =
-            switch (depth) {
-              case FILTERS -> NOT_IN_MEMORY;
-              case CACHE -> family.peek(storedKey, key);
-              case DISK -> family.get(storedKey, key);
-            };
+        Row row = read.from(family, table.storedKey(key), key);
         if (row != null) {
           return row;
         }

@@ -82,7 +82,6 @@ final class Model {
     for (byte[] key : IntStream.range(0, KEYS).mapToObj(Model::key).toList()) {
       String expected = show(rows.get(key));
       assertThat(show(stored.peek(key))).isIn(expected, "not in memory");
-      assertThat(show(stored.glance(key))).isIn(expected, "not in memory");
       assertThat(show(live(stored.get(key)))).isEqualTo(expected);
     }
     checkScan(stored, new byte[0], END, KEYS);

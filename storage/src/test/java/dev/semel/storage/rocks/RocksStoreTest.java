@@ -42,13 +42,24 @@ class RocksStoreTest {
 
   @Test
   void peekAnswersFromMemoryOrNotAtAll() {
-    fill(0, 64);
+    fill(0, Row.PERMANENT);
     Rows rows = store.rows(0);
     assertThat(rows.peek(key(ROWS / 2)).value()).as("before the flush").hasSize(500);
     store.flush();
     assertThat(rows.peek(key(ROWS / 2))).isSameAs(Rows.NOT_IN_MEMORY);
     byte[] value = rows.get(key(ROWS / 2)).value();
     assertThat(rows.peek(key(ROWS / 2)).value()).hasSize(500).isEqualTo(value);
+    assertThat(IntStream.range(ROWS, 2 * ROWS).filter(i -> rows.peek(key(i)) != null))
+        .hasSizeLessThan(ROWS / 100);
+  }
+
+  @Test
+  void peekLeavesAFlushedExpiringRowToAReader() {
+    fill(0, 64);
+    store.flush();
+    Rows rows = store.rows(0);
+    assertThat(rows.get(key(ROWS / 2)).value()).hasSize(500);
+    assertThat(rows.peek(key(ROWS / 2))).isSameAs(Rows.NOT_IN_MEMORY);
     assertThat(IntStream.range(ROWS, 2 * ROWS).filter(i -> rows.peek(key(i)) != null))
         .hasSizeLessThan(ROWS / 100);
   }
