@@ -80,11 +80,14 @@ class Handler(BaseHTTPRequestHandler):
                 status, headers, body = self.decide(request)
         except (AttributeError, LookupError, OverflowError, TypeError, ValueError):
             status, headers, body = 400, {}, b""
-        self.send_response_only(status)
+        self.send_response(status)
         for name, value in (headers | {"content-length": len(body)}).items():
             self.send_header(name, str(value))
         self.end_headers()
         self.wfile.write(body)
+
+    def log_message(self, *arguments: object) -> None:
+        """Silent, since every node probes once a second."""
 
 
 ThreadingHTTPServer.request_queue_size = 1024
