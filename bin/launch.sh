@@ -5,6 +5,9 @@ set -euo pipefail
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 java_options=()
 
+# Java names files in the locale's encoding, and services and containers often start with ASCII.
+if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then export LC_ALL=C.UTF-8; fi
+
 fail() {
   printf '%s\n' "$@" >&2
   exit 1

@@ -125,7 +125,7 @@ class ArchiveTest {
         "tar -C \"$0\" --exclude={.git,target,dist,node_modules,semel-data} -c . | tar -C \"$1\" -x";
     Program.run(folder, "bash", "-o", "pipefail", "-c", copySources, Program.CHECKOUT, copy);
     Program.run(folder, copy.resolve("bin/package"));
-    Path home = Files.createDirectory(folder.resolve("a folder with spaces"));
+    Path home = Files.createDirectory(folder.resolve("a folder with spaces and an é"));
     String unpack = "tar -xf checkout/dist/semel-*.tar.gz -C \"$0\" --strip-components=1";
     Program.run(folder, "bash", "-c", unpack, home);
     Program.run(folder, "rm", "-r", copy);
@@ -162,7 +162,8 @@ class ArchiveTest {
     return keep(
         new Program(
             folder,
-            Map.of("TOKEN", FencedService.TOKEN, "SEMEL_JAVA_OPTS", "-Xms64m -Xmx512m"),
+            Map.of(
+                "TOKEN", FencedService.TOKEN, "SEMEL_JAVA_OPTS", "-Xms64m -Xmx512m", "LC_ALL", "C"),
             home.resolve("bin/semel"),
             "node",
             "--config=" + cluster.config(),
