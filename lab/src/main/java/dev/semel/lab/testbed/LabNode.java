@@ -4,6 +4,7 @@ import dev.semel.lab.faults.Saboteur;
 import dev.semel.lab.faults.Switchboard;
 import dev.semel.lab.load.Workload;
 import dev.semel.node.Halt;
+import dev.semel.node.Ports;
 import dev.semel.node.cli.Semel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Unmatched;
@@ -18,7 +21,7 @@ import picocli.CommandLine.Unmatched;
 /**
  * {@code semel node} with slower syncs, and faults on demand. A production node has no such switch.
  */
-public final class LabNode {
+public final class LabNode implements Callable<Integer> {
   static final String SYNC_DELAY_PROPERTY = "larkfield.sync-delay";
 
   @Option(
@@ -27,16 +30,25 @@ public final class LabNode {
       defaultValue = "${sys:" + SYNC_DELAY_PROPERTY + ":-0ms}")
   private Duration syncDelay;
 
-  @Option(names = "--data", required = true)
-  private Path data;
+  @Option(names = "--data")
+  private @Nullable Path data;
 
   @Unmatched private final List<String> semelArguments = new ArrayList<>();
 
-  public static void main(String[] args) throws IOException {
-    LabNode node = CommandLine.populateCommand(new LabNode(), args);
-    node.semelArguments.add("--data=" + node.data);
-    Files.createDirectories(node.data.toAbsolutePath().resolveSibling(""));
-    Saboteur ports = Saboteur.start(new Switchboard(node.data), node.syncDelay);
-    Halt.with(Semel.execute(ports, node.semelArguments.toArray(String[]::new)));
+  public static void main(String[] args) {
+    CommandLine command = new CommandLine(new LabNode()).setCommandName("larkfield node");
+    Halt.with(command.setExecutionExceptionHandler(Semel::explain).execute(args));
+  }
+
+  /** Without a data folder no node starts: {@code semel} shows its help, or asks for one. */
+  @Override
+  public Integer call() throws IOException {
+    Ports ports = Ports.REAL;
+    if (data != null) {
+      semelArguments.add("--data=" + data);
+      Files.createDirectories(data.toAbsolutePath().resolveSibling(""));
+      ports = Saboteur.start(new Switchboard(data), syncDelay);
+    }
+    return Semel.execute(ports, semelArguments.toArray(String[]::new));
   }
 }
