@@ -57,11 +57,15 @@ public final class Gauges implements AutoCloseable {
     }
 
     double perSecond() {
-      return measured * 1e6 / (toMicros - fromMicros);
+      return measured * 1e6 / Math.max(1, toMicros - fromMicros);
     }
   }
 
+  private final long warmMicros;
+
+  /** An audit that starts after the warm-up has only the rest of the run to go by. */
   private final long fromMicros;
+
   private volatile long toMicros;
   private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
   private final Map<String, Meter> labCpu = new TreeMap<>();
@@ -75,7 +79,8 @@ public final class Gauges implements AutoCloseable {
 
   /** Starts asking. Without an {@code operator}, the nodes' figures stay zero. */
   public Gauges(Run run, @Nullable Operator operator, List<Source> sources) throws IOException {
-    fromMicros = run.startMicros() + SECONDS.toMicros(run.warmUpSeconds());
+    warmMicros = run.startMicros() + SECONDS.toMicros(run.warmUpSeconds());
+    fromMicros = Math.max(warmMicros, WallClock.micros());
     endAfter(run.durationSeconds());
     Map<String, Source> named = new TreeMap<>();
     for (Source source : sources) {
@@ -91,7 +96,7 @@ public final class Gauges implements AutoCloseable {
 
   /** Sets the length of the measured time, before it has passed. */
   public void endAfter(int durationSeconds) {
-    toMicros = fromMicros + SECONDS.toMicros(durationSeconds);
+    toMicros = warmMicros + SECONDS.toMicros(durationSeconds);
   }
 
   synchronized Use use() {

@@ -35,7 +35,7 @@ public final class Summary {
         Reporter.millis(second.waitMicros, 100));
   }
 
-  /** All the figures, with the verdicts last. */
+  /** All the figures that were measured, with the verdicts last. */
   public static String full(Report r) {
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -52,17 +52,21 @@ public final class Summary {
             "Wait       p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f ms",
             wait.p50(), wait.p99(), wait.p999(), wait.max()));
     lines.add(text("Dispatch   p50 %.1f, p99 %.1f ms", r.dispatchMs().p50(), r.dispatchMs().p99()));
-    lines.add(
-        text(
-            "An order   %.0f us of the nodes' CPU, %.0f bytes to a backup",
-            r.nodeCpuUsPerOrder(), r.wireBytesPerOrder()));
-    lines.add(
-        text(
-            "A node     at most %,d MB of memory, %,d MB of log, %,d MB of disk",
-            r.maxRssBytes() / 1_000_000,
-            r.maxLogBytes() / 1_000_000,
-            r.maxDiskBytes() / 1_000_000));
-    lines.add("Cores      " + cores(r.cpuCores()));
+    if (r.nodeCpuUsPerOrder() > 0) {
+      lines.add(
+          text(
+              "An order   %.0f us of the nodes' CPU, %.0f bytes to a backup",
+              r.nodeCpuUsPerOrder(), r.wireBytesPerOrder()));
+      lines.add(
+          text(
+              "A node     at most %,d MB of memory, %,d MB of log, %,d MB of disk",
+              r.maxRssBytes() / 1_000_000,
+              r.maxLogBytes() / 1_000_000,
+              r.maxDiskBytes() / 1_000_000));
+    }
+    if (r.cpuCores().values().stream().anyMatch(cores -> cores > 0)) {
+      lines.add("Cores      " + cores(r.cpuCores()));
+    }
     lines.add(brief(r));
     lines.add("Held       " + (r.held() ? "yes" : "no: " + String.join("; ", r.notHeldBecause())));
     return String.join("\n", lines);
