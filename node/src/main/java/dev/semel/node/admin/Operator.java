@@ -96,7 +96,7 @@ public final class Operator implements AutoCloseable {
                     new IOException(
                         seeds.silences().isEmpty()
                             ? "the cluster has not been founded; run `semel init`"
-                            : "no node has a cluster map, and " + seeds.firstSilence()));
+                            : "found no cluster map: " + seeds.firstSilence()));
     ClusterMap map = result(calls.mapAfter(file.node(source.node()), 0)).orElseThrow();
     List<NodeEntry> unasked = new ArrayList<>(map.nodes());
     unasked.removeIf(node -> file.nodes().stream().anyMatch(it -> it.id() == node.id()));
