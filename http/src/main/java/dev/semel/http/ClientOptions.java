@@ -12,7 +12,6 @@ public final class ClientOptions {
   Duration connectTimeout = Duration.ofSeconds(3);
   Duration silenceTimeout = Duration.ofSeconds(10);
   Duration linger = Duration.ZERO;
-  Duration readPeriod = Duration.ZERO;
 
   /** Raised by the test that runs a connection out of stream IDs. */
   int firstStreamId = 1;
@@ -68,12 +67,6 @@ public final class ClientOptions {
    */
   public ClientOptions linger(Duration linger) {
     this.linger = linger;
-    return this;
-  }
-
-  /** Like {@link #linger}, for reading responses. */
-  public ClientOptions readPeriod(Duration readPeriod) {
-    this.readPeriod = readPeriod;
     return this;
   }
 }

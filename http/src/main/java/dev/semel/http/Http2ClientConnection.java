@@ -28,7 +28,6 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   private final Origin origin;
   private final ClientOptions options;
   private final Pool pool;
-  private final ReadPacer readPacer;
 
   private boolean greeted;
   private long maxStreams = Long.MAX_VALUE;
@@ -53,7 +52,6 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     this.origin = origin;
     this.options = options;
     this.pool = pool;
-    this.readPacer = new ReadPacer(channel, options.readPeriod);
     this.nextId = options.firstStreamId;
   }
 
@@ -224,7 +222,6 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     awaitingSign = false;
     silentChecks = 0;
     super.channelReadComplete(context);
-    readPacer.onRead();
   }
 
   private void scheduleSilenceCheck() {

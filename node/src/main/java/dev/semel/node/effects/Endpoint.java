@@ -13,34 +13,28 @@ final class Endpoint {
   /** A busy connection gathers calls for this long, which saves system calls at both ends. */
   private static final Duration LINGER = Duration.ofMillis(2);
 
-  /** Outcomes wait for the next entry in any case, and a busy loop seals one about this often. */
-  private static final Duration READ_PERIOD = Duration.ofMillis(5);
-
   /** Room for a page of {@code taken}. */
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
   final DestinationSettings settings;
   private final Secrets secrets;
+  private final ClientOptions options;
   private volatile Headers headers;
 
   Endpoint(DestinationSettings settings, Secrets secrets) {
     this.settings = settings;
     this.secrets = secrets;
+    options =
+        new ClientOptions()
+            .http2(settings.http2)
+            .tls(settings.tls)
+            .linger(LINGER)
+            .maxBodyBytes(MAX_REPLY_BYTES);
     headers = resolveHeaders();
   }
 
-  /** A client for each URL, in their order, for effects. */
-  List<HttpClient> effectClients(EventLoop loop) {
-    return clients(loop, new ClientOptions().linger(LINGER).readPeriod(READ_PERIOD));
-  }
-
-  /** The same for the few other calls, which must not wait behind effects. */
-  List<HttpClient> controlClients(EventLoop loop) {
-    return clients(loop, new ClientOptions());
-  }
-
-  private List<HttpClient> clients(EventLoop loop, ClientOptions options) {
-    options.http2(settings.http2).tls(settings.tls).maxBodyBytes(MAX_REPLY_BYTES);
+  /** A client for each URL, in their order. */
+  List<HttpClient> clients(EventLoop loop) {
     try {
       return settings.urls.stream().map(url -> new HttpClient(loop, url, options)).toList();
     } catch (IllegalArgumentException e) {

@@ -71,8 +71,8 @@ final class HttpSender implements Sender {
 
     Route(EventLoop loop, Endpoint endpoint) {
       this.endpoint = endpoint;
-      effectClients = endpoint.effectClients(loop);
-      controlClients = endpoint.controlClients(loop);
+      effectClients = endpoint.clients(loop);
+      controlClients = endpoint.clients(loop);
     }
 
     void close() {

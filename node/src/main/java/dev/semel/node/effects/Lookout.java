@@ -33,7 +33,7 @@ final class Lookout {
 
   Lookout(Endpoint endpoint, EventLoop loop) {
     this.endpoint = endpoint;
-    clients = endpoint.controlClients(loop);
+    clients = endpoint.clients(loop);
     thread = Thread.ofVirtual().name("lookout-" + name()).unstarted(this::watch);
   }
 
