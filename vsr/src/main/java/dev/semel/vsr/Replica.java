@@ -27,14 +27,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Replica {
-  /** The nonce of a standing that answers no probe. */
-  private static final long UNASKED = 0;
-
   /** After so many views in a row without a commit, none is skipped: each member gets its turn. */
   private static final int FAILURES_BEFORE_TAKING_TURNS = 3;
 
   private final Seat seat;
   private final ReplicaLog log;
+  private final Answers answers;
   private final long bootNonce;
   private final Cadence fetches = new Cadence(Timeouts.RESEND_NANOS);
   private final Cadence unseatedProbes = new Cadence(Timeouts.UNSEATED_NANOS / 4);
@@ -55,10 +53,11 @@ public final class Replica {
       Member self, StoredReplica stored, long nonce, ReplicaSettings settings, ReplicaHost host) {
     seat = new Seat(self, host, settings, stored);
     log = seat.log;
+    answers = new Answers(seat);
     bootNonce = nonce | 1;
     // A crash may have come between writing an entry or a snapshot, and the view that it implied.
-    if (viewImpliedByLog() > seat.view()) {
-      seat.enter(viewImpliedByLog());
+    if (seat.viewImpliedByLog() > seat.view()) {
+      seat.enter(seat.viewImpliedByLog());
     }
     role = new Recovery(seat, bootNonce);
     wishes = new Wishes(seat);
@@ -105,7 +104,8 @@ public final class Replica {
     switch (message) {
       case Probe probe -> onProbe(from, probe);
       case Standing standing -> onStanding(from, standing);
-      case GetCommitted request -> onGetCommitted(from, request);
+      case GetCommitted request when serves(from) -> answers.onGetCommitted(from, request);
+      case GetCommitted _ -> answers.sendStanding(from, Answers.UNASKED);
       case Committed committed -> onCommitted(from, committed);
       case TakeSnapshot advice -> onTakeSnapshot(from, advice);
       default -> {
@@ -169,7 +169,7 @@ public final class Replica {
       return false;
     }
     if (epoch < seat.members().epoch()) {
-      sendStanding(from, UNASKED);
+      answers.sendStanding(from, Answers.UNASKED);
       return false;
     }
     if (role instanceof Recovery || !serves(from)) {
@@ -184,7 +184,7 @@ public final class Replica {
   }
 
   private void onMessageInView(Member from, Message message) {
-    Candidacy candidacy = role instanceof ViewChange change ? change.candidacy() : null;
+    Candidacy candidacy = role.candidacy();
     switch (message) {
       case Prepare prepare -> onPrepare(from, prepare);
       case PrepareOk ok when role instanceof Leadership primary -> primary.onPrepareOk(from, ok);
@@ -193,7 +193,7 @@ public final class Replica {
       case Announce announce when role instanceof ViewChange change -> change.onAnnounce(announce);
       case DoViewChange report when candidacy != null -> candidacy.onReport(from, report);
       case Entries entries when candidacy != null -> candidacy.onEntries(from, entries);
-      case GetEntries request -> onGetEntries(from, request);
+      case GetEntries request -> answers.onGetEntries(from, request);
       default -> {} // Meant for a role that this replica has left.
     }
   }
@@ -208,26 +208,16 @@ public final class Replica {
     }
   }
 
-  private void onGetEntries(Member from, GetEntries request) {
-    long op = log.commonOp(request.end());
-    seat.host.send(
-        from,
-        log.canServeAfter(op)
-            ? new Entries(seat.view(), batchAfter(op, log.lastOp()))
-            : new TakeSnapshot(seat.view(), !seat.hasViewCommitted()));
-  }
-
   private void onTakeSnapshot(Member from, TakeSnapshot advice) {
     seat.host.onSnapshotNeeded(from, advice.urgent());
-    if (advice.view() == seat.view()
-        && role instanceof ViewChange change
-        && change.candidacy() != null) {
-      change.candidacy().onTakeSnapshot(from);
+    Candidacy candidacy = role.candidacy();
+    if (candidacy != null && advice.view() == seat.view()) {
+      candidacy.onTakeSnapshot(from);
     }
   }
 
   private void onProbe(Member from, Probe probe) {
-    sendStanding(from, probe.nonce());
+    answers.sendStanding(from, probe.nonce());
     // A primary that probes has restarted. Its backups need not wait for it to say so.
     if (probe.view() == seat.view() && from.equals(seat.primary()) && role instanceof Backup) {
       wishes.makeOwn();
@@ -248,12 +238,6 @@ public final class Replica {
     }
   }
 
-  private void sendStanding(Member to, long nonce) {
-    Members members = seat.members();
-    boolean settled = Members.epochOf(log.stampAt(log.commit())) == members.epoch();
-    seat.host.send(to, new Standing(seat.view(), nonce, members, settled));
-  }
-
   /** A later epoch raises no view here. It only shows that there are committed entries to fetch. */
   private void fetchCommitted(Member source) {
     // A primary takes no snapshot, and a snapshot may be the only way into that epoch.
@@ -262,18 +246,6 @@ public final class Replica {
     }
     if (fetches.take(seat.now())) {
       seat.host.send(source, new GetCommitted(seat.view(), log.commit()));
-    }
-  }
-
-  private void onGetCommitted(Member from, GetCommitted request) {
-    if (!serves(from)) {
-      sendStanding(from, UNASKED);
-    } else if (request.op() < log.commit()) {
-      seat.host.send(
-          from,
-          log.canServeAfter(request.op())
-              ? new Committed(seat.view(), batchAfter(request.op(), log.commit()))
-              : new TakeSnapshot(seat.view(), !seat.hasViewCommitted()));
     }
   }
 
@@ -297,32 +269,26 @@ public final class Replica {
     }
   }
 
-  private List<Entry> batchAfter(long op, long limitOp) {
-    return log.batch(op, limitOp, seat.settings.messageBytes());
-  }
-
   /** Makes whatever move the last event has made due. */
   private void advance() {
     followLog();
     if (failedViews > 0 && seat.hasViewCommitted()) {
       failedViews = 0;
     }
-    switch (role) {
-      case Recovery recovery when recovery.isDone() -> {
-        bootView = recovery.highestView();
-        if (bootView > seat.view()) {
-          seat.enter(bootView);
-        }
-        become(new ViewChange(seat, /* mayLead= */ false, bootView, failedViews));
+    Candidacy candidacy = role.candidacy();
+    if (candidacy != null && candidacy.isWon()) {
+      role = new Leadership(seat);
+    } else if (role instanceof Recovery recovery && recovery.isDone()) {
+      bootView = recovery.highestView();
+      if (bootView > seat.view()) {
+        seat.enter(bootView);
       }
-      case ViewChange change when change.candidacy() != null && change.candidacy().isWon() -> {
-        role = new Leadership(seat);
-      }
-      default -> {}
+      become(new ViewChange(seat, /* mayLead= */ false, bootView, failedViews));
     }
     Member successor = role.successor();
     if (successor != null) {
-      String reason = role instanceof Leadership ? "the primary handed over" : "its log is better";
+      String reason =
+          role instanceof Leadership ? "the primary handed over" : "it has the best log";
       enterView(seat.members().nextViewLedBy(successor, seat.view()), reason);
       // Sent before the view is durable here, since a slow disk is one reason to hand over.
       seat.broadcast(new ViewRose(seat.view()));
@@ -338,7 +304,7 @@ public final class Replica {
 
   /** Enters the epoch or view that the log shows the group to have reached. */
   private void followLog() {
-    long view = viewImpliedByLog();
+    long view = seat.viewImpliedByLog();
     if (view <= seat.view()) {
       return;
     }
@@ -350,17 +316,6 @@ public final class Replica {
       boolean newEpoch = log.members().epoch() > seat.members().epoch();
       enterView(view, newEpoch ? "the members changed" : "the log holds its entries");
     }
-  }
-
-  private long viewImpliedByLog() {
-    Members members = log.members();
-    if (Members.epochOf(log.lastStamp()) == members.epoch()
-        || Members.epochOf(seat.view()) == members.epoch()) {
-      return log.lastStamp();
-    }
-    // The slot that appended the reconfiguration leads first, so everyone picks the same view.
-    Member proposer = members.primaryOf(log.stampAt(log.commit()));
-    return members.nextViewLedBy(proposer, members.firstView() - 1);
   }
 
   private void enterView(long view, String reason) {

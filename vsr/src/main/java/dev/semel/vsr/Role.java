@@ -13,6 +13,11 @@ sealed interface Role permits Recovery, ViewChange, Backup, Leadership {
   /** Why this view should end, or null if it is doing well. */
   @Nullable String complaint();
 
+  /** Null unless this replica is trying to become its view's primary. */
+  default @Nullable Candidacy candidacy() {
+    return null;
+  }
+
   /** The member that this replica, as its view's primary, now gives the group up to. */
   default @Nullable Member successor() {
     return null;

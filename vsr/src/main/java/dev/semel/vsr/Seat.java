@@ -58,6 +58,18 @@ final class Seat {
     viewTicket = host.storeView(view, log.commit());
   }
 
+  /** The view that the log shows the group to have reached, in the epoch that it shows. */
+  long viewImpliedByLog() {
+    Members latest = log.members();
+    if (Members.epochOf(log.lastStamp()) == latest.epoch()
+        || Members.epochOf(view) == latest.epoch()) {
+      return log.lastStamp();
+    }
+    // The slot that appended the reconfiguration leads first, so everyone picks the same view.
+    Member proposer = latest.primaryOf(log.stampAt(log.commit()));
+    return latest.nextViewLedBy(proposer, latest.firstView() - 1);
+  }
+
   /** Whether the view is on disk, and with it every entry written before it was entered. */
   boolean isViewDurable() {
     return durableTicket >= viewTicket;

@@ -31,7 +31,8 @@ final class ViewChange implements Role {
     candidacy = mayLead && seat.primary().equals(seat.self) ? new Candidacy(seat) : null;
   }
 
-  @Nullable Candidacy candidacy() {
+  @Override
+  public @Nullable Candidacy candidacy() {
     return candidacy;
   }
 
