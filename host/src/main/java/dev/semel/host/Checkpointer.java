@@ -24,6 +24,7 @@ final class Checkpointer {
   private long releasedPosition;
   private long intervalNanos;
   private long dueNanos;
+  private long begunNanos;
   private boolean running;
 
   Checkpointer(Context context, Shards shards, Witness witness, Loop loop) {
@@ -42,8 +43,10 @@ final class Checkpointer {
   }
 
   void tick(long now) {
+    context.writers.review(now, running ? now - begunNanos : 0, backlogBytes());
     if (!running && (now >= dueNanos || backlogBytes() >= context.settings.checkpointBytes())) {
       running = true;
+      begunNanos = now;
       dueNanos = now + intervalNanos;
       intervalNanos = context.settings.checkpointNanos();
       runRound(context.log.appended());

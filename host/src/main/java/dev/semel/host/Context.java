@@ -28,7 +28,7 @@ final class Context {
   final Life life;
   final SharedLog log;
   final Executor readers;
-  final Executor writers;
+  final Writers writers;
   final Executor copiers;
   final SnapshotIntake snapshotIntake;
   final SpareMemory spareMemory;
@@ -64,7 +64,7 @@ final class Context {
     this.log = log;
     self = new Member(identity.node(), identity.disk());
     readers = life.bind(ports.readers());
-    writers = life.bind(ports.writers());
+    writers = new Writers(life.bind(ports.writers()), life.bind(ports.hurriedWriters()), settings);
     copiers = life.bind(ports.copiers());
     snapshotIntake = new SnapshotIntake(settings.snapshotBytesPerSecond(), ports.log().nanoTime());
     spareMemory = new SpareMemory(settings.spareBytes(), assignment.groups().size());

@@ -18,7 +18,8 @@ import java.util.function.Supplier;
  * @param senders one for each loop, in the same order
  * @param control a loop of its own for heartbeats, so that busy replicas never look dead
  * @param readers for short reads of the store, which requests wait for
- * @param writers for checkpoints, which take long
+ * @param writers for checkpoints, which take long and yield to the loops
+ * @param hurriedWriters for checkpoints that have fallen behind
  * @param copiers for reading and storing snapshots, so that no chunk waits for a checkpoint
  * @param log its clock and its randomness serve the whole host
  * @param unreachable the destinations to which this node has no connection
@@ -29,6 +30,7 @@ public record HostPorts(
     Loop control,
     Executor readers,
     Executor writers,
+    Executor hurriedWriters,
     Executor copiers,
     Network network,
     SharedLog.Ports log,

@@ -174,6 +174,7 @@ final class Hosting {
         Threads.asLoop(threads.control()),
         opened.readers,
         opened.writers,
+        opened.hurriedWriters,
         opened.copiers,
         parts.network(),
         opened.log,

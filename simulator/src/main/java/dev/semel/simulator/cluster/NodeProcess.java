@@ -150,6 +150,7 @@ public final class NodeProcess implements HostListener {
         newPool(),
         newPool(),
         newPool(),
+        newPool(),
         this::send,
         new SharedLog.Ports(
             machine.data().log().open(life), newLoop(), newLoop(), life::nanos, dice),
