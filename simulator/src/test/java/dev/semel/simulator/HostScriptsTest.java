@@ -121,6 +121,27 @@ class HostScriptsTest {
   }
 
   @Test
+  void afterAPowerCutEveryGroupServesSoonAfterTheThirdBoot() {
+    int groups = 16;
+    ScriptedCluster semel = new ScriptedCluster(5, groups, SETTINGS);
+    for (int gapMillis = 0; gapMillis <= 1_500; gapMillis += 100) {
+      IntStream.range(0, groups).forEach(group -> semel.store(group, RECORD_BYTES));
+      List<Machine> machines = semel.cluster.machines();
+      machines.forEach(Machine::cutPower);
+      for (int i = 0; i < machines.size(); i++) {
+        semel.world.after(i * gapMillis * MILLI, machines.get(i)::start);
+      }
+      long thirdBootNanos = semel.world.now() + 2 * gapMillis * MILLI;
+
+      IntStream.range(0, groups).forEach(semel::primary);
+      // One grace period to boot, and one for a later node's report.
+      assertThat(semel.world.now() - thirdBootNanos)
+          .isLessThan(2 * SETTINGS.replica().graceNanos() + SECOND / 2);
+      semel.run(5 * SECOND);
+    }
+  }
+
+  @Test
   void aPrimaryThatCannotHearStopsNamingItself() {
     ScriptedCluster semel = new ScriptedCluster(5, 1, SETTINGS);
     Machine deaf = semel.primary(0);
