@@ -35,7 +35,9 @@ final class OpenDisk implements Closeable {
   final Executor writers = pool("store-writer", WRITERS, Thread.MIN_PRIORITY);
 
   final Executor hurriedWriters = pool("store-hurrier", HURRIED_WRITERS, Thread.NORM_PRIORITY);
-  final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
+
+  /** Snapshots have a rate limit instead, since a group may be down until one has arrived. */
+  final Executor copiers = pool("store-copier", COPIERS, Thread.NORM_PRIORITY);
 
   OpenDisk(DataFolder folder, Ports ports) throws DamagedDisk, IOException {
     store = ports.store(RocksStore.open(folder.store()));

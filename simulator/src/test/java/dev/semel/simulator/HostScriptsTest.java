@@ -124,7 +124,7 @@ class HostScriptsTest {
   void afterAPowerCutEveryGroupServesSoonAfterTheThirdBoot() {
     int groups = 16;
     ScriptedCluster semel = new ScriptedCluster(5, groups, SETTINGS);
-    for (int gapMillis = 0; gapMillis <= 1_500; gapMillis += 100) {
+    for (long gapMillis = 0; gapMillis <= 1_500; gapMillis += 100) {
       IntStream.range(0, groups).forEach(group -> semel.store(group, RECORD_BYTES));
       List<Machine> machines = semel.cluster.machines();
       machines.forEach(Machine::cutPower);
