@@ -1,9 +1,7 @@
 package dev.semel.storage.rocks;
 
 import dev.semel.engine.store.Row;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,9 +57,9 @@ final class Janitor implements AutoCloseable {
     for (Family family : database.families()) {
       sweep(family, live.getOrDefault(family.bucket(), Set.of()));
     }
-    long spareBytes = trimFilters(tables);
+    FilterBudget budget = FilterBudget.share(FILTER_BYTES, tables);
     if (queued.get() == 0) {
-      rebuildFilters(tables, spareBytes);
+      rebuildFilters(budget);
     }
   }
 
@@ -105,38 +103,24 @@ final class Janitor implements AutoCloseable {
     }
   }
 
-  /** Gives up the largest filters until the rest fit, and returns the memory that is left. */
-  private static long trimFilters(List<Table> tables) {
-    record Sized(Table table, long bytes) {}
-    List<Sized> bySize = new ArrayList<>();
-    tables.forEach(table -> bySize.add(new Sized(table, table.filterBytes())));
-    bySize.sort(Comparator.comparingLong(Sized::bytes));
-    long spareBytes = FILTER_BYTES;
-    for (Sized each : bySize) {
-      if (each.bytes() > spareBytes) {
-        each.table().giveUpFilter();
-      } else {
-        spareBytes -= each.bytes();
-      }
-    }
-    return spareBytes;
-  }
-
   /**
    * Each filter begins here, between flushes, so a key is either in the scan or noted by a later
    * flush.
    */
-  private void rebuildFilters(List<Table> tables, long spareBytes) {
-    long[] left = {spareBytes};
-    for (Table table : tables) {
-      Family family = table.wantsNewFilter() ? database.find(table.bucket()) : null;
+  private void rebuildFilters(FilterBudget budget) {
+    long[] left = {budget.spareBytes()};
+    for (Table table : budget.toBuild()) {
+      Family family = database.find(table.bucket());
       if (family != null) {
+        long ownBytes = table.filterBytes();
         KeyFilter filter = table.beginNewFilter();
-        inBackground(() -> left[0] -= rebuild(table, family, filter, left[0]));
+        inBackground(
+            () -> left[0] += ownBytes - rebuild(table, family, filter, left[0] + ownBytes));
       }
     }
   }
 
+  /** Returns the memory that the table's filter takes afterwards. */
   private long rebuild(Table table, Family family, KeyFilter filter, long maxBytes) {
     long[] hashes = new long[SCAN_KEYS];
     try (Family.Cursor cursor = family.openCursor(table)) {
@@ -153,7 +137,7 @@ final class Janitor implements AutoCloseable {
       }
     }
     table.giveUpFilter();
-    return filter.bytes();
+    return 0;
   }
 
   private void inBackground(Runnable task) {

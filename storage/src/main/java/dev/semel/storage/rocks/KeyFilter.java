@@ -23,7 +23,12 @@ final class KeyFilter {
   private long keys;
 
   KeyFilter(int expectedKeys) {
-    layers = new long[][] {new long[expectedKeys / KEYS_PER_WORD + 1]};
+    layers = new long[][] {new long[Math.ceilDiv(expectedKeys, KEYS_PER_WORD)]};
+  }
+
+  /** How many keys a filter of this size has room for. */
+  static int keysIn(long bytes) {
+    return Math.toIntExact(bytes / Long.BYTES * KEYS_PER_WORD);
   }
 
   /** Keys chosen to collide only send their own look-ups on to RocksDB. */

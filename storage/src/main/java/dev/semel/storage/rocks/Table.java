@@ -15,15 +15,23 @@ final class Table {
   private static final int MOST_GUESSED_KEYS = 1 << 20;
   private static final long MIN_DELETES_TO_REBUILD = 1 << 18;
 
+  /** A table that nobody has asked for this many flushes is idle. */
+  static final int IDLE_FLUSHES = 8;
+
   private final int generation;
   private final long bucket;
 
   /** Holds every flushed key. Null if there is none yet, or it was given up to save memory. */
   private volatile @Nullable KeyFilter filter;
 
+  private volatile int flushesUnasked = IDLE_FLUSHES;
+
   // Guarded by this.
   private @Nullable KeyFilter rebuilt;
-  private boolean scanned;
+
+  /** The size of the filter that was given up; 0 if none was. */
+  private long givenUpBytes;
+
   private long deletes;
 
   private Table(int generation, long bucket) {
@@ -35,7 +43,6 @@ final class Table {
   static Table empty(int generation, long bucket, long expectedKeys) {
     Table table = new Table(generation, bucket);
     table.filter = new KeyFilter(Math.clamp(expectedKeys, FIRST_FILTER_KEYS, MOST_GUESSED_KEYS));
-    table.scanned = true;
     return table;
   }
 
@@ -65,6 +72,9 @@ final class Table {
   }
 
   boolean mayContain(long hash) {
+    if (flushesUnasked > 0) {
+      flushesUnasked = 0;
+    }
     KeyFilter known = filter;
     return known == null || known.mayContain(hash);
   }
@@ -80,16 +90,23 @@ final class Table {
     deletes += deleted;
   }
 
-  /** Whether it has never been scanned, or deleted keys take up much of its filter. */
+  /** Returns whether it is idle. A look-up that races with this is soon followed by another. */
+  boolean countIdleFlush() {
+    int flushes = Math.min(flushesUnasked + 1, IDLE_FLUSHES);
+    flushesUnasked = flushes;
+    return flushes == IDLE_FLUSHES;
+  }
+
+  /** Whether it has no filter, or deleted keys take up much of it. */
   synchronized boolean wantsNewFilter() {
-    return !scanned || deletes > Math.max(MIN_DELETES_TO_REBUILD, filterBytes() / 4);
+    return filter == null || deletes > Math.max(MIN_DELETES_TO_REBUILD, filterBytes() / 4);
   }
 
   /** A filter that gets every key noted from now on. The caller adds the earlier ones. */
   synchronized KeyFilter beginNewFilter() {
-    scanned = true;
+    rebuilt = new KeyFilter(Math.max(FIRST_FILTER_KEYS, KeyFilter.keysIn(givenUpBytes)));
+    givenUpBytes = 0;
     deletes = 0;
-    rebuilt = new KeyFilter(FIRST_FILTER_KEYS);
     return rebuilt;
   }
 
@@ -100,8 +117,13 @@ final class Table {
   }
 
   synchronized void giveUpFilter() {
+    givenUpBytes = filterBytes();
     filter = null;
     rebuilt = null;
+  }
+
+  synchronized boolean hasGivenUpFilter() {
+    return givenUpBytes > 0;
   }
 
   /** About how many keys it has had; 0 if that is not known. */
@@ -110,8 +132,9 @@ final class Table {
     return known == null ? 0 : known.keys();
   }
 
-  long filterBytes() {
-    KeyFilter known = filter;
-    return known == null ? 0 : known.bytes();
+  /** The memory that its filter takes, or took when it was given up. */
+  synchronized long filterBytes() {
+    KeyFilter known = filter == null ? rebuilt : filter;
+    return known == null ? givenUpBytes : known.bytes();
   }
 }

@@ -1,0 +1,47 @@
+package dev.semel.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FilterBudgetTest {
+  private static final int KEYS = 100_000;
+  private static final long ABSENT = 42;
+
+  private final Table first = Table.empty(1, 64, KEYS);
+  private final Table second = Table.empty(2, 64, KEYS);
+  private final long roomForOne = first.filterBytes() * 3 / 2;
+
+  @Test
+  void keepsTheFilterThatIsAskedWhenBothDoNotFit() {
+    second.mayContain(ABSENT);
+    assertThat(share(roomForOne).toBuild()).isEmpty();
+    assertThat(second.mayContain(ABSENT)).isFalse();
+    assertThat(first.mayContain(ABSENT)).as("with no filter, any key may be there").isTrue();
+  }
+
+  @Test
+  void buildsAFilterAgainOnceItsTableIsAskedAndAnotherIsIdle() {
+    second.mayContain(ABSENT);
+    share(roomForOne);
+    for (int i = 0; i < Table.IDLE_FLUSHES; i++) {
+      assertThat(share(roomForOne).toBuild()).isEmpty();
+    }
+    first.mayContain(ABSENT);
+    assertThat(share(roomForOne).toBuild()).containsExactly(first);
+    assertThat(second.hasGivenUpFilter()).isTrue();
+  }
+
+  @Test
+  void scansNoIdleTableTwiceHoweverMuchRoomThereIs() {
+    Table found = Table.found(3, 64);
+    first.giveUpFilter();
+    assertThat(FilterBudget.share(Long.MAX_VALUE, List.of(first, found)).toBuild())
+        .containsExactly(found);
+  }
+
+  private FilterBudget share(long bytes) {
+    return FilterBudget.share(bytes, List.of(first, second));
+  }
+}
