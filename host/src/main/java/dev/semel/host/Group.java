@@ -256,10 +256,7 @@ final class Group {
     if (held != null) {
       return held.status(fetching);
     }
-    return fetching
-        ? new GroupStatus(
-            number, GroupStatus.State.CATCHING_UP, 0, List.of(), List.of(), -1, -1, 0, 0, 0, null)
-        : null;
+    return fetching ? GroupStatus.arriving(number) : null;
   }
 
   void close() {

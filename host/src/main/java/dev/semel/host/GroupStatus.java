@@ -1,7 +1,11 @@
 package dev.semel.host;
 
 import dev.semel.engine.report.PrimaryReport;
+import dev.semel.vsr.Leadership;
 import dev.semel.vsr.Member;
+import dev.semel.vsr.Members;
+import dev.semel.vsr.Replica;
+import dev.semel.vsr.ReplicaLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,5 +44,60 @@ public record GroupStatus(
     NO_MAJORITY,
     /** It has no vote: a newcomer, or a leaver that is still keeping its copy. */
     UNSEATED
+  }
+
+  /** A group whose first snapshot is on its way. */
+  static GroupStatus arriving(int group) {
+    return new GroupStatus(
+        group, State.CATCHING_UP, 0, List.of(), List.of(), -1, -1, 0, 0, 0, null);
+  }
+
+  /** {@code report} is null unless the replica's engine is running. */
+  static GroupStatus of(
+      int group,
+      Replica replica,
+      @Nullable PrimaryReport report,
+      boolean takingSnapshot,
+      Outlook outlook) {
+    Members members = replica.members();
+    List<Member> up = outlook.upAmong(members);
+    Leadership leadership = replica.leadership();
+    Member primary = replica.primary();
+    Member newcomer = leadership == null ? null : leadership.newcomer();
+    ReplicaLog log = replica.log();
+    return new GroupStatus(
+        group,
+        stateOf(replica, report != null, takingSnapshot, outlook),
+        members.epoch(),
+        members.slots(),
+        leadership == null ? up : up.stream().filter(leadership::isCaughtUp).toList(),
+        primary == null ? -1 : primary.node(),
+        newcomer == null ? -1 : newcomer.node(),
+        log.lastOp(),
+        log.commit(),
+        log.checkpoint().op(),
+        report);
+  }
+
+  private static State stateOf(
+      Replica replica, boolean serving, boolean takingSnapshot, Outlook outlook) {
+    if (!outlook.hasMajorityUp(replica.members())) {
+      return State.NO_MAJORITY;
+    }
+    if (takingSnapshot || replica.isBehind()) {
+      return State.CATCHING_UP;
+    }
+    if (!replica.members().contains(outlook.self())) {
+      return State.UNSEATED;
+    }
+    if (replica.isRecovering()) {
+      return State.RECOVERING;
+    }
+    if (serving) {
+      return State.PRIMARY;
+    }
+    return replica.primary() == null || replica.leadership() != null
+        ? State.VIEW_CHANGE
+        : State.BACKUP;
   }
 }

@@ -13,8 +13,10 @@ import dev.semel.vsr.ReplicaSettings;
  * @param silenceNanos how long a node may miss heartbeats before it counts as down
  * @param checkpointBytes a checkpoint is due after this much log, or after {@code checkpointNanos}.
  *     At three times as much, commands are refused; at four, backups take no more entries.
- * @param spareBytes memory for checkpointed entries, which save a lagging member a snapshot
+ * @param spareBytes memory for checkpointed entries, which save a lagging member a snapshot.
+ *     Backups may keep a quarter as much again.
  * @param reserveBytes with less disk free than this, commands are refused
+ * @param snapshotBytesPerSecond what a node may take in to repair groups; moves get a quarter
  * @param busyCallsPerSecond a loop with more outside calls than this may lend them to quiet loops
  */
 public record HostSettings(

@@ -4,7 +4,6 @@ import dev.semel.engine.Primary;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
-import dev.semel.host.GroupStatus.State;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.vsr.Cadence;
@@ -69,20 +68,12 @@ final class HostedReplica implements ReplicaHost {
     if (primary == null) {
       return Reply.NotPrimary.UNKNOWN;
     }
+    // A primary that is cut off never hears of its successor, whom a forwarded request may find.
     boolean serving =
         primary.equals(context.self)
-            ? engine != null && majorityIsUp()
+            ? engine != null && context.outlook.hasMajorityUp(replica.members())
             : healthOf(primary) != Health.DOWN;
     return serving ? primary.node() : Reply.NotPrimary.UNKNOWN;
-  }
-
-  /** A primary that is cut off never hears of its successor, whom a forwarded request may find. */
-  private boolean majorityIsUp() {
-    Members members = replica.members();
-    return members.slots().stream()
-            .filter(member -> member.equals(context.self) || healthOf(member) != Health.DOWN)
-            .count()
-        >= members.majority();
   }
 
   /** Unlike the replica, the engine may ask during a seal for the one after it. */
@@ -114,7 +105,7 @@ final class HostedReplica implements ReplicaHost {
     if (engine != null && leadership != null) {
       engine.tick();
       if (stewarding.take(nowNanos()) && leadership.isServing()) {
-        shortOfRoom = lacksRoom();
+        shortOfRoom = context.outlook.lacksRoomFor(replica.members());
         steer(leadership);
       }
     }
@@ -154,25 +145,12 @@ final class HostedReplica implements ReplicaHost {
   }
 
   GroupStatus status(boolean takingSnapshot) {
-    Members members = replica.members();
-    Leadership leadership = replica.leadership();
-    List<Member> up =
-        members.slots().stream().filter(member -> healthOf(member) != Health.DOWN).toList();
-    Member primary = replica.primary();
-    Member newcomer = leadership == null ? null : leadership.newcomer();
-    ReplicaLog log = replica.log();
-    return new GroupStatus(
+    return GroupStatus.of(
         group.number,
-        up.size() < members.majority() ? State.NO_MAJORITY : state(takingSnapshot),
-        members.epoch(),
-        members.slots(),
-        leadership == null ? up : up.stream().filter(leadership::isCaughtUp).toList(),
-        primary == null ? -1 : primary.node(),
-        newcomer == null ? -1 : newcomer.node(),
-        log.lastOp(),
-        log.commit(),
-        log.checkpoint().op(),
-        engine == null ? null : engine.report());
+        replica,
+        engine == null ? null : engine.report(),
+        takingSnapshot,
+        context.outlook);
   }
 
   @Override
@@ -236,7 +214,7 @@ final class HostedReplica implements ReplicaHost {
             log.between(log.checkpoint().op(), log.lastOp()),
             context.ports.store().rows(group.number),
             new EnginePorts(group, this));
-    shortOfRoom = lacksRoom();
+    shortOfRoom = context.outlook.lacksRoomFor(replica.members());
   }
 
   @Override
@@ -268,8 +246,7 @@ final class HostedReplica implements ReplicaHost {
 
   /** Every member that this replica knows of may be gone. Then only the assigned nodes can say. */
   private void searchIfStranded() {
-    if (replica.members().slots().stream()
-        .anyMatch(member -> !member.equals(context.self) && healthOf(member) != Health.DOWN)) {
+    if (!context.outlook.upAmong(replica.members()).stream().allMatch(context.self::equals)) {
       return;
     }
     for (int assigned : context.assignment.groups().get(group.number)) {
@@ -303,39 +280,5 @@ final class HostedReplica implements ReplicaHost {
       engine.quiesce();
       leadership.swap(swap.leaver(), swap.newcomer());
     }
-  }
-
-  /** Whether this node is short of room, or so many members are that the rest cannot commit. */
-  private boolean lacksRoom() {
-    Outlook outlook = context.outlook;
-    int roomy = 0;
-    int tight = 0;
-    for (Member member : replica.members().slots()) {
-      Outlook.Node node = outlook.of(member);
-      if (node != null && node.condition().shortOfRoom()) {
-        tight++;
-      } else if (node != null) {
-        roomy++;
-      }
-    }
-    return outlook.own().shortOfRoom() || (tight > 0 && roomy < replica.members().majority());
-  }
-
-  private State state(boolean takingSnapshot) {
-    if (takingSnapshot || replica.isBehind()) {
-      return State.CATCHING_UP;
-    }
-    if (!replica.members().contains(context.self)) {
-      return State.UNSEATED;
-    }
-    if (replica.isRecovering()) {
-      return State.RECOVERING;
-    }
-    if (engine != null) {
-      return State.PRIMARY;
-    }
-    return replica.primary() == null || replica.leadership() != null
-        ? State.VIEW_CHANGE
-        : State.BACKUP;
   }
 }

@@ -2,8 +2,11 @@ package dev.semel.host;
 
 import dev.semel.host.wire.Condition;
 import dev.semel.vsr.Member;
+import dev.semel.vsr.Members;
 import dev.semel.vsr.ReplicaHost.Health;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,21 @@ record Outlook(
   Condition own() {
     Node node = of(self);
     return node == null ? Condition.UNKNOWN : node.condition();
+  }
+
+  List<Member> upAmong(Members members) {
+    return members.slots().stream().filter(member -> of(member) != null).toList();
+  }
+
+  boolean hasMajorityUp(Members members) {
+    return upAmong(members).size() >= members.majority();
+  }
+
+  /** Whether this node is short of room, or so many members are that the rest cannot commit. */
+  boolean lacksRoomFor(Members members) {
+    List<Node> nodes = members.slots().stream().map(this::of).filter(Objects::nonNull).toList();
+    long tight = nodes.stream().filter(node -> node.condition().shortOfRoom()).count();
+    return own().shortOfRoom() || (tight > 0 && nodes.size() - tight < members.majority());
   }
 
   /** Null if the member's node is down, or is back with another disk. */
