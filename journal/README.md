@@ -13,6 +13,7 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 
 - [Noticing a dead primary without election storms](failure-detection.md)
 - [Old, damaged and empty disks](old-and-empty-disks.md)
+- [Catching up](catching-up.md)
 - [The cluster map, and founding](cluster-map.md)
 - [Placing groups on nodes](placement.md)
 - [How a caller finds the primary](finding-the-primary.md)
