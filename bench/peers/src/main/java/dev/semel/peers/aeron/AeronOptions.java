@@ -28,7 +28,7 @@ public final class AeronOptions {
   @Option(
       names = "--aeron-loops",
       paramLabel = "N",
-      description = "Event loops a node, and workers a shard (${DEFAULT-VALUE}).")
+      description = "Event loops a node, and partitions a shard (${DEFAULT-VALUE}).")
   public int loops = 12;
 
   @Option(

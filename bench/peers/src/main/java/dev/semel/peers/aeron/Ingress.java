@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.peers.app.Front;
+import dev.semel.peers.app.Partition;
 import dev.semel.peers.app.Work;
-import dev.semel.peers.app.Worker;
 import dev.semel.vsr.ByteWriter;
 import io.aeron.Publication;
 import io.aeron.cluster.client.AeronCluster;
@@ -14,8 +14,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.agrona.DirectBuffer;
 
-/** Offers a worker's work to its cluster, many items to a message. On the worker's loop. */
-final class Ingress implements Worker.Backend {
+/** Offers a partition's work to its cluster, many items to a message. On the partition's loop. */
+final class Ingress implements Partition.Backend {
   private static final int FULL_MESSAGE_BYTES = 24 << 10;
 
   private final AeronCluster session;
@@ -56,7 +56,7 @@ final class Ingress implements Worker.Backend {
     replication.write(work, messages.getLast());
   }
 
-  /** All workers keep one beat, so that their messages share a sync. */
+  /** All partitions keep one beat, so that their messages share a sync. */
   private void flushOnBeat() {
     long sinceBeat = Math.floorMod(System.nanoTime() / 1000, lingerMicros);
     loop.schedule(this::flush, lingerMicros - sinceBeat, MICROSECONDS);

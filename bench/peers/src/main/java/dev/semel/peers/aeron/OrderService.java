@@ -17,12 +17,12 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's copy of a shard. The leader hands results straight to the workers in its own
+ * One member's copy of a shard. The leader hands results straight to the partitions in its own
  * process, which saves the trip through Aeron's egress.
  */
 final class OrderService implements ClusteredService {
   private final List<Replication> groups;
-  private final Map<Integer, Consumer<Results>> workers = new ConcurrentHashMap<>();
+  private final Map<Integer, Consumer<Results>> partitions = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> elected = new CompletableFuture<>();
   private final Compression compression = new Compression();
 
@@ -33,7 +33,7 @@ final class OrderService implements ClusteredService {
   /** Waits until this member leads, and from then on reports the group's results. */
   void lead(int group, Consumer<Results> onDurable) {
     elected.join();
-    workers.put(group, onDurable);
+    partitions.put(group, onDurable);
   }
 
   @Override
@@ -45,11 +45,11 @@ final class OrderService implements ClusteredService {
       int length,
       Header header) {
     int group = Compression.groupOf(buffer, offset);
-    Consumer<Results> worker = workers.get(group);
-    if (worker == null) {
+    Consumer<Results> partition = partitions.get(group);
+    if (partition == null) {
       groups.get(group).follow(compression.unpack(buffer, offset, length));
     } else {
-      worker.accept(groups.get(group).lead(() -> compression.unpack(buffer, offset, length)));
+      partition.accept(groups.get(group).lead(() -> compression.unpack(buffer, offset, length)));
     }
   }
 

@@ -28,7 +28,7 @@ public final class Front implements Cluster {
   private final int self;
   private final ClusterMap map;
   private final Destinations destinations;
-  private final Map<Integer, Worker> workers = new HashMap<>();
+  private final Map<Integer, Partition> partitions = new HashMap<>();
 
   /** {@code leaders} has, for each group, the number of the node that serves it. */
   public Front(ClusterFile file, int self, List<Integer> leaders) {
@@ -46,7 +46,7 @@ public final class Front implements Cluster {
   }
 
   /** Connects this node's groups, fences the services, and only then listens at the addresses. */
-  public void serve(int loopCount, Worker.Connector connector, List<NodeEntry> addresses)
+  public void serve(int loopCount, Partition.Connector connector, List<NodeEntry> addresses)
       throws Exception {
     EventLoopGroup loops = Transport.loops("loop", loopCount);
     Map<EventLoop, Sender> senders = new HashMap<>();
@@ -54,10 +54,10 @@ public final class Front implements Cluster {
       if (primary(group) == self) {
         EventLoop loop = loops.next();
         Sender sender = senders.computeIfAbsent(loop, destinations::sender);
-        Worker worker =
-            new Worker(group, map.groups(), loop, sender, destinations.declared(), connector);
-        worker.fence();
-        workers.put(group, worker);
+        Partition partition =
+            new Partition(group, map.groups(), loop, sender, destinations.declared(), connector);
+        partition.fence();
+        partitions.put(group, partition);
       }
     }
     Router router = new Router(new Tokens(null, null));
@@ -90,11 +90,11 @@ public final class Front implements Cluster {
 
   @Override
   public void submit(int group, Request request, Consumer<Reply> onReply) {
-    Worker worker = workers.get(group);
-    if (worker == null) {
+    Partition partition = partitions.get(group);
+    if (partition == null) {
       onReply.accept(new Reply.NotPrimary(primary(group)));
     } else {
-      worker.submit(request, onReply);
+      partition.submit(request, onReply);
     }
   }
 }

@@ -2,8 +2,8 @@ package dev.semel.peers.postgres;
 
 import dev.semel.node.config.ClusterFile;
 import dev.semel.peers.app.Front;
+import dev.semel.peers.app.Partition;
 import dev.semel.peers.app.Results;
-import dev.semel.peers.app.Worker;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -50,26 +50,28 @@ public final class AppServer {
 
   private void start() throws Exception {
     ClusterFile file = ClusterFile.read(config);
-    Front front = new Front(file, 1, Collections.nCopies(options.workers, 1));
+    Front front = new Front(file, 1, Collections.nCopies(options.partitions, 1));
     for (int i = 0; i < BARRIER_THREADS && isPipelined(); i++) {
       startThread("barrier", () -> barrier.commitForEver(connect("on")));
     }
     front.serve(
-        options.loops, (group, _, onDurable) -> startWorker(front, group, onDurable), file.nodes());
+        options.loops,
+        (group, _, onDurable) -> startPartition(front, group, onDurable),
+        file.nodes());
   }
 
-  private Worker.Backend startWorker(Front front, int group, Consumer<Results> onDurable)
+  private Partition.Backend startPartition(Front front, int group, Consumer<Results> onDurable)
       throws SQLException {
-    RowCache cache = new RowCache(CACHED_ROWS / options.workers);
-    WorkerTables tables = new WorkerTables(connect(isPipelined() ? "off" : "on"), group);
-    WorkerWriter writer = new WorkerWriter(tables, cache, front.machine(group, cache));
+    RowCache cache = new RowCache(CACHED_ROWS / options.partitions);
+    PartitionTables tables = new PartitionTables(connect(isPipelined() ? "off" : "on"), group);
+    PartitionWriter writer = new PartitionWriter(tables, cache, front.machine(group, cache));
     Consumer<Results> onCommitted = isPipelined() ? new AfterBarrier(onDurable) : onDurable;
     long paceNanos = TimeUnit.MICROSECONDS.toNanos(options.pipelineMicros);
-    startThread("worker", () -> writer.writeForEver(paceNanos, onCommitted));
+    startThread("partition", () -> writer.writeForEver(paceNanos, onCommitted));
     return writer;
   }
 
-  /** Passes a worker's results on in order, each once the quorum holds it. */
+  /** Passes a partition's results on in order, each once the quorum holds it. */
   private final class AfterBarrier implements Consumer<Results> {
     private final Consumer<Results> onDurable;
     private CompletableFuture<Void> previous = CompletableFuture.completedFuture(null);

@@ -6,10 +6,10 @@ import picocli.CommandLine.Option;
 /** What can be tuned. The defaults held the highest rate of those tried on 32 cores. */
 public final class PostgresOptions {
   @Option(
-      names = "--postgres-workers",
+      names = "--postgres-partitions",
       paramLabel = "N",
       description = "Partitions of the customers, each with one writer (${DEFAULT-VALUE}).")
-  public int workers = 12;
+  public int partitions = 12;
 
   @Option(
       names = "--postgres-loops",
@@ -21,7 +21,7 @@ public final class PostgresOptions {
       names = "--postgres-pipeline",
       paramLabel = "MICROS",
       description =
-          "Start a worker's next transaction this long after its last, while that is still being"
+          "Start a partition's next transaction this long after its last, while that is still being"
               + " replicated; 0 waits for each commit (${DEFAULT-VALUE}).")
   public int pipelineMicros = 4000;
 
@@ -36,7 +36,7 @@ public final class PostgresOptions {
   /** The same options, for the application server's process. */
   public List<String> arguments() {
     return List.of(
-        "--postgres-workers=" + workers,
+        "--postgres-partitions=" + partitions,
         "--postgres-loops=" + loops,
         "--postgres-pipeline=" + pipelineMicros);
   }

@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
- * Lets workers commit asynchronously and go on, while their results wait for the quorum. The log is
- * one sequence, so a synchronous commit that starts after theirs proves them just as durable.
+ * Lets partitions commit asynchronously and go on, while their results wait for the quorum. The log
+ * is one sequence, so a synchronous commit that starts after theirs proves them just as durable.
  */
 final class QuorumBarrier {
   private final BlockingQueue<CompletableFuture<Void>> waiting = new LinkedBlockingQueue<>();

@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that a worker has lately used, and those that the open batch has changed. A worker is
- * the only writer of its tables, so what it has cached stays true, and an order in progress is
+ * The rows that a partition has lately used, and those that the open batch has changed. A partition
+ * is the only writer of its tables, so what it has cached stays true, and an order in progress is
  * never read back.
  */
 final class RowCache implements RecordStore {

@@ -16,18 +16,18 @@ import java.util.function.Consumer;
  * Where one group meets the outside, on one event loop: it feeds requests and services' answers to
  * the peer, and acts on what the peer has made durable.
  */
-public final class Worker {
+public final class Partition {
   /**
    * A system that applies a group's work in order, and reports the results once they are durable.
    */
   public interface Backend {
-    /** Called on the worker's loop, so it must not block. */
+    /** Called on the partition's loop, so it must not block. */
     void accept(Work work);
   }
 
   /**
-   * Over all workers of a peer, the requests that may wait, and the effects that may be open at one
-   * destination, before commands are refused. They keep an overloaded peer at its best rate.
+   * Over all partitions of a peer, the requests that may wait, and the effects that may be open at
+   * one destination, before commands are refused. They keep an overloaded peer at its best rate.
    */
   private static final int MAX_WAITING = 32_000;
 
@@ -39,12 +39,12 @@ public final class Worker {
   private final Queue<Consumer<Reply>> waiting = new ArrayDeque<>();
   private final Backend backend;
 
-  /** Makes a peer's end of a worker. It may block. */
+  /** Makes a peer's end of a partition. It may block. */
   public interface Connector {
     Backend connect(int group, EventLoop loop, Consumer<Results> onDurable) throws Exception;
   }
 
-  Worker(
+  Partition(
       int group,
       int groups,
       EventLoop loop,

@@ -5,10 +5,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import dev.semel.engine.request.Request;
 import dev.semel.peers.app.Intent;
 import dev.semel.peers.app.Machine;
+import dev.semel.peers.app.Partition;
 import dev.semel.peers.app.RecordStore;
 import dev.semel.peers.app.Results;
 import dev.semel.peers.app.Work;
-import dev.semel.peers.app.Worker;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,10 +20,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * Turns all the work that has gathered in a worker into one transaction, again and again. Effects
- * go out from memory once it has committed, so nothing polls the outbox.
+ * Turns all the work that has gathered in a partition into one transaction, again and again.
+ * Effects go out from memory once it has committed, so nothing polls the outbox.
  */
-final class WorkerWriter implements Worker.Backend {
+final class PartitionWriter implements Partition.Backend {
   private static final int MAX_BATCH = 8192;
   private static final JsonFactory JSON = new JsonFactory();
 
@@ -34,11 +34,11 @@ final class WorkerWriter implements Worker.Backend {
 
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
   private final List<String> toFetch = new ArrayList<>();
-  private final WorkerTables tables;
+  private final PartitionTables tables;
   private final RowCache cache;
   private final Machine machine;
 
-  WorkerWriter(WorkerTables tables, RowCache cache, Machine machine) {
+  PartitionWriter(PartitionTables tables, RowCache cache, Machine machine) {
     this.tables = tables;
     this.cache = cache;
     this.machine = machine;

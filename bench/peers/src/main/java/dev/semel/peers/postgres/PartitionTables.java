@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * One worker's tables, on its own connection. Workers share no table, so they never wait for each
- * other's rows or pages.
+ * One partition's tables, on its own connection. Partitions share no table, so they never wait for
+ * each other's rows or pages.
  */
-final class WorkerTables {
+final class PartitionTables {
   private static final String SCHEMA =
       """
-      CREATE TABLE worker_# (owner int NOT NULL, batches bigint NOT NULL);
-      INSERT INTO worker_# VALUES (pg_backend_pid(), 0);
+      CREATE TABLE partition_# (owner int NOT NULL, batches bigint NOT NULL);
+      INSERT INTO partition_# VALUES (pg_backend_pid(), 0);
       CREATE TABLE record_# (name text PRIMARY KEY, value bytea NOT NULL) WITH (fillfactor = 90);
       CREATE TABLE outbox_# (
         id bigint PRIMARY KEY, key text, path text, handler text, context text, body bytea);
@@ -31,7 +31,7 @@ final class WorkerTables {
         UPDATE record_# SET value = new.value FROM unnest(?::text[], ?::bytea[]) new (name, value)
         WHERE record_#.name = new.name),
       acknowledged AS (DELETE FROM outbox_# WHERE id = ANY (?))
-      UPDATE worker_# SET batches = batches + 1 WHERE owner = pg_backend_pid()
+      UPDATE partition_# SET batches = batches + 1 WHERE owner = pg_backend_pid()
       """;
 
   private final Connection connection;
@@ -40,9 +40,9 @@ final class WorkerTables {
   private final CopyRows newRecords;
   private final CopyRows newEffects;
 
-  WorkerTables(Connection connection, int worker) throws SQLException {
+  PartitionTables(Connection connection, int partition) throws SQLException {
     this.connection = connection;
-    String number = Integer.toString(worker);
+    String number = Integer.toString(partition);
     try (Statement create = connection.createStatement()) {
       create.execute(SCHEMA.replace("#", number));
     }
@@ -73,7 +73,7 @@ final class WorkerTables {
     change.setObject(2, cache.updates.values().toArray(byte[][]::new));
     change.setObject(3, results.closed().stream().mapToLong(Intent::id).toArray());
     if (change.executeUpdate() != 1) {
-      throw new SQLException("another writer has taken this worker");
+      throw new SQLException("another writer has taken this partition");
     }
     cache.inserts.forEach((row, value) -> newRecords.row(2).add(row).add(value));
     newRecords.send(connection);
