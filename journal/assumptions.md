@@ -3,7 +3,7 @@
 The simulator replaces all of these with fakes, so it cannot show that the fakes are faithful. Their authors checked
 [HTTP](http.md#what-was-assumed-of-netty-and-http2-and-how-it-was-checked),
 [RocksDB](state-store.md#what-was-checked-of-rocksdb-1181) and [syncs](shared-log.md#what-is-assumed-of-syncs).
-A second reader then looked for what those lists leave out. Three assumptions were false.
+A second reading then looked for what those lists leave out. Three assumptions were false.
 
 ## Files
 

@@ -9,7 +9,7 @@ that also runs the nodes.
 ## Tying the action to the ID
 
 1. **Reserve, act, resolve.** It works for any action, at the price of three syncs in a row and a
-   look into the service's own records after a crash. It is `Receiver.reserve`. I first meant the
+   look into the service's own records after a crash. It is `Receiver.reserve`. We first meant the
    simulated services to use it, and dropped that before building it: their ledger would not have been
    in the order of the decisions, so the audit could have judged the fence only by clocks.
 2. **The service's log commits with the journal.** Each journal batch names the length of the ledger,
