@@ -92,7 +92,10 @@ public final class SnapshotBench {
       Map<Long, SstFileWriter> files = new HashMap<>();
       ByteBuffer key = ByteBuffer.allocateDirect(1 << 16);
       ByteBuffer value = ByteBuffer.allocateDirect(1 << 16);
-      for (List<Row> read; !(read = snapshot.next(CHUNK_BYTES)).isEmpty(); rows += read.size()) {
+      for (List<Row> read = snapshot.next(CHUNK_BYTES);
+          !read.isEmpty();
+          read = snapshot.next(CHUNK_BYTES)) {
+        rows += read.size();
         for (Row row : read) {
           SstFileWriter file = files.get(row.bucket());
           if (file == null) {
