@@ -71,21 +71,20 @@ public final class Engine {
    * @param entries without gaps, of every kind, from the one after the checkpoint of {@code rows}
    */
   public static Folded fold(Rows rows, List<Entry> entries) {
-    Fold fold = new Fold(rows, entries);
+    Fold fold = new Fold(rows, entries.size()).add(entries);
     return new Folded(fold.changes(), fold.tally().horizonSeconds());
   }
 
   /**
    * Starts a primary. It loads its state in the background.
    *
-   * @param entries the whole log above a checkpoint that {@code rows} already reflects, up to the
-   *     term's last op; the list must not change afterwards
+   * @param inheritance it has been given the log up to the term's last op
    */
-  public Primary lead(
-      GroupId group, Term term, List<Entry> entries, Rows rows, PrimaryPorts ports) {
-    ViewContext view = new ViewContext(group, term, rows, ports, limits, counters, cacheBudget);
-    ViewPrimary primary = new ViewPrimary(view, apps, destinations);
-    primary.load(entries);
+  public Primary lead(GroupId group, Term term, Inheritance inheritance, PrimaryPorts ports) {
+    ViewContext view =
+        new ViewContext(group, term, inheritance.rows, ports, limits, counters, cacheBudget);
+    ViewPrimary primary = new ViewPrimary(view, inheritance, apps, destinations);
+    primary.load();
     return primary;
   }
 

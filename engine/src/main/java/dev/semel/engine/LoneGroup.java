@@ -57,7 +57,7 @@ public class LoneGroup implements Term, PrimaryPorts {
     service.holdsOutcomes = false;
     add(Entry.Kind.VIEW_START, new byte[0]);
     commit = lastOp;
-    primary = engine.lead(new GroupId(0, 0, 1), this, List.copyOf(log), store, this);
+    primary = engine.lead(new GroupId(0, 0, 1), this, new Inheritance(store, this).add(log), this);
     return primary;
   }
 

@@ -12,7 +12,6 @@ import dev.semel.engine.request.Reply.Problem;
 import dev.semel.engine.request.Request;
 import dev.semel.engine.view.Refusals;
 import dev.semel.engine.view.ViewContext;
-import dev.semel.vsr.Entry;
 import dev.semel.vsr.Invariant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -30,6 +29,7 @@ final class ViewPrimary implements Primary {
   private record Early(Request request, Consumer<Reply> then) {}
 
   private final ViewContext view;
+  private final Inheritance inheritance;
   private final Map<String, Handlers> apps;
   private final Map<String, NodeShare> destinations;
 
@@ -43,26 +43,31 @@ final class ViewPrimary implements Primary {
   private boolean stopped;
   private boolean closed;
 
-  ViewPrimary(ViewContext view, Map<String, Handlers> apps, Map<String, NodeShare> destinations) {
+  ViewPrimary(
+      ViewContext view,
+      Inheritance inheritance,
+      Map<String, Handlers> apps,
+      Map<String, NodeShare> destinations) {
     this.view = view;
+    this.inheritance = inheritance;
     this.apps = apps;
     this.destinations = destinations;
     view.cacheBudget().join();
   }
 
-  void load(List<Entry> entries) {
-    view.ports().background(() -> new Fold(view.rows(), entries), this::onLoaded);
+  void load() {
+    inheritance.passTo(this::onLoaded);
   }
 
-  private void onLoaded(Fold inheritance) {
+  private void onLoaded(Fold fold) {
     if (stopped) {
       return;
     }
-    Tally tally = inheritance.tally();
+    Tally tally = fold.tally();
     Invariant.check(tally.op() == view.term().lastOp(), "a new primary's tip covers its whole log");
     conflict = Reconciliation.conflict(destinations, tally.destinations());
     if (conflict == null) {
-      loaded = new LoadedPrimary(view, tally, inheritance.records(), apps, destinations.values());
+      loaded = new LoadedPrimary(view, tally, fold.records(), apps, destinations.values());
       loaded.onCheckpoint(checkpointOp);
       openIfReady();
     } else {
@@ -144,6 +149,7 @@ final class ViewPrimary implements Primary {
     }
     stopped = true;
     closed = true;
+    inheritance.abandon();
     if (loaded != null) {
       loaded.close();
     }

@@ -79,8 +79,7 @@ final class TestGroup {
         engine.lead(
             new GroupId(0xC0FFEE, 0, 1),
             seat,
-            List.copyOf(log.subList(checkpoint, commit)),
-            rows,
+            new Inheritance(rows, seat).add(log.subList(checkpoint, commit)),
             seat);
     seat.holder = primary;
   }

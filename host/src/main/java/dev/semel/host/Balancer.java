@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,22 +34,34 @@ final class Balancer {
   /** Looks in a row that must find a move, since loads are reported with some delay. */
   private static final int PATIENCE = 5;
 
+  /** A group that strains a loop this soon after it came would strain any other node's too. */
+  private static final int CALM_LOOKS = 15;
+
   private static final double SMOOTHING = 0.3;
 
-  /** A node that is cold or was lately swamped counts as this much busier, in own loads. */
-  private static final double UNRESTED_HANDICAP = 1.5;
+  /** A node that is not ready for a load counts as this much busier, in own loads. */
+  private static final double UNREADY_HANDICAP = 1.5;
 
-  record Move(int group, Member to, String reason) {}
+  record Move(int group, Member to, double weight, String reason) {}
 
-  private record Traffic(long view, long commands, double perSecond) {}
+  private record Traffic(long view, long commands, double perSecond, int calmLooks) {}
 
   private final RandomGenerator random;
+  private final IntPredicate strained;
   private Map<Integer, Traffic> led = Map.of();
+
+  /** By group, the commands a second of which its last primary gave notice. */
+  private final Map<Integer, Double> announced = new HashMap<>();
+
   private long lookedNanos;
   private long dueNanos;
   private int uneven;
 
-  Balancer(RandomGenerator random) {
+  /**
+   * @param strained whether a group's loop is running late
+   */
+  Balancer(RandomGenerator random, IntPredicate strained) {
+    this.strained = strained;
     this.random = random;
   }
 
@@ -59,6 +73,13 @@ final class Balancer {
     return (long) load;
   }
 
+  void noteArrivals(Outlook outlook) {
+    outlook
+        .heirs()
+        .filter(heir -> heir.node() == outlook.self().node())
+        .forEach(heir -> announced.put(heir.group(), heir.weight() - BASE_WEIGHT));
+  }
+
   /** The hand-over to make now, if any. */
   @Nullable Move look(long now, List<GroupStatus> groups, Outlook outlook, Assignment assignment) {
     if (now < dueNanos) {
@@ -67,22 +88,23 @@ final class Balancer {
     dueNanos = now + PERIOD_NANOS + random.nextLong(PERIOD_NANOS);
     measure(groups, (now - lookedNanos) / 1e9);
     lookedNanos = now;
-    Map<Outlook.Node, Double> loads = loads(groups, outlook);
-    for (GroupStatus group : groups) {
-      List<Integer> assigned = assignment.groups().get(group.group());
-      if (group.report() != null && leavers(group, assigned).equals(List.of(outlook.self()))) {
-        Outlook.Node node = emptiest(others(group, outlook), assigned, loads);
-        if (node != null) {
-          return new Move(group.group(), node.member(), "this node is leaving the group");
-        }
-      }
+    Move leaving = leavingMove(groups, outlook, assignment);
+    if (leaving != null) {
+      return leaving;
     }
     // A slow disk moves its own groups and no others; loads mean little until it is over.
     // Nor do they in a general overload, when every node would pick the last one that copes.
     Move move =
-        outlook.disksAreQuick() && !outlook.sharesItsTrouble() ? bestMove(groups, outlook) : null;
+        outlook.disksAreQuick() && !outlook.sharesItsTrouble()
+            ? bestMove(groups, outlook, assignment)
+            : null;
     uneven = move == null ? 0 : uneven + 1;
-    return uneven >= PATIENCE ? move : null;
+    if (move == null || uneven < PATIENCE) {
+      return null;
+    }
+    // It takes seconds to see whether a move has brought relief.
+    uneven = strained.test(move.group()) ? 0 : uneven;
+    return move;
   }
 
   /**
@@ -91,15 +113,13 @@ final class Balancer {
    */
   List<Move> evacuate(
       List<GroupStatus> groups, Outlook outlook, Outlook.Exit exit, Assignment assignment) {
-    Map<Outlook.Node, Double> loads = loads(groups, outlook);
+    Map<Outlook.Node, Double> loads = new HashMap<>();
+    outlook.up().values().forEach(node -> loads.put(node, (double) outlook.comingLoad(node)));
+    double handicap = UNREADY_HANDICAP * load(groups);
     Set<Integer> draining = assignment.draining();
     List<Move> moves = new ArrayList<>();
-    List<GroupStatus> heaviestFirst =
-        groups.stream()
-            .filter(group -> group.report() != null)
-            .sorted(Comparator.comparingDouble(group -> -weight(group.group())))
-            .toList();
-    for (GroupStatus group : heaviestFirst) {
+    for (GroupStatus group : lightestFirst(groups).reversed()) {
+      double weight = weight(group.group());
       List<Integer> assigned = assignment.groups().get(group.group());
       // Handed over early, every such group would land on the one newcomer that has arrived.
       if (!exit.urgent()
@@ -113,22 +133,49 @@ final class Balancer {
                   node ->
                       exit.urgent()
                           || (node.isRefuge() && !draining.contains(node.member().node())));
-      Outlook.Node node = emptiest(candidates, assigned, loads);
+      ToDoubleFunction<Outlook.Node> cost =
+          node -> {
+            double after = loads.getOrDefault(node, 0.0) + weight;
+            return after + (node.isReadyFor(after) ? 0 : handicap);
+          };
+      Outlook.Node node = emptiest(candidates, assigned, cost);
       if (node != null) {
-        loads.merge(node, weight(group.group()), Double::sum);
-        moves.add(new Move(group.group(), node.member(), exit.reason()));
+        loads.merge(node, weight, Double::sum);
+        moves.add(new Move(group.group(), node.member(), weight, exit.reason()));
       }
     }
     return moves;
   }
 
-  private Map<Outlook.Node, Double> loads(List<GroupStatus> groups, Outlook outlook) {
-    double handicap = UNRESTED_HANDICAP * load(groups);
-    Map<Outlook.Node, Double> loads = new HashMap<>();
-    for (Outlook.Node node : outlook.up().values()) {
-      loads.put(node, node.condition().load() + (node.condition().rested() ? 0 : handicap));
+  /** A group that waits only for this node to leave it. A cold node's first should be light. */
+  private @Nullable Move leavingMove(
+      List<GroupStatus> groups, Outlook outlook, Assignment assignment) {
+    for (GroupStatus group : lightestFirst(groups)) {
+      List<Integer> assigned = assignment.groups().get(group.group());
+      if (leavers(group, assigned).equals(List.of(outlook.self()))) {
+        Outlook.Node node =
+            emptiest(
+                others(group, outlook).filter(outlook::isAccustomed),
+                assigned,
+                outlook::comingLoad);
+        if (node != null) {
+          return new Move(
+              group.group(),
+              node.member(),
+              weight(group.group()),
+              "this node is leaving the group");
+        }
+      }
     }
-    return loads;
+    return null;
+  }
+
+  /** Those that this node leads. */
+  private List<GroupStatus> lightestFirst(List<GroupStatus> groups) {
+    return groups.stream()
+        .filter(group -> group.report() != null)
+        .sorted(Comparator.comparingDouble(group -> weight(group.group())))
+        .toList();
   }
 
   private static List<Member> leavers(GroupStatus group, List<Integer> assigned) {
@@ -143,12 +190,12 @@ final class Balancer {
   }
 
   private static Outlook.@Nullable Node emptiest(
-      Stream<Outlook.Node> nodes, List<Integer> assigned, Map<Outlook.Node, Double> loads) {
+      Stream<Outlook.Node> nodes, List<Integer> assigned, ToDoubleFunction<Outlook.Node> load) {
     return nodes
         .min(
             Comparator.comparing((Outlook.Node node) -> !node.isRefuge())
                 .thenComparing(node -> !assigned.contains(node.member().node()))
-                .thenComparingDouble(node -> loads.getOrDefault(node, 0.0)))
+                .thenComparingDouble(load))
         .orElse(null);
   }
 
@@ -160,48 +207,74 @@ final class Balancer {
         Traffic before = led.get(group.group());
         double rate =
             before == null || before.view() != report.view()
-                ? Math.max(typicalRate(), report.commands() / seconds)
+                ? Math.max(rate(group.group()), report.commands() / seconds)
                 : before.perSecond() * (1 - SMOOTHING)
                     + (report.commands() - before.commands()) / seconds * SMOOTHING;
-        next.put(group.group(), new Traffic(report.view(), report.commands(), rate));
+        int calmLooks =
+            (before == null ? 0 : before.calmLooks()) + (strained.test(group.group()) ? 0 : 1);
+        next.put(group.group(), new Traffic(report.view(), report.commands(), rate, calmLooks));
       }
     }
     led = next;
+    announced.keySet().removeAll(led.keySet());
   }
 
-  private @Nullable Move bestMove(List<GroupStatus> groups, Outlook outlook) {
+  private @Nullable Move bestMove(
+      List<GroupStatus> groups, Outlook outlook, Assignment assignment) {
     double own = load(groups);
-    double ceiling = own * (1 - WORTHWHILE_GAIN);
+    double worthwhile = own * (1 - WORTHWHILE_GAIN);
     double lowestPeak = Double.POSITIVE_INFINITY;
     Move best = null;
     for (GroupStatus group : groups) {
-      if (group.report() == null || group.newcomer() >= 0) {
+      if (group.report() == null || isFeeding(group, outlook)) {
         continue;
       }
       double weight = weight(group.group());
-      for (Member member : group.soundMembers()) {
-        Outlook.Node node = outlook.of(member);
-        if (node != null && node.isRefuge() && node.condition().rested()) {
-          double theirs = node.condition().load() + weight;
-          // Among moves that relieve this node equally, the emptier target wins.
-          double peak = Math.max(own - weight, theirs) + theirs / 1000;
-          if (theirs < ceiling && peak < lowestPeak) {
-            lowestPeak = peak;
-            best = new Move(group.group(), member, "to spread the load");
-          }
+      boolean relief = wouldBringRelief(group.group());
+      for (Outlook.Node node : others(group, outlook).toList()) {
+        double theirs = outlook.comingLoad(node) + weight;
+        // Among moves that relieve this node equally, the emptier target wins.
+        double peak = Math.max(own - weight, theirs) + theirs / 1000;
+        if (node.isRefuge()
+            && assignment.groups().get(group.group()).contains(node.member().node())
+            && node.condition().rested()
+            && outlook.isAccustomed(node)
+            && theirs < node.condition().load().ceiling()
+            && (theirs < worthwhile || relief)
+            && peak < lowestPeak) {
+          lowestPeak = peak;
+          best = new Move(group.group(), node.member(), weight, "to spread the load");
         }
       }
     }
     return best;
   }
 
-  private double weight(int group) {
+  /** Whether this node, however little it has, is too slow for a group that it once coped with. */
+  private boolean wouldBringRelief(int group) {
     Traffic traffic = led.get(group);
-    return BASE_WEIGHT + (traffic == null ? typicalRate() : traffic.perSecond());
+    return traffic != null && traffic.calmLooks() >= CALM_LOOKS && strained.test(group);
   }
 
-  /** The guess for a group that has only just arrived. */
-  private double typicalRate() {
-    return led.values().stream().mapToDouble(Traffic::perSecond).min().orElse(0);
+  /** A new primary would lack the log that this one keeps for a replica that is catching up. */
+  private static boolean isFeeding(GroupStatus group, Outlook outlook) {
+    return group.newcomer() >= 0
+        || group.members().stream()
+            .anyMatch(
+                member -> outlook.of(member) != null && !group.soundMembers().contains(member));
+  }
+
+  private double weight(int group) {
+    return BASE_WEIGHT + rate(group);
+  }
+
+  /** A guess, for a group that has only just arrived. */
+  private double rate(int group) {
+    Traffic traffic = led.get(group);
+    if (traffic != null) {
+      return traffic.perSecond();
+    }
+    double lightest = led.values().stream().mapToDouble(Traffic::perSecond).min().orElse(0);
+    return announced.getOrDefault(group, lightest);
   }
 }

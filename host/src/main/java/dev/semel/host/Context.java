@@ -28,6 +28,7 @@ final class Context {
   final Life life;
   final SharedLog log;
   final Executor readers;
+  final TimedTasks primariesReads;
   final Writers writers;
   final Executor copiers;
   final SnapshotIntake snapshotIntake;
@@ -64,6 +65,7 @@ final class Context {
     this.log = log;
     self = new Member(identity.node(), identity.disk());
     readers = life.bind(ports.readers());
+    primariesReads = new TimedTasks(readers, ports.log().nanoTime());
     writers = new Writers(life.bind(ports.writers()), life.bind(ports.hurriedWriters()), settings);
     copiers = life.bind(ports.copiers());
     snapshotIntake = new SnapshotIntake(settings.snapshotBytesPerSecond(), ports.log().nanoTime());

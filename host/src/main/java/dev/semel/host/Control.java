@@ -4,7 +4,6 @@ import dev.semel.host.port.Loop;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.vsr.Cadence;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,14 +18,10 @@ final class Control {
   private final Neighbours neighbours;
   private final Vitals vitals;
   private final Balancer balancer;
+  private final Stamina stamina = new Stamina();
+  private final Agenda agenda = new Agenda();
   private final Checkpointer checkpointer;
   private final Cadence surveys = new Cadence(Shard.STATUS_NANOS);
-
-  /** An exit's hand-overs, which go one a tick so that their take-overs do not all coincide. */
-  private final ArrayDeque<Balancer.Move> planned = new ArrayDeque<>();
-
-  /** By then the groups' status shows which of those hand-overs took place. */
-  private long replanNanos;
 
   private List<GroupStatus> groups = List.of();
 
@@ -38,7 +33,7 @@ final class Control {
     clock = new RunClock(context::nanoTime);
     neighbours = new Neighbours(context, witness, clock);
     vitals = new Vitals(context, clock, founding);
-    balancer = new Balancer(random);
+    balancer = new Balancer(random, shards::isStrained);
     checkpointer = new Checkpointer(context, shards, witness, loop);
   }
 
@@ -68,6 +63,7 @@ final class Control {
     if (surveys.take(clock.nanos())) {
       groups = shards.status();
       neighbours.want(nodesSharingAGroup());
+      balancer.noteArrivals(context.outlook);
     }
     vitals.tick();
     if (shards.anyIsSwamped()) {
@@ -81,19 +77,14 @@ final class Control {
 
   private void steer(Outlook outlook) {
     long now = clock.nanos();
-    Balancer.Move move = balancer.look(now, groups, outlook, context.assignment);
-    Outlook.Exit exit = outlook.exit();
-    if (exit == null) {
-      planned.clear();
-    } else if (planned.isEmpty() && now >= replanNanos) {
-      planned.addAll(balancer.evacuate(groups, outlook, exit, context.assignment));
+    if (agenda.isSettled(now)) {
+      Outlook.Exit exit = outlook.exit();
+      Balancer.Move move = balancer.look(now, groups, outlook, context.assignment);
+      List<Balancer.Move> moves =
+          exit == null ? List.of() : balancer.evacuate(groups, outlook, exit, context.assignment);
+      agenda.plan(moves.isEmpty() && move != null ? List.of(move) : moves, now);
     }
-    if (!planned.isEmpty()) {
-      handOver(planned.remove());
-      replanNanos = now + 2 * Shard.STATUS_NANOS;
-    } else if (move != null) {
-      handOver(move);
-    }
+    agenda.takeDue(now, vitals.readsAreStuck()).forEach(this::handOver);
   }
 
   private void handOver(Balancer.Move move) {
@@ -102,7 +93,12 @@ final class Control {
 
   private void publishOutlook() {
     context.outlook =
-        vitals.judge(neighbours.up(), groups, checkpointer.backlogBytes(), balancer.load(groups));
+        vitals.judge(
+            neighbours.up(),
+            groups,
+            checkpointer.backlogBytes(),
+            stamina.judge(clock.nanos(), balancer.load(groups), shards.anyIsStrained()),
+            agenda.heirs());
   }
 
   private Set<Integer> nodesSharingAGroup() {

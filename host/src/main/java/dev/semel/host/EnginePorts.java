@@ -30,7 +30,7 @@ record EnginePorts(Group group, HostedReplica replica) implements PrimaryPorts {
 
   @Override
   public <T> void background(Supplier<T> task, Consumer<T> then) {
-    group.shard.context.readers.execute(
+    group.shard.context.primariesReads.execute(
         () -> {
           T result = task.get();
           group.shard.loop.execute(() -> then.accept(result));

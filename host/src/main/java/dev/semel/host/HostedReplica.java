@@ -1,5 +1,6 @@
 package dev.semel.host;
 
+import dev.semel.engine.Inheritance;
 import dev.semel.engine.Primary;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.request.Reply;
@@ -15,7 +16,6 @@ import dev.semel.vsr.Members;
 import dev.semel.vsr.Message;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.ReplicaHost;
-import dev.semel.vsr.ReplicaLog;
 import dev.semel.vsr.StoredReplica;
 import dev.semel.vsr.Term;
 import java.util.List;
@@ -37,6 +37,10 @@ final class HostedReplica implements ReplicaHost {
   private final LongConsumer whenDurable = this::onDurable;
   private final Cadence searches = new Cadence(TimeUnit.SECONDS.toNanos(3));
   private final Cadence stewarding = new Cadence(Shard.STATUS_NANOS);
+  private final Understudy understudy;
+  private final Lobby lobby;
+  private final Respite respite;
+
   private @Nullable Primary engine;
   private boolean awaitingSeal;
   private boolean engineWantsFlush;
@@ -49,13 +53,23 @@ final class HostedReplica implements ReplicaHost {
     this.group = group;
     shard = group.shard;
     context = shard.context;
+    understudy =
+        new Understudy(
+            () ->
+                new Inheritance(
+                    context.ports.store().rows(group.number), new EnginePorts(group, this)),
+            shard.clock);
+    lobby = new Lobby(shard.clock);
+    respite = new Respite(shard.clock, shard.random);
     replica =
         new Replica(
             context.self, stored, shard.random.nextLong(), context.settings.replica(), this);
   }
 
   void submit(Request request, Consumer<Reply> then) {
-    if (engine != null) {
+    if (lobby.isOpen() && context.self.equals(comingPrimary())) {
+      lobby.add(request, then);
+    } else if (engine != null) {
       engine.submit(request, then);
     } else {
       then.accept(new Reply.NotPrimary(servingNode()));
@@ -64,16 +78,22 @@ final class HostedReplica implements ReplicaHost {
 
   /** The node that takes this group's requests, as far as this one knows. */
   int servingNode() {
-    Member primary = replica.primary();
+    Member primary = lobby.isOpen() ? comingPrimary() : replica.primary();
     if (primary == null) {
       return Reply.NotPrimary.UNKNOWN;
     }
     // A primary that is cut off never hears of its successor, whom a forwarded request may find.
     boolean serving =
         primary.equals(context.self)
-            ? engine != null && context.outlook.hasMajorityUp(replica.members())
+            ? (engine != null || lobby.isOpen()) && context.outlook.hasMajorityUp(replica.members())
             : healthOf(primary) != Health.DOWN;
     return serving ? primary.node() : Reply.NotPrimary.UNKNOWN;
+  }
+
+  /** Who leads this view, if it comes about. */
+  private @Nullable Member comingPrimary() {
+    Members members = replica.members();
+    return context.outlook.hasMajorityUp(members) ? members.primaryOf(replica.view()) : null;
   }
 
   /** Unlike the replica, the engine may ask during a seal for the one after it. */
@@ -98,6 +118,13 @@ final class HostedReplica implements ReplicaHost {
 
   void tick() {
     replica.tick();
+    if (engine == null && context.outlook.isHeir(group.number, replica.primary())) {
+      understudy.expect(replica.log());
+    }
+    understudy.tick(replica.log());
+    if (!lobby.isOpen()) {
+      lobby.release(this::submit);
+    }
     if (searches.take(nowNanos())) {
       searchIfStranded();
     }
@@ -106,7 +133,7 @@ final class HostedReplica implements ReplicaHost {
       engine.tick();
       if (stewarding.take(nowNanos()) && leadership.isServing()) {
         shortOfRoom = context.outlook.lacksRoomFor(replica.members());
-        steer(leadership);
+        steer(leadership, engine);
       }
     }
   }
@@ -121,9 +148,10 @@ final class HostedReplica implements ReplicaHost {
         && leadership.isCaughtUp(to)) {
       LOG.info("group {}: handing over to node {}: {}", group.number, to.node(), reason);
       context.handOvers.increment();
+      lobby.open();
       engine.quiesce();
       leadership.handOverTo(to);
-      requestFlush();
+      seal();
     }
   }
 
@@ -137,6 +165,8 @@ final class HostedReplica implements ReplicaHost {
 
   void close() {
     closed = true;
+    understudy.dismiss();
+    lobby.close();
     onTermEnd();
   }
 
@@ -187,7 +217,11 @@ final class HostedReplica implements ReplicaHost {
   public void requestFlush() {
     if (!awaitingSeal) {
       awaitingSeal = true;
-      shard.sealSoon(this);
+      if (engine != null) {
+        shard.sealSoon(this);
+      } else {
+        shard.loop.execute(this::seal); // A view's start has nothing to be batched with.
+      }
     }
   }
 
@@ -202,19 +236,24 @@ final class HostedReplica implements ReplicaHost {
     Member primary = replica.members().primaryOf(view);
     LOG.info(
         "group {}: changing view, for node {} to lead: {}", group.number, primary.node(), reason);
+    lobby.open();
+    if (primary.equals(context.self)) {
+      understudy.expect(replica.log());
+    }
   }
 
   @Override
   public void onTermStart(Term term) {
-    ReplicaLog log = replica.log();
     engine =
         context.engine.lead(
             new GroupId(context.cluster, group.number, context.assignment.groups().size()),
             term,
-            log.between(log.checkpoint().op(), log.lastOp()),
-            context.ports.store().rows(group.number),
+            understudy.take(replica.log()),
             new EnginePorts(group, this));
     shortOfRoom = context.outlook.lacksRoomFor(replica.members());
+    respite.afterPause(lobby.size());
+    lobby.close();
+    lobby.release(this::submit);
   }
 
   @Override
@@ -231,6 +270,7 @@ final class HostedReplica implements ReplicaHost {
     if (ending != null) {
       ending.close();
     }
+    lobby.release(this::submit);
   }
 
   @Override
@@ -263,13 +303,20 @@ final class HostedReplica implements ReplicaHost {
     }
   }
 
-  private void steer(Leadership leadership) {
+  private void steer(Leadership leadership, Primary engine) {
     List<Integer> assigned = context.assignment.groups().get(group.number);
-    Steward steward = new Steward(leadership, replica.members(), assigned, context.outlook);
+    Steward steward =
+        new Steward(group.number, leadership, replica.members(), assigned, context.outlook);
     Steward.Swap swap = steward.nextSwap();
+    if (swap == null) {
+      respite.whileInPlace();
+    } else if (leadership.isCaughtUp(swap.leaver())
+        && !respite.isOver(engine.report().commands())) {
+      return;
+    }
     if (swap == null || !swap.newcomer().equals(leadership.newcomer())) {
       leadership.setNewcomer(swap == null ? null : swap.newcomer());
-    } else if (steward.isReady(swap)) {
+    } else if (steward.isReady(swap) && understudy.expect(replica.log())) {
       carryOut(swap, leadership);
     }
   }
@@ -279,6 +326,8 @@ final class HostedReplica implements ReplicaHost {
       LOG.info("group {}: swapping {} in for {}", group.number, swap.newcomer(), swap.leaver());
       engine.quiesce();
       leadership.swap(swap.leaver(), swap.newcomer());
+      lobby.open();
+      seal();
     }
   }
 }

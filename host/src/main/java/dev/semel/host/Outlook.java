@@ -1,12 +1,15 @@
 package dev.semel.host;
 
 import dev.semel.host.wire.Condition;
+import dev.semel.host.wire.Heir;
+import dev.semel.host.wire.Load;
 import dev.semel.vsr.Member;
 import dev.semel.vsr.Members;
 import dev.semel.vsr.ReplicaHost.Health;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,12 @@ record Outlook(
     /** Whether a primary would be better off there than on a node in trouble. */
     boolean isRefuge() {
       return condition.fit() && condition.syncs() == Condition.Syncs.QUICK;
+    }
+
+    /** Whether it would carry this load without a stumble. */
+    boolean isReadyFor(double load) {
+      Load limits = condition.load();
+      return condition.rested() && load <= Math.min(limits.accustomed(), limits.ceiling());
     }
   }
 
@@ -80,6 +89,30 @@ record Outlook(
   @Nullable Node of(Member member) {
     Node node = up.get(member.node());
     return node != null && node.member().disk() == member.disk() ? node : null;
+  }
+
+  /** Every hand-over of which notice has been given. */
+  Stream<Heir> heirs() {
+    return up.values().stream().flatMap(giver -> giver.condition().heirs().stream());
+  }
+
+  /** A node's load once the hand-overs to it, of which notice has been given, are made. */
+  long comingLoad(Node node) {
+    return node.condition().load().current()
+        + heirs().filter(heir -> heir.node() == node.member().node()).mapToLong(Heir::weight).sum();
+  }
+
+  /** Whether a node has had time to get used to its load, and so may be given a group more. */
+  boolean isAccustomed(Node node) {
+    return comingLoad(node) < node.condition().load().accustomed();
+  }
+
+  /** Whether the group's primary has given notice that it will hand over to this node. */
+  boolean isHeir(int group, @Nullable Member primary) {
+    Node node = primary == null ? null : of(primary);
+    return node != null
+        && node.condition().heirs().stream()
+            .anyMatch(heir -> heir.group() == group && heir.node() == self.node());
   }
 
   Health healthOf(Member member) {

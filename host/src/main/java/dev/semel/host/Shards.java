@@ -1,6 +1,7 @@
 package dev.semel.host;
 
 import static java.util.Comparator.comparingInt;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +12,8 @@ import java.util.function.Consumer;
 
 /** Divides the groups among the event loops, for the life of the host. */
 final class Shards {
+  private static final long STRAINED_NANOS = MILLISECONDS.toNanos(6);
+
   private final List<Shard> shards = new ArrayList<>();
   private final Shard[] shardOfGroup;
 
@@ -48,6 +51,15 @@ final class Shards {
     shards.forEach(action);
   }
 
+  /** From any thread: whether the group's loop has been running late for a while. */
+  boolean isStrained(int group) {
+    return isStrained(of(group));
+  }
+
+  boolean anyIsStrained() {
+    return shards.stream().anyMatch(Shards::isStrained);
+  }
+
   boolean anyIsSwamped() {
     return shards.stream().anyMatch(Shard::isSwamped);
   }
@@ -57,5 +69,9 @@ final class Shards {
         .flatMap(shard -> shard.status().stream())
         .sorted(comparingInt(GroupStatus::group))
         .toList();
+  }
+
+  private static boolean isStrained(Shard shard) {
+    return shard.clock.lagNanos() > STRAINED_NANOS;
   }
 }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param assigned the nodes that should hold the group
  */
-record Steward(Leadership leadership, Members members, List<Integer> assigned, Outlook outlook) {
+record Steward(
+    int group, Leadership leadership, Members members, List<Integer> assigned, Outlook outlook) {
   record Swap(Member leaver, Member newcomer) {}
 
   /** The next step toward the assignment, among nodes that are up. */
@@ -32,7 +33,9 @@ record Steward(Leadership leadership, Members members, List<Integer> assigned, O
                 Comparator.comparing(leadership::isCaughtUp)
                     .thenComparing(member -> member.equals(outlook.self())))
             .orElse(null);
-    for (int candidate : assigned) {
+    // Groups start at different nodes, so that newcomers fill up together.
+    for (int turn = 0; turn < assigned.size(); turn++) {
+      int candidate = assigned.get((group / assigned.size() + turn) % assigned.size());
       Outlook.Node node = outlook.up().get(candidate);
       if (leaver != null
           && node != null

@@ -7,6 +7,8 @@ import dev.semel.engine.port.RateNote;
 import dev.semel.host.Outlook.Exit;
 import dev.semel.host.wire.Condition;
 import dev.semel.host.wire.Condition.Syncs;
+import dev.semel.host.wire.Heir;
+import dev.semel.host.wire.Load;
 import dev.semel.vsr.Cadence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +30,12 @@ final class Vitals {
 
   private static final int DOUBTFUL_SCORE = 100;
 
+  /** A sync and a read that have both taken this long are no hiccup to wait out: customers wait. */
+  private static final long STUCK_NANOS = MILLISECONDS.toNanos(80);
+
+  /** So that a node knows, by the time that it is stuck, whether its neighbours' disks are too. */
+  private static final long LATE_SYNC_NANOS = MILLISECONDS.toNanos(25);
+
   /** Connections come back one by one after an outage; that is no reason to move. */
   private static final long WORSE_REACH_NANOS = SECONDS.toNanos(3);
 
@@ -43,6 +51,9 @@ final class Vitals {
   private volatile boolean stopping;
   private int slowScore;
   private boolean slow;
+  private boolean booted;
+  private long syncNanos;
+  private boolean readsAreStuck;
   private long reachedAsWellNanos;
   private long restedNanos = WARM_UP_NANOS;
 
@@ -64,9 +75,15 @@ final class Vitals {
     restedNanos = Math.max(restedNanos, clock.nanos() + WARM_UP_NANOS);
   }
 
+  boolean readsAreStuck() {
+    return readsAreStuck;
+  }
+
   void tick() {
-    boolean waiting = context.log.oldestUnsyncedNanos() > SLOW_SYNC_NANOS;
-    slowScore = Math.clamp(slowScore + (waiting ? 5L : -1L), 0, SLOW_SCORE);
+    syncNanos = context.log.oldestUnsyncedNanos();
+    readsAreStuck = syncNanos > STUCK_NANOS && context.primariesReads.oldestNanos() > STUCK_NANOS;
+    long change = readsAreStuck ? SLOW_SCORE : syncNanos > SLOW_SYNC_NANOS ? 5 : -1;
+    slowScore = Math.clamp(slowScore + change, 0, SLOW_SCORE);
     slow = slowScore == SLOW_SCORE || (slow && slowScore > 0);
     if (spaceChecks.take(clock.nanos())) {
       context.readers.execute(this::measureSpace);
@@ -78,7 +95,11 @@ final class Vitals {
    * @param backlogBytes the log that no checkpoint covers yet
    */
   Outlook judge(
-      Map<Integer, Outlook.Node> up, List<GroupStatus> groups, long backlogBytes, long load) {
+      Map<Integer, Outlook.Node> up,
+      List<GroupStatus> groups,
+      long backlogBytes,
+      Load load,
+      List<Heir> heirs) {
     long now = clock.nanos();
     HostSettings settings = context.settings;
     List<String> unreachable = context.ports.unreachable().get().stream().sorted().toList();
@@ -98,6 +119,7 @@ final class Vitals {
             now >= restedNanos,
             backlogBytes > 3 * settings.checkpointBytes() || freeBytes < settings.reserveBytes(),
             load,
+            heirs,
             unreachable,
             exchangeRateNotes(up));
     up.put(context.self.node(), new Outlook.Node(context.self, own));
@@ -123,9 +145,12 @@ final class Vitals {
           switch (group.state()) {
             case PRIMARY, BACKUP, VIEW_CHANGE, UNSEATED -> true;
             case CATCHING_UP -> !group.members().contains(context.self);
-            case RECOVERING, NO_MAJORITY -> false;
+            // Later it is a newcomer's step into its seat, which says nothing about the node.
+            case RECOVERING -> booted;
+            case NO_MAJORITY -> false;
           };
     }
+    booted |= ready && !groups.isEmpty();
     return ready;
   }
 
@@ -133,7 +158,7 @@ final class Vitals {
     if (slow) {
       return Syncs.SLOW;
     }
-    return slowScore > DOUBTFUL_SCORE ? Syncs.DOUBTFUL : Syncs.QUICK;
+    return slowScore > DOUBTFUL_SCORE || syncNanos > LATE_SYNC_NANOS ? Syncs.DOUBTFUL : Syncs.QUICK;
   }
 
   private @Nullable Exit exit(long now) {

@@ -1,5 +1,6 @@
 package dev.semel.host;
 
+import static dev.semel.host.wire.Load.UNLIMITED;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.wire.Condition;
+import dev.semel.host.wire.Load;
 import dev.semel.vsr.Member;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,7 +41,7 @@ class BalancerTest {
     Member cold = new Member(4, 4);
     List<Member> members = List.of(SELF, OTHER, busy, cold);
     List<GroupStatus> led = IntStream.range(0, 8).mapToObj(group -> led(group, members)).toList();
-    Balancer balancer = new Balancer(new Random(1));
+    Balancer balancer = new Balancer(new Random(1), _ -> false);
     long weight = balancer.load(led) / led.size();
     Outlook.Exit exit = new Outlook.Exit("stopping", true);
     Outlook outlook =
@@ -70,12 +72,69 @@ class BalancerTest {
     Outlook outlook =
         new Outlook(
             SELF, Map.of(2, node(OTHER, 900, true), 3, node(empty, 800, true)), 64, true, null);
-    Balancer balancer = new Balancer(new Random(1));
+    Balancer balancer = new Balancer(new Random(1), _ -> false);
 
     assertThat(balancer.look(SECONDS.toNanos(1), led, outlook, assigned(1, 3, 4, 5))).isNull();
     assertThat(balancer.look(SECONDS.toNanos(2), led, outlook, assigned(1, 2, 3, 4)))
         .extracting(Balancer.Move::to)
         .isEqualTo(empty);
+  }
+
+  @Test
+  void aColdNodeGetsNoMoreThanItIsAccustomedTo() {
+    assertThat(movesTo(new Load(0, 400, UNLIMITED), 20, 0)).isTrue();
+    assertThat(movesTo(new Load(400, 400, UNLIMITED), 20, 0)).isFalse();
+  }
+
+  @Test
+  void aNodeThatWasStrainedGetsNothingHoweverLightItLooks() {
+    assertThat(movesTo(new Load(100, UNLIMITED, 90), 20, 0)).isFalse();
+    assertThat(movesTo(new Load(100, UNLIMITED, 90), 20, 30)).isFalse();
+  }
+
+  @Test
+  void aNodeThatBecomesStrainedGivesUpEvenItsOnlyGroup() {
+    Load idle = new Load(0, 400, UNLIMITED);
+    assertThat(movesTo(idle, 1, 0)).isFalse();
+    assertThat(movesTo(idle, 1, 30)).isTrue();
+  }
+
+  @Test
+  void aGroupThatStrainsItsNodeFromTheStartStays() {
+    assertThat(movesTo(new Load(0, 400, UNLIMITED), 1, 60)).isFalse();
+  }
+
+  @Test
+  void aGroupStaysWhileItsPrimaryFeedsAMemberThatIsBehind() {
+    Member behind = new Member(3, 3);
+    List<GroupStatus> led =
+        IntStream.range(0, 20)
+            .mapToObj(group -> led(group, List.of(SELF, OTHER, behind), List.of(SELF, OTHER)))
+            .toList();
+    Outlook outlook =
+        new Outlook(
+            SELF, Map.of(2, node(OTHER, 0, true), 3, node(behind, 0, false)), 64, true, null);
+    Balancer balancer = new Balancer(new Random(1), _ -> false);
+
+    for (int second = 1; second <= 60; second++) {
+      assertThat(balancer.look(SECONDS.toNanos(second), led, outlook, assigned(20, 1, 2, 3)))
+          .isNull();
+    }
+  }
+
+  /** Whether any group moves within a minute, in whose last seconds this node is strained. */
+  private static boolean movesTo(Load other, int groups, int strainedSeconds) {
+    int[] second = {0};
+    Balancer balancer = new Balancer(new Random(1), _ -> second[0] > 60 - strainedSeconds);
+    List<GroupStatus> led =
+        IntStream.range(0, groups).mapToObj(group -> led(group, List.of(SELF, OTHER))).toList();
+    Outlook outlook = new Outlook(SELF, Map.of(2, node(OTHER, other, true)), 64, true, null);
+    boolean moved = false;
+    while (++second[0] <= 60) {
+      moved |=
+          balancer.look(SECONDS.toNanos(second[0]), led, outlook, assigned(groups, 1, 2)) != null;
+    }
+    return moved;
   }
 
   private static Assignment assigned(int groups, Integer... nodes) {
@@ -84,7 +143,7 @@ class BalancerTest {
 
   /** How many groups this node still leads after a minute. */
   private static int keptOf(int own, int others) {
-    Balancer balancer = new Balancer(new Random(1));
+    Balancer balancer = new Balancer(new Random(1), _ -> false);
     List<GroupStatus> led = new ArrayList<>();
     for (int group = 0; group < own; group++) {
       led.add(led(group, List.of(SELF, OTHER)));
@@ -102,9 +161,13 @@ class BalancerTest {
   }
 
   private static GroupStatus led(int group, List<Member> members) {
+    return led(group, members, members);
+  }
+
+  private static GroupStatus led(int group, List<Member> members, List<Member> sound) {
     PrimaryReport report = new PrimaryReport(group, 1, true, null, 0, 0, 0, List.of());
     return new GroupStatus(
-        group, GroupStatus.State.PRIMARY, 0, members, members, SELF.node(), -1, 0, 0, 0, report);
+        group, GroupStatus.State.PRIMARY, 0, members, sound, SELF.node(), -1, 0, 0, 0, report);
   }
 
   private static Outlook outlook(long otherLoad) {
@@ -112,8 +175,13 @@ class BalancerTest {
   }
 
   private static Outlook.Node node(Member member, long load, boolean rested) {
+    return node(member, new Load(load, UNLIMITED, UNLIMITED), rested);
+  }
+
+  private static Outlook.Node node(Member member, Load load, boolean rested) {
     return new Outlook.Node(
         member,
-        new Condition(Condition.Syncs.QUICK, true, rested, false, load, List.of(), List.of()));
+        new Condition(
+            Condition.Syncs.QUICK, true, rested, false, load, List.of(), List.of(), List.of()));
   }
 }

@@ -10,6 +10,8 @@ import dev.semel.host.disk.Replay;
 import dev.semel.host.wire.Condition;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
+import dev.semel.host.wire.Heir;
+import dev.semel.host.wire.Load;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.ByteReader;
@@ -100,7 +102,8 @@ class DecoderFuzzTest {
             true,
             false,
             true,
-            5000,
+            new Load(5000, 7500, Load.UNLIMITED),
+            List.of(new Heir(7, 2, 900)),
             List.of("payment", "café"),
             List.of(new RateNote("sms", true, 3, 13)));
 

@@ -61,9 +61,22 @@ final class ScriptedCluster {
   private int commands;
 
   ScriptedCluster(int nodes, int groups, HostSettings settings) {
+    this(nodes, groups, settings, 0);
+  }
+
+  /** A row is not in memory with {@code missChance}. */
+  ScriptedCluster(int nodes, int groups, HostSettings settings, double missChance) {
     Shape shape =
         new Shape(
-            nodes, groups, 1, World.MILLI, World.MILLI, 0, settings, Limits.DEFAULT, List.of());
+            nodes,
+            groups,
+            1,
+            World.MILLI,
+            World.MILLI,
+            missChance,
+            settings,
+            Limits.DEFAULT,
+            List.of());
     cluster =
         new Cluster(
             world,

@@ -29,10 +29,14 @@ public final class Fold {
   private long origin;
   private int bodyOffset;
 
-  /** Folds those of the entries that the rows do not reflect yet. */
-  public Fold(Rows rows, List<Entry> entries) {
+  /** Starts from what the rows reflect, with room for about this many entries. */
+  public Fold(Rows rows, int entries) {
     tally = Tally.read(rows);
-    records = new ChangeTable(tally.op * 31 + tally.clockMillis, ROWS_AN_ENTRY * entries.size());
+    records = new ChangeTable(tally.op * 31 + tally.clockMillis, ROWS_AN_ENTRY * entries);
+  }
+
+  /** Folds those of the entries that it does not reflect yet. */
+  public Fold add(List<Entry> entries) {
     try (Unpacker unpacker = new Unpacker()) {
       unpacker.use(tally.dictionary);
       for (Entry entry : entries) {
@@ -46,6 +50,7 @@ public final class Fold {
         }
       }
     }
+    return this;
   }
 
   public Tally tally() {

@@ -11,7 +11,7 @@ import java.util.List;
  * @param fit whether it can lead a group now
  * @param rested whether it has been well for long enough to take primaries that need not move
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
- * @param load the weight of the groups that it leads
+ * @param heirs the hand-overs that it is about to make
  * @param unreachable the destinations to which it has no connection
  * @param rates one for each destination that has a rate limit
  */
@@ -20,7 +20,8 @@ public record Condition(
     boolean fit,
     boolean rested,
     boolean shortOfRoom,
-    long load,
+    Load load,
+    List<Heir> heirs,
     List<String> unreachable,
     List<RateNote> rates) {
   /** How the log's syncs have been going. The order is part of the wire format. */
@@ -32,12 +33,14 @@ public record Condition(
   }
 
   public static final Condition UNKNOWN =
-      new Condition(Syncs.QUICK, false, false, false, 0, List.of(), List.of());
+      new Condition(Syncs.QUICK, false, false, false, Load.NONE, List.of(), List.of(), List.of());
 
   private static final Syncs[] SYNCS = Syncs.values();
 
   void writeTo(ByteWriter out) {
-    out.int8(syncs.ordinal()).bool(fit).bool(rested).bool(shortOfRoom).varint(load);
+    out.int8(syncs.ordinal()).bool(fit).bool(rested).bool(shortOfRoom);
+    load.writeTo(out);
+    out.list(heirs, Heir::writeTo);
     out.list(unreachable, (name, item) -> item.text(name));
     out.list(rates, RateNote::writeTo);
   }
@@ -48,7 +51,8 @@ public record Condition(
         in.bool(),
         in.bool(),
         in.bool(),
-        in.varint(),
+        Load.readFrom(in),
+        in.list(Heir::readFrom),
         in.list(ByteReader::text),
         in.list(RateNote::readFrom));
   }

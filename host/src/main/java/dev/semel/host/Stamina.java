@@ -1,0 +1,51 @@
+package dev.semel.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.semel.host.wire.Load;
+import dev.semel.vsr.Cadence;
+
+/** Learns from experience how much load a node can take. Lives on the control loop. */
+final class Stamina {
+  /** What code that is not yet compiled can serve. */
+  private static final long COLD_LOAD = 400;
+
+  private static final double GROWTH = 1.5;
+
+  /** A node that is strained wants to be rid of a tenth of its load. */
+  private static final double RELIEF = 0.9;
+
+  private static final long SHORTEST_MEMORY_NANOS = SECONDS.toNanos(10);
+  private static final long LONGEST_MEMORY_NANOS = MINUTES.toNanos(5);
+
+  private final Cadence reviews = new Cadence(MILLISECONDS.toNanos(1_500));
+  private long reviewedLoad;
+  private long accustomed = COLD_LOAD;
+  private long ceiling = Load.UNLIMITED;
+  private long memoryNanos;
+  private long strainedNanos;
+
+  /**
+   * @param strained whether some loop has been running late
+   */
+  Load judge(long now, long load, boolean strained) {
+    if (reviews.take(now)) {
+      accustomed = Math.max(accustomed, (long) (GROWTH * Math.min(load, reviewedLoad)));
+      reviewedLoad = load;
+    }
+    if (strained) {
+      if (ceiling == Load.UNLIMITED) {
+        // Each time that more load brings the strain back, the next try is put off for longer.
+        long doubled = now - strainedNanos < 2 * LONGEST_MEMORY_NANOS ? 2 * memoryNanos : 0;
+        memoryNanos = Math.clamp(doubled, SHORTEST_MEMORY_NANOS, LONGEST_MEMORY_NANOS);
+      }
+      ceiling = (long) (RELIEF * load);
+      strainedNanos = now;
+    } else if (now - strainedNanos > memoryNanos) {
+      ceiling = Load.UNLIMITED;
+    }
+    return new Load(load, accustomed, ceiling);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.semel.host;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.host.wire.Load;
+import org.junit.jupiter.api.Test;
+
+class StaminaTest {
+  private final Stamina stamina = new Stamina();
+  private long now;
+
+  @Test
+  void getsAccustomedToALoadOnlyByCarryingIt() {
+    assertThat(carry(0, 60, false).accustomed()).isLessThan(1000);
+    assertThat(carry(1000, 1, false).accustomed()).isLessThan(1000);
+    assertThat(carry(1000, 4, false).accustomed()).isEqualTo(1500);
+    assertThat(carry(0, 60, false).accustomed()).isEqualTo(1500);
+  }
+
+  @Test
+  void remembersAStrainForLongerEachTimeThatItComesBack() {
+    assertThat(carry(1000, 1, true).ceiling()).isEqualTo(900);
+    assertThat(carry(800, 10, false).ceiling()).isEqualTo(900);
+    assertThat(carry(800, 1, false).ceiling()).isEqualTo(Load.UNLIMITED);
+
+    carry(1000, 1, true);
+    assertThat(carry(800, 20, false).ceiling()).isEqualTo(900);
+    assertThat(carry(800, 1, false).ceiling()).isEqualTo(Load.UNLIMITED);
+  }
+
+  private Load carry(long load, int seconds, boolean strained) {
+    Load judged = Load.NONE;
+    for (int second = 0; second < seconds; second++) {
+      now += SECONDS.toNanos(1);
+      judged = stamina.judge(now, load, strained);
+    }
+    return judged;
+  }
+}
