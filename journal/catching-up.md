@@ -81,8 +81,31 @@ Only the primary and a snapshot's source keep this log. A view change during a b
 ### Pace
 
 The rate is now shared as chunks come, so a stalled transfer leaves its part to the others. A group that lacks no copy is only
-moving, and gets a quarter of the rate, by estimate a little more than moves had reached before. The new threads first had the writers' low priority. On cores with no idle time,
-snapshots of 1.4 MB then took 5 s while their groups were down, so they have the normal one.
+moving, and gets a quarter of the rate, by estimate a little more than moves had reached before.
+
+The threads' priority took three tries. At the writers' low one, on cores with no idle time, snapshots of 1.4 MB took 5 s while their groups were down.
+At the normal one, the slowest of four surviving machines gave them up to a whole core while its loops waited for one, since all four slots
+tended to go to one source. Now only urgent snapshots have the normal priority, and the others take two slots a source at most.
+
+## On five machines
+
+Single runs on 8-core virtual machines with 60 s of retention, at about the rate that four of them carried that day. So **none is at peak**, and
+a group's snapshot was only 15 MB. No request went unanswered, no view changed falsely, and the audits were clean.
+
+| Case | Orders/s | Commit | Until every group was whole | Waits meanwhile, p99 / longest |
+|---|---|---|---|---|
+| Restart after 10 s | 60,000 | 243e2a4 | 11 s | |
+| Restart after 2 minutes | 50,000 | 819df5a and changes to hand-overs | 44.5 s | 137 / 610 ms; before it, 99 / 606 |
+| Empty disk | 50,000 | The same | 31 s | 367 ms / 8.7 s |
+
+No snapshot was outdated. The empty node took 1 GB in 29 s, about 35 MB/s. At that pace a day's orders, about 4 GB, would take 2 minutes.
+
+**After 2 minutes the target of 30 s is missed.** 31 groups came by snapshot and 33 by log, and the log was the slower. The node twice ran out of room for
+entries and took none for about 8 s, half of which went to the store's flush, on one thread. With so short a retention, those groups' log was also four times the
+size of their snapshots. Neither a flush on several threads nor a choice by size was built.
+
+**The wait of 8.7 s** came when the slowest survivor, whose loops were already running or waiting for a core three quarters of the time, also served snapshots and
+swapped its groups' members. It answered 429 for some 6 s. That led to the last change of priority above.
 
 ## The hot group that answered nothing for nine seconds
 

@@ -30,7 +30,6 @@ final class Context {
   final Executor readers;
   final TimedTasks primariesReads;
   final Writers writers;
-  final Executor copiers;
   final SnapshotIntake snapshotIntake;
   final SpareMemory spareMemory;
   final LongAdder viewChanges = new LongAdder();
@@ -66,8 +65,7 @@ final class Context {
     self = new Member(identity.node(), identity.disk());
     readers = life.bind(ports.readers());
     primariesReads = new TimedTasks(readers, ports.log().nanoTime());
-    writers = new Writers(life.bind(ports.writers()), life.bind(ports.hurriedWriters()), settings);
-    copiers = life.bind(ports.copiers());
+    writers = new Writers(life.bind(ports.writers()), life.bind(ports.hurried()), settings);
     snapshotIntake = new SnapshotIntake(settings.snapshotBytesPerSecond(), ports.log().nanoTime());
     spareMemory = new SpareMemory(settings.spareBytes(), assignment.groups().size());
     outlook = Outlook.initial(self);
@@ -75,6 +73,11 @@ final class Context {
     Arrays.fill(unknown, -1);
     primaries = new AtomicIntegerArray(unknown);
     recentCallsByLoop = new AtomicIntegerArray(ports.loops().size());
+  }
+
+  /** Snapshots yield to customers, unless those of their group are waiting for them. */
+  Executor copiers(boolean urgent) {
+    return life.bind(urgent ? ports.hurried() : ports.copiers());
   }
 
   long nanoTime() {

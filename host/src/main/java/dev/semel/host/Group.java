@@ -139,8 +139,8 @@ final class Group {
   }
 
   void takeSnapshot(Member source, boolean urgent) {
-    if (taker == null && !swappingStore && context.snapshotIntake.tryBegin(urgent)) {
-      taker = new SnapshotTaker(this, source);
+    if (taker == null && !swappingStore && context.snapshotIntake.tryBegin(source, urgent)) {
+      taker = new SnapshotTaker(this, source, urgent);
     }
   }
 
@@ -245,8 +245,8 @@ final class Group {
     }
     context.primaries.lazySet(number, servingNode());
     if (taker != null && !taker.tick()) {
+      context.snapshotIntake.end(taker.source);
       taker = null;
-      context.snapshotIntake.end();
     }
     snapshotSource.tick();
   }

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * @param control a loop of its own for heartbeats, so that busy replicas never look dead
  * @param readers for short reads of the store, which requests wait for
  * @param writers for checkpoints, which take long and yield to the loops
- * @param hurriedWriters for checkpoints that have fallen behind
+ * @param hurried for checkpoints that have fallen behind, and snapshots that a group waits for
  * @param copiers for reading and storing snapshots, so that no chunk waits for a checkpoint
  * @param log its clock and its randomness serve the whole host
  * @param unreachable the destinations to which this node has no connection
@@ -30,7 +30,7 @@ public record HostPorts(
     Loop control,
     Executor readers,
     Executor writers,
-    Executor hurriedWriters,
+    Executor hurried,
     Executor copiers,
     Network network,
     SharedLog.Ports log,

@@ -3,11 +3,18 @@ package dev.semel.host;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.vsr.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** Limits how many snapshots a node takes at once, and how fast they come. Thread-safe. */
 final class SnapshotIntake {
   private static final int SLOTS = 4;
+
+  /** So that one source neither bears the whole load nor, if it is slow, holds every slot. */
+  private static final int SLOTS_A_SOURCE = 2;
 
   /** A group that lacks no copy is only moving, and gets this fraction of the rate. */
   private static final int MOVE_FRACTION_OF_RATE = 4;
@@ -20,7 +27,10 @@ final class SnapshotIntake {
 
   private final long bytesPerSecond;
   private final LongSupplier nanoTime;
-  private int transfers;
+
+  /** The source of each transfer under way. */
+  private final List<Member> sources = new ArrayList<>();
+
   private long urgentUntilNanos;
 
   /** By then the rate has allowed for every chunk that has come. */
@@ -34,10 +44,12 @@ final class SnapshotIntake {
   }
 
   /** Takes a slot if one is free, and no urgent snapshot is waiting for it. */
-  synchronized boolean tryBegin(boolean urgent) {
+  synchronized boolean tryBegin(Member source, boolean urgent) {
     long now = nanoTime.getAsLong();
-    if (transfers < SLOTS && (urgent || now - urgentUntilNanos >= 0)) {
-      transfers++;
+    boolean inTurn =
+        now - urgentUntilNanos >= 0 && Collections.frequency(sources, source) < SLOTS_A_SOURCE;
+    if (sources.size() < SLOTS && (urgent || inTurn)) {
+      sources.add(source);
       return true;
     }
     if (urgent) {
@@ -46,8 +58,8 @@ final class SnapshotIntake {
     return false;
   }
 
-  synchronized void end() {
-    transfers--;
+  synchronized void end(Member source) {
+    sources.remove(source);
   }
 
   /** Counts a chunk that has come, and returns how long its taker is to wait before the next. */

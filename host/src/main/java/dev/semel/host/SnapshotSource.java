@@ -39,7 +39,7 @@ final class SnapshotSource {
       if (transfer != null) {
         transfer.close();
       }
-      transfer = new Transfer(from, request.transfer());
+      transfer = new Transfer(from, request);
       transfers.put(from, transfer);
       transfer.read(0);
     }
@@ -67,7 +67,7 @@ final class SnapshotSource {
   private final class Transfer {
     final long id;
     private final Member taker;
-    private final StoreQueue queue = new StoreQueue(context.copiers, group.shard.loop);
+    private final StoreQueue queue;
 
     /** The snapshot's op; until it is open, a lower bound. */
     long op = group.checkpointOp();
@@ -84,9 +84,10 @@ final class SnapshotSource {
     private @Nullable Chunk ahead;
     private boolean closed;
 
-    Transfer(Member taker, long id) {
+    Transfer(Member taker, GetChunk first) {
       this.taker = taker;
-      this.id = id;
+      id = first.transfer();
+      queue = new StoreQueue(context.copiers(first.urgent()), group.shard.loop);
     }
 
     void onRequest(int index) {

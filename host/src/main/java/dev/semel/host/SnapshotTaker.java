@@ -42,9 +42,10 @@ final class SnapshotTaker {
     OVER
   }
 
+  final Member source;
   private final Group group;
   private final Context context;
-  private final Member source;
+  private final boolean urgent;
   private final long transfer;
   private final StoreQueue queue;
   private final long begunNanos;
@@ -63,12 +64,13 @@ final class SnapshotTaker {
   /** When to ask next; once over, when to make way for the next attempt. */
   private long dueNanos;
 
-  SnapshotTaker(Group group, Member source) {
+  SnapshotTaker(Group group, Member source, boolean urgent) {
     this.group = group;
+    this.urgent = urgent;
     this.source = source;
     context = group.shard.context;
     transfer = group.shard.random.nextLong();
-    queue = new StoreQueue(context.copiers, group.shard.loop);
+    queue = new StoreQueue(context.copiers(urgent), group.shard.loop);
     begunNanos = now();
     dueNanos = begunNanos;
     askIfDue();
@@ -170,7 +172,7 @@ final class SnapshotTaker {
     }
     if (step == Step.ASKING) {
       dueNanos = now() + RESEND_NANOS;
-      group.send(source, new GetChunk(transfer, index));
+      group.send(source, new GetChunk(transfer, index, urgent));
     }
   }
 

@@ -117,7 +117,7 @@ class DecoderFuzzTest {
   void snapshotMessages() {
     fuzz(
         List.<SnapshotMessage>of(
-            new SnapshotMessage.GetChunk(-1, 3),
+            new SnapshotMessage.GetChunk(-1, 3, true),
             new SnapshotMessage.Refused(-1),
             SnapshotMessage.Chunk.of(-1, 3, CHECKPOINT, ROWS)),
         SnapshotMessage::writeTo,

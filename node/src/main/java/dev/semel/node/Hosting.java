@@ -174,7 +174,7 @@ final class Hosting {
         Threads.asLoop(threads.control()),
         opened.readers,
         opened.writers,
-        opened.hurriedWriters,
+        opened.hurried,
         opened.copiers,
         parts.network(),
         opened.log,

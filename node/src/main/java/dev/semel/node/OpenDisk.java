@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class OpenDisk implements Closeable {
   private static final int READERS = 8;
   private static final int WRITERS = 2;
-  private static final int HURRIED_WRITERS = 4;
+  private static final int HURRIED = 4;
   private static final int COPIERS = 4;
 
   private final List<ExecutorService> pools = new ArrayList<>();
@@ -34,10 +34,8 @@ final class OpenDisk implements Closeable {
   /** A checkpoint is a second or two of solid work that nobody waits for, so it yields. */
   final Executor writers = pool("store-writer", WRITERS, Thread.MIN_PRIORITY);
 
-  final Executor hurriedWriters = pool("store-hurrier", HURRIED_WRITERS, Thread.NORM_PRIORITY);
-
-  /** Snapshots have a rate limit instead, since a group may be down until one has arrived. */
-  final Executor copiers = pool("store-copier", COPIERS, Thread.NORM_PRIORITY);
+  final Executor hurried = pool("store-hurrier", HURRIED, Thread.NORM_PRIORITY);
+  final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
   OpenDisk(DataFolder folder, Ports ports) throws DamagedDisk, IOException {
     store = ports.store(RocksStore.open(folder.store()));

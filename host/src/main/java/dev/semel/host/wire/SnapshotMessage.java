@@ -11,8 +11,12 @@ import java.util.List;
 
 /** A snapshot is pulled a chunk at a time, so the taker sets the pace and repeats what is lost. */
 public sealed interface SnapshotMessage {
-  /** Asks for a chunk. Index 0 opens the transfer, which the taker names at random. */
-  record GetChunk(long transfer, int index) implements SnapshotMessage {}
+  /**
+   * Asks for a chunk. Index 0 opens the transfer, which the taker names at random.
+   *
+   * @param urgent the group cannot commit without the taker
+   */
+  record GetChunk(long transfer, int index, boolean urgent) implements SnapshotMessage {}
 
   /** The source will not, or can no longer, serve this transfer. */
   record Refused(long transfer) implements SnapshotMessage {}
@@ -54,7 +58,7 @@ public sealed interface SnapshotMessage {
 
   default void writeTo(ByteWriter out) {
     switch (this) {
-      case GetChunk m -> out.int8(0).int64(m.transfer()).varint(m.index());
+      case GetChunk m -> out.int8(0).int64(m.transfer()).varint(m.index()).bool(m.urgent());
       case Refused m -> out.int8(1).int64(m.transfer());
       case Chunk m -> {
         m.checkpoint().writeTo(out.int8(2).int64(m.transfer()).varint(m.index()));
@@ -66,7 +70,7 @@ public sealed interface SnapshotMessage {
   static SnapshotMessage readFrom(ByteReader in) {
     int tag = in.int8();
     return switch (tag) {
-      case 0 -> new GetChunk(in.int64(), in.varint32());
+      case 0 -> new GetChunk(in.int64(), in.varint32(), in.bool());
       case 1 -> new Refused(in.int64());
       case 2 ->
           new Chunk(in.int64(), in.varint32(), Checkpoint.readFrom(in), in.varint32(), in.bytes());
