@@ -101,8 +101,9 @@ a group's snapshot was only 15 MB. No request went unanswered, no view changed f
 No snapshot was outdated. The empty node took 1 GB in 29 s, about 35 MB/s. At that pace a day's orders, about 4 GB, would take 2 minutes.
 
 **After 2 minutes the target of 30 s is missed.** 31 groups came by snapshot and 33 by log, and the log was the slower. The node twice ran out of room for
-entries and took none for about 8 s, half of which went to the store's flush, on one thread. With so short a retention, those groups' log was also four times the
-size of their snapshots. Neither a flush on several threads nor a choice by size was built.
+entries and took none for 8 and 4 s, about half of which went to the store's flush, on one thread. With so short a retention, those groups' log was also four times the
+size of their snapshots. Neither a flush on several threads nor a choice by size was built. At peak no design would do: two minutes' orders are 2.6 GB even as
+snapshots, and the live log leaves 85 MB/s of the network.
 
 **The wait of 8.7 s** came when the slowest survivor, whose loops were already running or waiting for a core three quarters of the time, also served snapshots and
 swapped its groups' members. It answered 429 for some 6 s. That led to the last change of priority above.

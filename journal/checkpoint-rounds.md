@@ -38,4 +38,4 @@ seconds.
 The budget was at first split evenly between groups, and so was the snapshot rate. The full `in-doubt` scenario
 showed what that does to one hot group: two returning members took snapshot after snapshot for two minutes, since
 the group kept about five seconds of log and each snapshot took longer. A primary's share now follows its group's
-part of the node's traffic, and a lone transfer gets the whole rate.
+part of the node's traffic, and a lone transfer gets the whole rate. The shares were [later replaced](catching-up.md#which-log-to-keep).
