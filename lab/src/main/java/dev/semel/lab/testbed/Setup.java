@@ -45,6 +45,12 @@ public final class Setup {
   public List<String> destinationSettings = new ArrayList<>();
 
   @Option(
+      names = "--service-option",
+      paramLabel = "OPTION",
+      description = "For every service; see `larkfield service --help`. Repeatable.")
+  public List<String> serviceOptions = new ArrayList<>();
+
+  @Option(
       names = "--light",
       description = "Small JVMs that start quickly, and are slow under load.")
   public boolean light;
@@ -60,9 +66,6 @@ public final class Setup {
 
   /** Semel's nodes, unless another system is measured in their place. */
   public Starter starter = LocalCluster::startAll;
-
-  /** Further options of every service process. */
-  public List<String> serviceOptions = new ArrayList<>();
 
   /** The zones that the nodes are dealt into, in turn; 0 for none. */
   public int zones;
