@@ -5,7 +5,6 @@ import dev.semel.storage.Folders;
 import dev.semel.vsr.Checkpoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,12 +26,9 @@ final class Incoming {
   private final int generation;
   private final Database database;
   private final TreeMap<Long, Part> parts = new TreeMap<>();
+  private final RowBuffers buffers = new RowBuffers();
 
   private volatile long bytes;
-
-  // RocksDB reads these in place, where it would copy an array.
-  private ByteBuffer key = ByteBuffer.allocateDirect(0);
-  private ByteBuffer value = ByteBuffer.allocateDirect(0);
 
   Incoming(Path folder, int generation, Database database) {
     this.folder = folder;
@@ -126,13 +122,10 @@ final class Incoming {
         files.add(folder.resolve(generation + "-" + bucket + "-" + files.size()));
         file.open(files.getLast().toString());
       }
-      int length = Table.PREFIX_BYTES + row.key().length + row.value().length;
-      if (length > key.capacity()) {
-        key = ByteBuffer.allocateDirect(2 * length);
-        value = ByteBuffer.allocateDirect(2 * length);
-      }
-      key.clear().putInt(generation).put(row.key());
-      file.put(key.flip(), value.clear().put(row.value()).flip());
+      buffers.begin(generation, row.key().length + row.value().length);
+      buffers.key.put(row.key());
+      buffers.value.put(row.value());
+      buffers.putIn(file);
       hashes.add(KeyFilter.hash(row.key()));
       if (hashes.size() == MOST_ROWS_A_FILE) {
         finishFile();

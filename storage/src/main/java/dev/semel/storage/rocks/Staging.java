@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,10 +33,7 @@ final class Staging {
 
   private final Path folder;
   private final Database database;
-
-  // RocksDB reads these in place, where it would copy an array.
-  private ByteBuffer key = ByteBuffer.allocateDirect(0);
-  private ByteBuffer value = ByteBuffer.allocateDirect(0);
+  private final RowBuffers buffers = new RowBuffers();
 
   Staging(Path folder, Database database) {
     this.folder = folder;
@@ -147,14 +143,10 @@ final class Staging {
     }
 
     void put(SortedChanges changes, int index) throws RocksDBException {
-      int length = Table.PREFIX_BYTES + changes.length(index);
-      if (length > key.capacity()) {
-        key = ByteBuffer.allocateDirect(2 * length);
-        value = ByteBuffer.allocateDirect(2 * length);
-      }
-      changes.copyKey(index, key.clear().putInt(table.generation()));
-      changes.copyValue(index, value.clear());
-      file().put(key.flip(), value.flip());
+      buffers.begin(table.generation(), changes.length(index));
+      changes.copyKey(index, buffers.key);
+      changes.copyValue(index, buffers.value);
+      buffers.putIn(file());
       added.add(KeyFilter.hash(changes, index));
     }
 
