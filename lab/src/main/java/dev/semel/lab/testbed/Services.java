@@ -24,6 +24,7 @@ public final class Services implements AutoCloseable {
           // A heap that grows or shrinks stalls a service for seconds, in page faults.
           "-Xmn512m",
           "-XX:ParallelGCThreads=4",
+          "-XX:CICompilerCount=4",
           "-Xms2g",
           "-Xmx2g",
           "-XX:+AlwaysPreTouch",
