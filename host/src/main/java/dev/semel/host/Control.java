@@ -33,7 +33,8 @@ final class Control {
     clock = new RunClock(context::nanoTime);
     neighbours = new Neighbours(context, witness, clock);
     vitals = new Vitals(context, clock, founding);
-    balancer = new Balancer(random, shards::isStrained);
+    balancer =
+        new Balancer(random, group -> shards.of(group).clock.lagNanos() > Stamina.STRAINED_NANOS);
     checkpointer = new Checkpointer(context, shards, witness, loop);
   }
 
@@ -97,7 +98,7 @@ final class Control {
             neighbours.up(),
             groups,
             checkpointer.backlogBytes(),
-            stamina.judge(clock.nanos(), balancer.load(groups), shards.anyIsStrained()),
+            stamina.judge(clock.nanos(), balancer.load(groups), shards.worstLagNanos()),
             agenda.heirs());
   }
 

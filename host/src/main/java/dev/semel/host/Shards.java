@@ -1,7 +1,6 @@
 package dev.semel.host;
 
 import static java.util.Comparator.comparingInt;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,8 +11,6 @@ import java.util.function.Consumer;
 
 /** Divides the groups among the event loops, for the life of the host. */
 final class Shards {
-  private static final long STRAINED_NANOS = MILLISECONDS.toNanos(6);
-
   private final List<Shard> shards = new ArrayList<>();
   private final Shard[] shardOfGroup;
 
@@ -51,13 +48,8 @@ final class Shards {
     shards.forEach(action);
   }
 
-  /** From any thread: whether the group's loop has been running late for a while. */
-  boolean isStrained(int group) {
-    return isStrained(of(group));
-  }
-
-  boolean anyIsStrained() {
-    return shards.stream().anyMatch(Shards::isStrained);
+  long worstLagNanos() {
+    return shards.stream().mapToLong(shard -> shard.clock.lagNanos()).max().orElse(0);
   }
 
   boolean anyIsSwamped() {
@@ -69,9 +61,5 @@ final class Shards {
         .flatMap(shard -> shard.status().stream())
         .sorted(comparingInt(GroupStatus::group))
         .toList();
-  }
-
-  private static boolean isStrained(Shard shard) {
-    return shard.clock.lagNanos() > STRAINED_NANOS;
   }
 }

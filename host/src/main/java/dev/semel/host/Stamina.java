@@ -12,6 +12,12 @@ final class Stamina {
   /** What code that is not yet compiled can serve. */
   private static final long COLD_LOAD = 400;
 
+  /** A loop that lags by this much has too little of a processor, and its customers notice. */
+  static final long STRAINED_NANOS = MILLISECONDS.toNanos(4);
+
+  /** Load moves only to a node that is clearly better off than a strained one. */
+  private static final long TIRED_NANOS = STRAINED_NANOS / 2;
+
   private static final double GROWTH = 1.5;
 
   /** A node that is strained wants to be rid of a tenth of its load. */
@@ -28,24 +34,25 @@ final class Stamina {
   private long strainedNanos;
 
   /**
-   * @param strained whether some loop has been running late
+   * @param lagNanos of the loop that has been running latest
    */
-  Load judge(long now, long load, boolean strained) {
+  Load judge(long now, long load, long lagNanos) {
     if (reviews.take(now)) {
       accustomed = Math.max(accustomed, (long) (GROWTH * Math.min(load, reviewedLoad)));
       reviewedLoad = load;
     }
-    if (strained) {
+    if (lagNanos > STRAINED_NANOS) {
       if (ceiling == Load.UNLIMITED) {
         // Each time that more load brings the strain back, the next try is put off for longer.
         long doubled = now - strainedNanos < 2 * LONGEST_MEMORY_NANOS ? 2 * memoryNanos : 0;
         memoryNanos = Math.clamp(doubled, SHORTEST_MEMORY_NANOS, LONGEST_MEMORY_NANOS);
       }
       ceiling = (long) (RELIEF * load);
+      accustomed = Math.max(COLD_LOAD, ceiling);
       strainedNanos = now;
     } else if (now - strainedNanos > memoryNanos) {
       ceiling = Load.UNLIMITED;
     }
-    return new Load(load, accustomed, ceiling);
+    return new Load(load, accustomed, lagNanos > TIRED_NANOS ? Math.min(ceiling, load) : ceiling);
   }
 }

@@ -29,11 +29,24 @@ class StaminaTest {
     assertThat(carry(800, 1, false).ceiling()).isEqualTo(Load.UNLIMITED);
   }
 
+  @Test
+  void takesNoMoreWhileItIsNearlyStrained() {
+    assertThat(stamina.judge(now, 1000, Stamina.STRAINED_NANOS).ceiling()).isEqualTo(1000);
+    assertThat(carry(1000, 1, false).ceiling()).isEqualTo(Load.UNLIMITED);
+  }
+
+  @Test
+  void regainsItsLoadInStepsAfterAStrain() {
+    carry(9000, 10, false);
+    carry(1000, 1, true);
+    assertThat(carry(1000, 60, false).accustomed()).isEqualTo(1500);
+  }
+
   private Load carry(long load, int seconds, boolean strained) {
     Load judged = Load.NONE;
     for (int second = 0; second < seconds; second++) {
       now += SECONDS.toNanos(1);
-      judged = stamina.judge(now, load, strained);
+      judged = stamina.judge(now, load, strained ? 2 * Stamina.STRAINED_NANOS : 0);
     }
     return judged;
   }
