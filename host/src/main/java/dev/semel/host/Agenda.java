@@ -36,6 +36,10 @@ final class Agenda {
     gapNanos = SPREAD_NANOS / Math.max(1, moves.size());
   }
 
+  void dropOptional() {
+    planned.removeIf(Move::isOptional);
+  }
+
   /** In a hurry, which is when customers are waiting already, all are due at once. */
   List<Move> takeDue(long now, boolean hurry) {
     if (planned.isEmpty() || (now < dueNanos && !hurry)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -42,7 +43,13 @@ final class Balancer {
   /** A node that is not ready for a load counts as this much busier, in own loads. */
   private static final double UNREADY_HANDICAP = 1.5;
 
-  record Move(int group, Member to, double weight, String reason) {}
+  private static final String SPREADING = "to spread the load";
+
+  record Move(int group, Member to, double weight, String reason) {
+    boolean isOptional() {
+      return reason.equals(SPREADING);
+    }
+  }
 
   private record Traffic(long view, long commands, double perSecond, int calmLooks) {}
 
@@ -94,16 +101,16 @@ final class Balancer {
     }
     // A slow disk moves its own groups and no others; loads mean little until it is over.
     // Nor do they in a general overload, when every node would pick the last one that copes.
+    boolean wanted =
+        outlook.disksAreQuick()
+            && !outlook.sharesItsTrouble()
+            && bestMove(groups, outlook, assignment, _ -> true) != null;
+    uneven = wanted ? uneven + 1 : 0;
     Move move =
-        outlook.disksAreQuick() && !outlook.sharesItsTrouble()
-            ? bestMove(groups, outlook, assignment)
-            : null;
-    uneven = move == null ? 0 : uneven + 1;
-    if (move == null || uneven < PATIENCE) {
-      return null;
+        uneven < PATIENCE ? null : bestMove(groups, outlook, assignment, outlook::isAccustomed);
+    if (move != null && strained.test(move.group())) {
+      uneven = 0; // It takes seconds to see whether a move has brought relief.
     }
-    // It takes seconds to see whether a move has brought relief.
-    uneven = strained.test(move.group()) ? 0 : uneven;
     return move;
   }
 
@@ -220,7 +227,10 @@ final class Balancer {
   }
 
   private @Nullable Move bestMove(
-      List<GroupStatus> groups, Outlook outlook, Assignment assignment) {
+      List<GroupStatus> groups,
+      Outlook outlook,
+      Assignment assignment,
+      Predicate<Outlook.Node> eligible) {
     double own = load(groups);
     double worthwhile = own * (1 - WORTHWHILE_GAIN);
     double lowestPeak = Double.POSITIVE_INFINITY;
@@ -238,12 +248,12 @@ final class Balancer {
         if (node.isRefuge()
             && assignment.groups().get(group.group()).contains(node.member().node())
             && node.condition().rested()
-            && outlook.isAccustomed(node)
+            && eligible.test(node)
             && theirs < node.condition().load().ceiling()
             && (theirs < worthwhile || relief)
             && peak < lowestPeak) {
           lowestPeak = peak;
-          best = new Move(group.group(), node.member(), weight, "to spread the load");
+          best = new Move(group.group(), node.member(), weight, SPREADING);
         }
       }
     }

@@ -78,6 +78,9 @@ final class Control {
 
   private void steer(Outlook outlook) {
     long now = clock.nanos();
+    if (!outlook.disksAreQuick()) {
+      agenda.dropOptional();
+    }
     if (agenda.isSettled(now)) {
       Outlook.Exit exit = outlook.exit();
       Balancer.Move move = balancer.look(now, groups, outlook, context.assignment);

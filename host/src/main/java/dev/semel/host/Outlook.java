@@ -59,6 +59,11 @@ record Outlook(
     return up.values().stream().allMatch(node -> node.condition().syncs() == Condition.Syncs.QUICK);
   }
 
+  boolean noOtherSyncIsLate() {
+    return up.values().stream()
+        .noneMatch(node -> node.condition().syncIsLate() && !node.member().equals(self));
+  }
+
   /** Whether this node is not rested, and is not the only one. */
   boolean sharesItsTrouble() {
     return !own().rested()

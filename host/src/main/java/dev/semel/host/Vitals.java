@@ -81,7 +81,10 @@ final class Vitals {
 
   void tick() {
     syncNanos = context.log.oldestUnsyncedNanos();
-    readsAreStuck = syncNanos > STUCK_NANOS && context.primariesReads.oldestNanos() > STUCK_NANOS;
+    readsAreStuck =
+        syncNanos > STUCK_NANOS
+            && context.primariesReads.oldestNanos() > STUCK_NANOS
+            && context.outlook.noOtherSyncIsLate();
     long change = readsAreStuck ? SLOW_SCORE : syncNanos > SLOW_SYNC_NANOS ? 5 : -1;
     slowScore = Math.clamp(slowScore + change, 0, SLOW_SCORE);
     slow = slowScore == SLOW_SCORE || (slow && slowScore > 0);
@@ -115,6 +118,7 @@ final class Vitals {
     Condition own =
         new Condition(
             syncs(),
+            syncNanos > LATE_SYNC_NANOS,
             exit == null && ready,
             now >= restedNanos,
             backlogBytes > 3 * settings.checkpointBytes() || freeBytes < settings.reserveBytes(),
@@ -158,7 +162,7 @@ final class Vitals {
     if (slow) {
       return Syncs.SLOW;
     }
-    return slowScore > DOUBTFUL_SCORE || syncNanos > LATE_SYNC_NANOS ? Syncs.DOUBTFUL : Syncs.QUICK;
+    return slowScore > DOUBTFUL_SCORE ? Syncs.DOUBTFUL : Syncs.QUICK;
   }
 
   private @Nullable Exit exit(long now) {

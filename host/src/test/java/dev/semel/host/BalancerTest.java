@@ -182,6 +182,14 @@ class BalancerTest {
     return new Outlook.Node(
         member,
         new Condition(
-            Condition.Syncs.QUICK, true, rested, false, load, List.of(), List.of(), List.of()));
+            Condition.Syncs.QUICK,
+            false,
+            true,
+            rested,
+            false,
+            load,
+            List.of(),
+            List.of(),
+            List.of()));
   }
 }

@@ -100,6 +100,7 @@ class DecoderFuzzTest {
         new Condition(
             Condition.Syncs.SLOW,
             true,
+            true,
             false,
             true,
             new Load(5000, 7500, Load.UNLIMITED),

@@ -67,6 +67,17 @@ class HandOverScriptsTest {
     assertThat(semel.primary(0)).isNotEqualTo(primary);
   }
 
+  @Test
+  void aNodeIsDrainedThoughEverySyncTakesTensOfMilliseconds() {
+    semel.cluster.machines().forEach(machine -> machine.drive().slowBy(45 * MILLI));
+    semel.cluster.assign(List.of(members()), Set.of(primary.node()));
+    semel.cluster.machines().forEach(machine -> machine.follow(semel.cluster.assignment()));
+    long startNanos = semel.world.now();
+
+    semel.await("a hand-over", () -> sendAndFind(0) && !semel.primary(0).equals(primary));
+    assertThat(semel.world.now() - startNanos).isLessThan(2 * SECOND);
+  }
+
   /** Sends a command, and says whether the group has reached this epoch. */
   private boolean sendAndFind(int epoch) {
     Request command =

@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * How a node says that it is doing.
  *
+ * @param syncIsLate whether one is late at this moment, which may mean nothing
  * @param fit whether it can lead a group now
  * @param rested whether it has been well for long enough to take primaries that need not move
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
@@ -17,6 +18,7 @@ import java.util.List;
  */
 public record Condition(
     Syncs syncs,
+    boolean syncIsLate,
     boolean fit,
     boolean rested,
     boolean shortOfRoom,
@@ -33,12 +35,13 @@ public record Condition(
   }
 
   public static final Condition UNKNOWN =
-      new Condition(Syncs.QUICK, false, false, false, Load.NONE, List.of(), List.of(), List.of());
+      new Condition(
+          Syncs.QUICK, false, false, false, false, Load.NONE, List.of(), List.of(), List.of());
 
   private static final Syncs[] SYNCS = Syncs.values();
 
   void writeTo(ByteWriter out) {
-    out.int8(syncs.ordinal()).bool(fit).bool(rested).bool(shortOfRoom);
+    out.int8(syncs.ordinal()).bool(syncIsLate).bool(fit).bool(rested).bool(shortOfRoom);
     load.writeTo(out);
     out.list(heirs, Heir::writeTo);
     out.list(unreachable, (name, item) -> item.text(name));
@@ -48,6 +51,7 @@ public record Condition(
   static Condition readFrom(ByteReader in) {
     return new Condition(
         in.oneOf(SYNCS),
+        in.bool(),
         in.bool(),
         in.bool(),
         in.bool(),

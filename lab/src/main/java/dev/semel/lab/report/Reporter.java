@@ -72,7 +72,7 @@ public final class Reporter {
         use.maxLogBytes(),
         use.maxDiskBytes(),
         viewChanges,
-        use.handOvers(),
+        Math.min(use.handOvers(), viewChanges), // Nodes are read a little outside the time too.
         new Report.InDoubt(doubt.count(), round(doubt.longestMicros() / 1e3), doubt.sentAgain()),
         verdict,
         cores,
