@@ -27,10 +27,6 @@ import java.util.Set;
 public final class Rehearsal {
   private static final String NAME = "rehearsal";
   private static final int KEYS = 20;
-
-  /** Enough for the quick compiler, and too few for the optimizing one to learn a made-up load. */
-  private static final int ROUNDS = 100;
-
   private static final byte[] BASKET =
       "{\"note\":\"ring twice\",\"gift\":true,\"lines\":[{\"item\":\"tea\",\"cents\":250}]}"
           .getBytes(UTF_8);
@@ -46,12 +42,6 @@ public final class Rehearsal {
     Engine engine =
         new Engine(
             List.of(new Shop()), Map.of(), List.of(Destination.fenced(NAME)), Limits.DEFAULT);
-    for (int round = 0; round < ROUNDS; round++) {
-      runRound(engine);
-    }
-  }
-
-  private static void runRound(Engine engine) {
     LoneGroup group = new LoneGroup();
     List<Reply> replies = new ArrayList<>();
 
