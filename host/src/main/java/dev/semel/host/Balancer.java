@@ -32,6 +32,8 @@ final class Balancer {
   /** A move must leave its target this share below what this node had. Less is noise. */
   private static final double WORTHWHILE_GAIN = 0.06;
 
+  private static final double GAIN_IN_OVERLOAD = 0.4;
+
   /** Looks in a row that must find a move, since loads are reported with some delay. */
   private static final int PATIENCE = 5;
 
@@ -100,11 +102,8 @@ final class Balancer {
       return leaving;
     }
     // A slow disk moves its own groups and no others; loads mean little until it is over.
-    // Nor do they in a general overload, when every node would pick the last one that copes.
     boolean wanted =
-        outlook.disksAreQuick()
-            && !outlook.sharesItsTrouble()
-            && bestMove(groups, outlook, assignment, _ -> true) != null;
+        outlook.disksAreQuick() && bestMove(groups, outlook, assignment, _ -> true) != null;
     uneven = wanted ? uneven + 1 : 0;
     Move move =
         uneven < PATIENCE ? null : bestMove(groups, outlook, assignment, outlook::isAccustomed);
@@ -232,7 +231,9 @@ final class Balancer {
       Assignment assignment,
       Predicate<Outlook.Node> eligible) {
     double own = load(groups);
-    double worthwhile = own * (1 - WORTHWHILE_GAIN);
+    // In a general overload, every node would pick the last one that copes.
+    boolean overload = outlook.sharesItsTrouble();
+    double worthwhile = own * (1 - (overload ? GAIN_IN_OVERLOAD : WORTHWHILE_GAIN));
     double lowestPeak = Double.POSITIVE_INFINITY;
     Move best = null;
     for (GroupStatus group : groups) {
@@ -240,7 +241,7 @@ final class Balancer {
         continue;
       }
       double weight = weight(group.group());
-      boolean relief = wouldBringRelief(group.group());
+      boolean relief = !overload && wouldBringRelief(group.group());
       for (Outlook.Node node : others(group, outlook).toList()) {
         double theirs = outlook.comingLoad(node) + weight;
         // Among moves that relieve this node equally, the emptier target wins.

@@ -41,7 +41,8 @@ final class Stamina {
       accustomed = Math.max(accustomed, (long) (GROWTH * Math.min(load, reviewedLoad)));
       reviewedLoad = load;
     }
-    if (lagNanos > STRAINED_NANOS) {
+    // With no load, the strain is that of catching up, and says nothing about later.
+    if (lagNanos > STRAINED_NANOS && load > 0) {
       if (ceiling == Load.UNLIMITED) {
         // Each time that more load brings the strain back, the next try is put off for longer.
         long doubled = now - strainedNanos < 2 * LONGEST_MEMORY_NANOS ? 2 * memoryNanos : 0;

@@ -122,6 +122,30 @@ class BalancerTest {
     }
   }
 
+  @Test
+  void inAGeneralOverloadOnlyAFarEmptierNodeGetsAGroup() {
+    assertThat(movesInOverload(0.7)).isFalse();
+    assertThat(movesInOverload(0.1)).isTrue();
+  }
+
+  /** This node and a third are swamped, and the other has a share of this one's load. */
+  private static boolean movesInOverload(double share) {
+    Balancer balancer = new Balancer(new Random(1), _ -> false);
+    List<GroupStatus> led =
+        IntStream.range(0, 20).mapToObj(group -> led(group, List.of(SELF, OTHER))).toList();
+    long own = balancer.load(led);
+    Map<Integer, Outlook.Node> up =
+        Map.of(
+            1, node(SELF, own, false),
+            2, node(OTHER, (long) (share * own), true),
+            3, node(new Member(3, 3), own, false));
+    Outlook outlook = new Outlook(SELF, up, 64, true, null);
+    return IntStream.rangeClosed(1, 60)
+        .anyMatch(
+            second ->
+                balancer.look(SECONDS.toNanos(second), led, outlook, assigned(20, 1, 2)) != null);
+  }
+
   /** Whether any group moves within a minute, in whose last seconds this node is strained. */
   private static boolean movesTo(Load other, int groups, int strainedSeconds) {
     int[] second = {0};

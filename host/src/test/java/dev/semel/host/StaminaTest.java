@@ -42,6 +42,12 @@ class StaminaTest {
     assertThat(carry(1000, 60, false).accustomed()).isEqualTo(1500);
   }
 
+  @Test
+  void forgetsAStrainThatCameWithNoLoad() {
+    assertThat(carry(0, 10, true).ceiling()).isZero();
+    assertThat(carry(0, 1, false).ceiling()).isEqualTo(Load.UNLIMITED);
+  }
+
   private Load carry(long load, int seconds, boolean strained) {
     Load judged = Load.NONE;
     for (int second = 0; second < seconds; second++) {
