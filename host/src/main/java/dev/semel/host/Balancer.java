@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -32,7 +32,8 @@ final class Balancer {
   /** A move must leave its target this share below what this node had. Less is noise. */
   private static final double WORTHWHILE_GAIN = 0.06;
 
-  private static final double GAIN_IN_OVERLOAD = 0.4;
+  /** A share of this node's load that is less beyond any doubt. */
+  private static final double FAR_LESS = 0.5;
 
   /** Looks in a row that must find a move, since loads are reported with some delay. */
   private static final int PATIENCE = 5;
@@ -56,7 +57,7 @@ final class Balancer {
   private record Traffic(long view, long commands, double perSecond, int calmLooks) {}
 
   private final RandomGenerator random;
-  private final IntPredicate strained;
+  private final BooleanSupplier strained;
   private Map<Integer, Traffic> led = Map.of();
 
   /** By group, the commands a second of which its last primary gave notice. */
@@ -67,9 +68,9 @@ final class Balancer {
   private int uneven;
 
   /**
-   * @param strained whether a group's loop is running late
+   * @param strained whether this node is short of processor time
    */
-  Balancer(RandomGenerator random, IntPredicate strained) {
+  Balancer(RandomGenerator random, BooleanSupplier strained) {
     this.strained = strained;
     this.random = random;
   }
@@ -107,7 +108,7 @@ final class Balancer {
     uneven = wanted ? uneven + 1 : 0;
     Move move =
         uneven < PATIENCE ? null : bestMove(groups, outlook, assignment, outlook::isAccustomed);
-    if (move != null && strained.test(move.group())) {
+    if (move != null && strained.getAsBoolean()) {
       uneven = 0; // It takes seconds to see whether a move has brought relief.
     }
     return move;
@@ -216,8 +217,8 @@ final class Balancer {
                 ? Math.max(rate(group.group()), report.commands() / seconds)
                 : before.perSecond() * (1 - SMOOTHING)
                     + (report.commands() - before.commands()) / seconds * SMOOTHING;
-        int calmLooks =
-            (before == null ? 0 : before.calmLooks()) + (strained.test(group.group()) ? 0 : 1);
+        int calmLooks = before == null ? 0 : before.calmLooks();
+        calmLooks = calmLooks < CALM_LOOKS && strained.getAsBoolean() ? 0 : calmLooks + 1;
         next.put(group.group(), new Traffic(report.view(), report.commands(), rate, calmLooks));
       }
     }
@@ -233,7 +234,8 @@ final class Balancer {
     double own = load(groups);
     // In a general overload, every node would pick the last one that copes.
     boolean overload = outlook.sharesItsTrouble();
-    double worthwhile = own * (1 - (overload ? GAIN_IN_OVERLOAD : WORTHWHILE_GAIN));
+    double worthwhile = own * (overload ? FAR_LESS : 1 - WORTHWHILE_GAIN);
+    double mean = outlook.up().values().stream().mapToLong(outlook::comingLoad).average().orElse(0);
     double lowestPeak = Double.POSITIVE_INFINITY;
     Move best = null;
     for (GroupStatus group : groups) {
@@ -246,12 +248,17 @@ final class Balancer {
         double theirs = outlook.comingLoad(node) + weight;
         // Among moves that relieve this node equally, the emptier target wins.
         double peak = Math.max(own - weight, theirs) + theirs / 1000;
+        // A ceiling may date from a passing hiccup, so it does not excuse a node from most work.
+        boolean fits =
+            theirs < Math.max((double) node.condition().load().ceiling(), own * FAR_LESS);
+        // On a busy host every node is strained at times, and load must not pile up on the rest.
+        boolean helps = theirs < worthwhile || (relief && outlook.comingLoad(node) < mean);
         if (node.isRefuge()
             && assignment.groups().get(group.group()).contains(node.member().node())
             && node.condition().rested()
             && eligible.test(node)
-            && theirs < node.condition().load().ceiling()
-            && (theirs < worthwhile || relief)
+            && fits
+            && helps
             && peak < lowestPeak) {
           lowestPeak = peak;
           best = new Move(group.group(), node.member(), weight, SPREADING);
@@ -264,7 +271,7 @@ final class Balancer {
   /** Whether this node, however little it has, is too slow for a group that it once coped with. */
   private boolean wouldBringRelief(int group) {
     Traffic traffic = led.get(group);
-    return traffic != null && traffic.calmLooks() >= CALM_LOOKS && strained.test(group);
+    return traffic != null && traffic.calmLooks() >= CALM_LOOKS && strained.getAsBoolean();
   }
 
   /** A new primary would lack the log that this one keeps for a replica that is catching up. */

@@ -33,8 +33,7 @@ final class Control {
     clock = new RunClock(context::nanoTime);
     neighbours = new Neighbours(context, witness, clock);
     vitals = new Vitals(context, clock, founding);
-    balancer =
-        new Balancer(random, group -> shards.of(group).clock.lagNanos() > Stamina.STRAINED_NANOS);
+    balancer = new Balancer(random, () -> shards.commonLagNanos() > Stamina.STRAINED_NANOS);
     checkpointer = new Checkpointer(context, shards, witness, loop);
   }
 
@@ -101,7 +100,7 @@ final class Control {
             neighbours.up(),
             groups,
             checkpointer.backlogBytes(),
-            stamina.judge(clock.nanos(), balancer.load(groups), shards.worstLagNanos()),
+            stamina.judge(clock.nanos(), balancer.load(groups), shards.commonLagNanos()),
             agenda.heirs());
   }
 

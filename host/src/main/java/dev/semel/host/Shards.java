@@ -48,8 +48,9 @@ final class Shards {
     shards.forEach(action);
   }
 
-  long worstLagNanos() {
-    return shards.stream().mapToLong(shard -> shard.clock.lagNanos()).max().orElse(0);
+  /** The lag that all loops share. One that lags alone has a hot group, as it would anywhere. */
+  long commonLagNanos() {
+    return shards.stream().mapToLong(shard -> shard.clock.lagNanos()).min().orElse(0);
   }
 
   boolean anyIsSwamped() {

@@ -1,7 +1,6 @@
 package dev.semel.host;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.host.wire.Load;
@@ -12,7 +11,7 @@ final class Stamina {
   /** What code that is not yet compiled can serve. */
   private static final long COLD_LOAD = 400;
 
-  /** A loop that lags by this much has too little of a processor, and its customers notice. */
+  /** Loops that lag by this much have too little processor time, and customers notice. */
   static final long STRAINED_NANOS = MILLISECONDS.toNanos(4);
 
   /** Load moves only to a node that is clearly better off than a strained one. */
@@ -24,7 +23,7 @@ final class Stamina {
   private static final double RELIEF = 0.9;
 
   private static final long SHORTEST_MEMORY_NANOS = SECONDS.toNanos(10);
-  private static final long LONGEST_MEMORY_NANOS = MINUTES.toNanos(5);
+  private static final long LONGEST_MEMORY_NANOS = SECONDS.toNanos(80);
 
   private final Cadence reviews = new Cadence(MILLISECONDS.toNanos(1_500));
   private long reviewedLoad;
@@ -34,7 +33,7 @@ final class Stamina {
   private long strainedNanos;
 
   /**
-   * @param lagNanos of the loop that has been running latest
+   * @param lagNanos how late all loops have been running
    */
   Load judge(long now, long load, long lagNanos) {
     if (reviews.take(now)) {

@@ -41,7 +41,7 @@ class BalancerTest {
     Member cold = new Member(4, 4);
     List<Member> members = List.of(SELF, OTHER, busy, cold);
     List<GroupStatus> led = IntStream.range(0, 8).mapToObj(group -> led(group, members)).toList();
-    Balancer balancer = new Balancer(new Random(1), _ -> false);
+    Balancer balancer = new Balancer(new Random(1), () -> false);
     long weight = balancer.load(led) / led.size();
     Outlook.Exit exit = new Outlook.Exit("stopping", true);
     Outlook outlook =
@@ -72,7 +72,7 @@ class BalancerTest {
     Outlook outlook =
         new Outlook(
             SELF, Map.of(2, node(OTHER, 900, true), 3, node(empty, 800, true)), 64, true, null);
-    Balancer balancer = new Balancer(new Random(1), _ -> false);
+    Balancer balancer = new Balancer(new Random(1), () -> false);
 
     assertThat(balancer.look(SECONDS.toNanos(1), led, outlook, assigned(1, 3, 4, 5))).isNull();
     assertThat(balancer.look(SECONDS.toNanos(2), led, outlook, assigned(1, 2, 3, 4)))
@@ -87,9 +87,16 @@ class BalancerTest {
   }
 
   @Test
-  void aNodeThatWasStrainedGetsNothingHoweverLightItLooks() {
-    assertThat(movesTo(new Load(100, UNLIMITED, 90), 20, 0)).isFalse();
-    assertThat(movesTo(new Load(100, UNLIMITED, 90), 20, 30)).isFalse();
+  void aNodeThatWasStrainedGetsNothingUnlessItHasFarLess() {
+    assertThat(movesTo(new Load(600, UNLIMITED, 540), 20, 0)).isFalse();
+    assertThat(movesTo(new Load(600, UNLIMITED, 540), 20, 30)).isFalse();
+    assertThat(movesTo(new Load(100, UNLIMITED, 90), 20, 0)).isTrue();
+  }
+
+  @Test
+  void aStrainedNodeGivesNothingToOneThatHasMoreThanTheMean() {
+    assertThat(movesTo(new Load(990, UNLIMITED, UNLIMITED), 20, 30)).isTrue();
+    assertThat(movesTo(new Load(1010, UNLIMITED, UNLIMITED), 20, 30)).isFalse();
   }
 
   @Test
@@ -114,7 +121,7 @@ class BalancerTest {
     Outlook outlook =
         new Outlook(
             SELF, Map.of(2, node(OTHER, 0, true), 3, node(behind, 0, false)), 64, true, null);
-    Balancer balancer = new Balancer(new Random(1), _ -> false);
+    Balancer balancer = new Balancer(new Random(1), () -> false);
 
     for (int second = 1; second <= 60; second++) {
       assertThat(balancer.look(SECONDS.toNanos(second), led, outlook, assigned(20, 1, 2, 3)))
@@ -130,7 +137,7 @@ class BalancerTest {
 
   /** This node and a third are swamped, and the other has a share of this one's load. */
   private static boolean movesInOverload(double share) {
-    Balancer balancer = new Balancer(new Random(1), _ -> false);
+    Balancer balancer = new Balancer(new Random(1), () -> false);
     List<GroupStatus> led =
         IntStream.range(0, 20).mapToObj(group -> led(group, List.of(SELF, OTHER))).toList();
     long own = balancer.load(led);
@@ -149,10 +156,12 @@ class BalancerTest {
   /** Whether any group moves within a minute, in whose last seconds this node is strained. */
   private static boolean movesTo(Load other, int groups, int strainedSeconds) {
     int[] second = {0};
-    Balancer balancer = new Balancer(new Random(1), _ -> second[0] > 60 - strainedSeconds);
+    Balancer balancer = new Balancer(new Random(1), () -> second[0] > 60 - strainedSeconds);
     List<GroupStatus> led =
         IntStream.range(0, groups).mapToObj(group -> led(group, List.of(SELF, OTHER))).toList();
-    Outlook outlook = new Outlook(SELF, Map.of(2, node(OTHER, other, true)), 64, true, null);
+    Map<Integer, Outlook.Node> up =
+        Map.of(1, node(SELF, balancer.load(led), true), 2, node(OTHER, other, true));
+    Outlook outlook = new Outlook(SELF, up, 64, true, null);
     boolean moved = false;
     while (++second[0] <= 60) {
       moved |=
@@ -167,7 +176,7 @@ class BalancerTest {
 
   /** How many groups this node still leads after a minute. */
   private static int keptOf(int own, int others) {
-    Balancer balancer = new Balancer(new Random(1), _ -> false);
+    Balancer balancer = new Balancer(new Random(1), () -> false);
     List<GroupStatus> led = new ArrayList<>();
     for (int group = 0; group < own; group++) {
       led.add(led(group, List.of(SELF, OTHER)));
