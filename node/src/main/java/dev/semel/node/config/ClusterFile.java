@@ -91,7 +91,7 @@ public record ClusterFile(
   }
 
   private static ClusterFile of(Table top, Path folder) {
-    int defaultLoops = Math.clamp(Runtime.getRuntime().availableProcessors() * 5L / 8, 1, 5);
+    int defaultLoops = Math.clamp((3L * Runtime.getRuntime().availableProcessors() + 4) / 8, 1, 5);
     return new ClusterFile(
         folder,
         top.number("groups", 1, ClusterMap.MAX_GROUPS, DEFAULT_GROUPS),
