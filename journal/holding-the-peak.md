@@ -93,9 +93,67 @@ third, but checkpoints fell behind, and 5.6% of the orders were refused. They st
 ## On a slower machine
 
 A second 32-core machine, whose host was busier, did not hold the peak in any of three five-minute runs: an order cost
-265 to 277 µs there, which leaves no core to spare. The worst run had 68 hand-overs and refused a tenth of the orders.
-Time lost to the host does not explain it: the quietest of the three had a p99 of 336 ms. So the peak is held by a margin
-of less than a quarter in CPU.
+265 to 277 µs there. The worst run had 68 hand-overs and refused a tenth of the orders. We put that down to a lack of CPU.
+
+Then the first machine came back on a slower host, where a random read of memory takes 280 to 420 ns, and it collapsed
+too: 55,000 of 80,000 settled. Even 55,000 had spells in which waits climbed to a second. But eight cores were idle.
+
+### It was the lab, a third time
+
+Sampling every thread each second showed that in those spells the nodes had *less* to do, while the load's two threads
+were at 99% and took 100,000 page faults a second. Its heap grew without huge pages. A thread that fell behind had more
+requests open, touched more new memory and stayed behind.
+
+| Load generator | Offered | p99 wait | CPU an order |
+|---|---|---|---|
+| ZGC, a growing heap, a thread for each 40,000 | 70,000 | 1,980 ms | 286 µs |
+| **A node's JVM options, a thread for each 30,000** | 70,000 | 18 ms | 225 µs |
+| The same | 80,000 | 42 ms | 198 µs |
+
+### The compiler starved the loops
+
+Five to ten seconds into a run, at a tenth of the peak, waits reached a second. On 32 cores a JVM runs a dozen compiler
+threads, and the nodes' took 15 cores between them. A node needs about 25 s of compiling in all.
+
+| Compiler threads | Worst p99 in the first 15 s | Hand-overs |
+|---|---|---|
+| The JVM's choice | 1,179 ms | 10 |
+| 3 | 242 ms | 1 |
+| **4**, which is its choice on 8 cores | 90 ms | 1 |
+
+### What did not lower the CPU
+
+On this host equal runs differ by a fifth, so each node of one run got another setting, at 50,000 to 65,000 orders a
+second. Equal nodes then differ by about 3%. A node used 2.9 cores at 50,000 and 3.2 at 80,000: most of the cost is
+that of starting each turn with cold caches, and a busier loop does more in a turn.
+
+| Design | A node's CPU | Kept |
+|---|---|---|
+| A beat of 3 ms / of 1.5 ms | -19% / -7% | No, see below |
+| Three loops instead of five | -17% at 50,000 | No: at peak four already had the worse tail |
+| Read a busy service's socket every 5 ms (commit `903971c`) | -8% to +7% in four runs | No. We had not noticed that the lab's services already answer in ticks of 4 ms. |
+| Less inlining; a longer allocation prefetch; a young generation of 1 GB | None | No |
+| G1 | -3% | No, for its pauses |
+| The store's readers in a last-in-first-out pool, or one reader; blocks of 4 or 8 KB | At most -2% | No. A read costs 70 to 90 µs however it is woken. |
+| Pin each node to five cores, or each loop to one | -5%; none | No |
+
+One reason that reads are dear: RocksDB's file writer drops what it writes from the page cache, and its Java API has no
+switch for that. A recent order's first read therefore goes to the disk.
+
+The longer beat was then tried on all nodes at peak, in turn with the usual one, while other work ran on the machine:
+
+| Beat | Median wait, ms | p99 wait, ms | CPU an order, µs |
+|---|---|---|---|
+| **0.75 ms** | 12.7, 11.8, 12.2 | 90, 21, 29 | 228, 240, 236 |
+| 1.25 ms | 14.0, 13.6, 15.3 | 26, 23, 31 | 219, 230, 229 |
+
+It saves 4% and costs every request 2 ms, of the 7 that a good run has to spare. Its tail may be steadier; three runs
+cannot tell.
+
+### Slow services
+
+With every call taking 2 s, the peak means a million calls in flight. The collector then takes up to a core on each
+node, and half of all effects are open at a checkpoint and must be written as rows. Half the orders were refused.
 
 ## Checkpoint interval against restart time
 

@@ -107,3 +107,20 @@ stalled the loop: 279 ms at p99.
 
 On a machine that other work had starved, 16,000 a second ended in a view change, and the cold successor then answered
 almost nothing for nine seconds. The audit was clean. The cause was not traced.
+
+## One group, a third time
+
+At 20,000 orders a second the loop needed 47 µs an order. Nearly every entry in its profile is the first touch of
+something that has left the cache.
+
+| Design | Result | Kept |
+|---|---|---|
+| A lane's effects in pages of neighbouring sequences (`EffectTable`), not a hash of each | 7% of the loop before; too small to show after | Yes |
+| Never ask RocksDB's cache for an expiring row, which is seldom there | 3% of the loop moved to the readers. It also replaced the special case for take-overs above. | Yes |
+| zstd at level -3 | 683 bytes an order instead of 532; the run was spoilt by hand-overs and shows no gain | No |
+
+The loop stayed over 90% busy, at a p99 of 62 ms. It is steady at 10 ms up to about 14,000 a second. To hold 20,000 the
+loop must lose about a quarter of its work, which means moving both compression (13%) and the binding of JSON (8%) off it.
+The first makes appending an entry asynchronous, in the code that hand-overs and epochs rest on. The second runs an
+application's code outside its handler. We built neither for a case that takes a quarter of Larkfield's peak in one group;
+its busiest group gets 3,200.

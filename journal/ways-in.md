@@ -38,3 +38,12 @@ Touching the heap at start removes most long pauses, for 3 GB resident from the 
 Java client's p99, which is measured first, 8 s into the load, stayed above 500 ms. With 10 s a way it was 252 ms,
 against 77. The cause is not known, and the client itself is not ruled out. The next suspect is the checkpoint,
 since in that profile a node allocated about 3 GB a second in bursts of a second, much of it unpacking entries.
+
+## After the work on the peak
+
+The gap has gone: at 10,000 a second a large order's p99 is 13 ms by the Java client, against 9 for a usual one.
+[Performance](../docs/performance.md#each-way-in) has the table. Nothing was aimed at it. Since the runs above, entries
+came to lie in pages, a fold to reuse its buffers, and the collector changed, so the suspect was probably right.
+
+The widest gap now is a read, at 2.6 ms on a busy node and 0.7 on a quiet one. That is the loops' beat, which a read
+meets three or four times, and we leave it.
