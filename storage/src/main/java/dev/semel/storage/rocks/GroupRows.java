@@ -43,6 +43,11 @@ final class GroupRows implements Rows {
 
   @Override
   public @Nullable Row peek(byte[] key) {
+    GroupState seen = state;
+    if (seen != null) {
+      // Only a primary peeks. Every replica gets a row at each checkpoint.
+      seen.tables().forEach(Table::noteUse);
+    }
     return find(key, Family::peek);
   }
 

@@ -15,7 +15,7 @@ final class Table {
   private static final int MOST_GUESSED_KEYS = 1 << 20;
   private static final long MIN_DELETES_TO_REBUILD = 1 << 18;
 
-  /** A table that nobody has asked for this many flushes is idle. */
+  /** A table that no primary has used for this many flushes is idle. */
   static final int IDLE_FLUSHES = 8;
 
   private final int generation;
@@ -24,7 +24,7 @@ final class Table {
   /** Holds every flushed key. Null if there is none yet, or it was given up to save memory. */
   private volatile @Nullable KeyFilter filter;
 
-  private volatile int flushesUnasked = IDLE_FLUSHES;
+  private volatile int flushesUnused = IDLE_FLUSHES;
 
   // Guarded by this.
   private @Nullable KeyFilter rebuilt;
@@ -71,10 +71,13 @@ final class Table {
     return bucket;
   }
 
-  boolean mayContain(long hash) {
-    if (flushesUnasked > 0) {
-      flushesUnasked = 0;
+  void noteUse() {
+    if (flushesUnused > 0) {
+      flushesUnused = 0;
     }
+  }
+
+  boolean mayContain(long hash) {
     KeyFilter known = filter;
     return known == null || known.mayContain(hash);
   }
@@ -92,8 +95,8 @@ final class Table {
 
   /** Returns whether it is idle. A look-up that races with this is soon followed by another. */
   boolean countIdleFlush() {
-    int flushes = Math.min(flushesUnasked + 1, IDLE_FLUSHES);
-    flushesUnasked = flushes;
+    int flushes = Math.min(flushesUnused + 1, IDLE_FLUSHES);
+    flushesUnused = flushes;
     return flushes == IDLE_FLUSHES;
   }
 

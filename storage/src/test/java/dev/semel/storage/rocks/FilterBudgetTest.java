@@ -14,21 +14,21 @@ class FilterBudgetTest {
   private final long roomForOne = first.filterBytes() * 3 / 2;
 
   @Test
-  void keepsTheFilterThatIsAskedWhenBothDoNotFit() {
-    second.mayContain(ABSENT);
+  void keepsTheFilterThatIsUsedWhenBothDoNotFit() {
+    second.noteUse();
     assertThat(share(roomForOne).toBuild()).isEmpty();
     assertThat(second.mayContain(ABSENT)).isFalse();
     assertThat(first.mayContain(ABSENT)).as("with no filter, any key may be there").isTrue();
   }
 
   @Test
-  void buildsAFilterAgainOnceItsTableIsAskedAndAnotherIsIdle() {
-    second.mayContain(ABSENT);
+  void buildsAFilterAgainOnceItsTableIsUsedAndAnotherIsIdle() {
+    second.noteUse();
     share(roomForOne);
     for (int i = 0; i < Table.IDLE_FLUSHES; i++) {
       assertThat(share(roomForOne).toBuild()).isEmpty();
     }
-    first.mayContain(ABSENT);
+    first.noteUse();
     assertThat(share(roomForOne).toBuild()).containsExactly(first);
     assertThat(second.hasGivenUpFilter()).isTrue();
   }
