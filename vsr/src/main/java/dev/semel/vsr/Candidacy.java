@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Candidacy {
   private final Seat seat;
+
+  /** Several views have failed, so the best log's holder may be unable to lead. */
+  private final boolean lastResort;
+
   private final Map<Member, DoViewChange> reports = new LinkedHashMap<>();
   private final Cadence fetches = new Cadence(Timeouts.RESEND_NANOS);
   private long graceEndNanos = Long.MAX_VALUE;
@@ -37,8 +41,9 @@ final class Candidacy {
   /** The holder of the best log no longer has in memory what this one lacks. */
   private boolean outOfReach;
 
-  Candidacy(Seat seat) {
+  Candidacy(Seat seat, boolean lastResort) {
     this.seat = seat;
+    this.lastResort = lastResort;
   }
 
   void onReport(Member from, DoViewChange report) {
@@ -74,7 +79,7 @@ final class Candidacy {
     }
     boolean farBehind = best.getValue().op() - seat.log.lastOp() > ReplicaLog.FAR_BEHIND_OPS;
     boolean asFit = seat.looksAtLeast(seat.host.healthOf(seat.self), best.getKey());
-    return outOfReach || (farBehind && asFit) ? best.getKey() : null;
+    return outOfReach || (farBehind && asFit && !lastResort) ? best.getKey() : null;
   }
 
   void proceed() {

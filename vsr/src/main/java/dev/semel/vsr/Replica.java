@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
   /** After so many views in a row without a commit, none is skipped: each member gets its turn. */
-  private static final int FAILURES_BEFORE_TAKING_TURNS = 3;
+  static final int FAILURES_BEFORE_TAKING_TURNS = 3;
 
   private final Seat seat;
   private final ReplicaLog log;

@@ -28,7 +28,9 @@ final class ViewChange implements Role {
     this.seat = seat;
     this.bootView = bootView;
     patienceNanos = Timeouts.VIEW_CHANGE_NANOS << Math.min(failures, 2);
-    candidacy = mayLead && seat.primary().equals(seat.self) ? new Candidacy(seat) : null;
+    boolean lastResort = failures >= Replica.FAILURES_BEFORE_TAKING_TURNS;
+    candidacy =
+        mayLead && seat.primary().equals(seat.self) ? new Candidacy(seat, lastResort) : null;
   }
 
   @Override

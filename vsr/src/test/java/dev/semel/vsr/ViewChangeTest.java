@@ -120,6 +120,21 @@ class ViewChangeTest extends Script {
   }
 
   @Test
+  void aNewPrimaryStopsYieldingToHoldersThatCannotLead() {
+    lose(post -> post.to() == b);
+    for (int i = 0; i <= ReplicaLog.FAR_BEHIND_OPS; i++) {
+      a.append("x");
+    }
+
+    crash(a, e);
+    lose(post -> post.from() != b && post.to() != b); // Only b hears a majority.
+    runMillis(60_000);
+
+    assertThat(primary()).isSameAs(b);
+    assertThat(b.committed()).hasSize(ReplicaLog.FAR_BEHIND_OPS + 1);
+  }
+
+  @Test
   void aLoneReplicaCannotDeposeAWorkingPrimary() {
     long view = a.term.view();
     cutOff(e);
