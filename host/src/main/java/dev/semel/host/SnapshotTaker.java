@@ -53,6 +53,9 @@ final class SnapshotTaker {
   /** Made by the queue's first task. */
   private StateStore.@Nullable Install install;
 
+  /** The first chunk's, which every other must have too. */
+  private @Nullable Checkpoint checkpoint;
+
   private Step step = Step.PAUSING;
   private int index;
   private int unstoredChunks;
@@ -94,7 +97,10 @@ final class SnapshotTaker {
     } else if (answer instanceof Chunk chunk
         && chunk.transfer() == transfer
         && chunk.index() == index) {
-      if (group.wants(chunk.checkpoint())) {
+      if (checkpoint != null && !checkpoint.equals(chunk.checkpoint())) {
+        // A late copy of the first request has reached a source that had forgotten the transfer.
+        abort("the source began again at another checkpoint");
+      } else if (group.wants(chunk.checkpoint())) {
         take(chunk);
       } else {
         abort("it is of no use any more");
@@ -104,6 +110,7 @@ final class SnapshotTaker {
 
   private void take(Chunk chunk) {
     step = chunk.isLast() ? Step.FINISHING : Step.PAUSING;
+    checkpoint = chunk.checkpoint();
     index++;
     unstoredChunks++;
     bytes += chunk.packed().length;
@@ -137,8 +144,8 @@ final class SnapshotTaker {
     }
   }
 
-  private void finish(Checkpoint checkpoint) {
-    if (!group.wants(checkpoint)) {
+  private void finish(Checkpoint reached) {
+    if (!group.wants(reached)) {
       abort("it is of no use any more");
       return;
     }
@@ -148,7 +155,7 @@ final class SnapshotTaker {
         bytes / 1000,
         source.node(),
         NANOSECONDS.toMillis(now() - begunNanos));
-    group.install(requireNonNull(install), checkpoint);
+    group.install(requireNonNull(install), reached);
     step = Step.OVER;
     dueNanos = now();
   }

@@ -8,15 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.request.Reply;
 import dev.semel.host.HostSettings;
+import dev.semel.host.port.Network;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.Shape;
 import dev.semel.simulator.world.Dice;
+import dev.semel.simulator.world.FakeNetwork.Harm;
 import dev.semel.simulator.world.FakeNetwork.Hazard;
+import dev.semel.simulator.world.FakeNetwork.Route;
 import dev.semel.simulator.world.Rare;
 import dev.semel.vsr.ReplicaSettings;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Stalls that whole hosts once had, each replayed as a script in simulated time. */
@@ -25,19 +29,22 @@ class HostScriptsTest {
   private static final int SNAPSHOT_BYTES_PER_SECOND = 20_000;
   private static final int RECORD_BYTES = 2_000;
 
-  private static final HostSettings SETTINGS =
-      new HostSettings(
-          ReplicaSettings.DEFAULTS,
-          Shape.draw(new Dice(1)).host().logSizes(),
-          MILLI,
-          300 * MILLI,
-          SECOND,
-          1 << 20,
-          SPARE_BYTES,
-          1 << 20,
-          4_000,
-          SNAPSHOT_BYTES_PER_SECOND,
-          10);
+  private static final HostSettings SETTINGS = settings(SPARE_BYTES, SNAPSHOT_BYTES_PER_SECOND);
+
+  private static HostSettings settings(int spareBytes, int snapshotBytesPerSecond) {
+    return new HostSettings(
+        ReplicaSettings.DEFAULTS,
+        Shape.draw(new Dice(1)).host().logSizes(),
+        MILLI,
+        300 * MILLI,
+        SECOND,
+        1 << 20,
+        spareBytes,
+        1 << 20,
+        4_000,
+        snapshotBytesPerSecond,
+        10);
+  }
 
   @Test
   void aHotGroupKeepsMoreThanAnEvenShareOfLogForAMemberThatIsAway() {
@@ -118,6 +125,34 @@ class HostScriptsTest {
       semel.run(200 * MILLI);
     }
     assertThat(status(semel.primary(0), 0).orElseThrow().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void aLateCopyOfTheFirstRequestDoesNotMixTwoSnapshots() {
+    // The taker rests for 8 s after its first chunk, a little less than a source waits.
+    ScriptedCluster semel = new ScriptedCluster(5, 1, settings(RECORD_BYTES, RECORD_BYTES / 8));
+    Machine source = semel.primary(0);
+    Machine taker = semel.cluster.machine(source.node() % 5 + 1);
+    taker.kill();
+    semel.store(0, RECORD_BYTES);
+    semel.run(3 * SECOND);
+
+    Route requests = (_, to, track) -> to == source.node() && track == Network.SNAPSHOT_TRACK;
+    Hazard echo = new Hazard(requests, Harm.DUPLICATE, 1, 7 * SECOND);
+    List<Runnable> echoes =
+        Stream.generate(() -> semel.cluster.network().add(echo)).limit(20).toList();
+    taker.start();
+    semel.run(2 * SECOND);
+    echoes.forEach(Runnable::run);
+
+    // The source forgets the transfer, and a copy opens it again at a later checkpoint.
+    semel.store(0, 1);
+    semel.run(2 * SECOND);
+    source.kill();
+    source.start();
+
+    semel.await("a snapshot", () -> semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED) > 0);
+    semel.await("it has caught up", () -> semel.isWhole(0));
   }
 
   @Test

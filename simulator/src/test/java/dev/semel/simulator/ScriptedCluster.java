@@ -12,6 +12,8 @@ import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
 import dev.semel.host.GroupStatus;
 import dev.semel.host.HostSettings;
+import dev.semel.simulator.check.CommittedLogs;
+import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.Shape;
@@ -84,6 +86,9 @@ final class ScriptedCluster {
             shape,
             () -> new Engine(List.of(new Ballast()), Map.of(), List.of(), Limits.DEFAULT),
             new Services(world, history, new Marks()));
+    CommittedLogs logs = new CommittedLogs(world, history, new Marks(), cluster.founders());
+    history.add(logs);
+    history.add(new StoredState(logs));
     cluster.machines().forEach(Machine::start);
     run(3 * World.SECOND);
   }
