@@ -2,10 +2,8 @@ package dev.semel.host;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
-/** Runs one group's slow work on the store away from its loop, one task at a time and in order. */
+/** Runs slow work on the store away from its loop, one task at a time and in order. */
 final class StoreQueue {
   private final Executor workers;
   private final Executor loop;
@@ -20,20 +18,10 @@ final class StoreQueue {
 
   /** Runs {@code work} on a worker, and after it {@code then} on the loop. */
   void add(Runnable work, Runnable then) {
-    call(
-        () -> {
-          work.run();
-          return then;
-        },
-        Runnable::run);
-  }
-
-  /** Like {@link #add}, for work that has a result. */
-  <T> void call(Supplier<T> work, Consumer<T> then) {
     tasks.add(
         () -> {
-          T result = work.get();
-          loop.execute(() -> finish(() -> then.accept(result)));
+          work.run();
+          loop.execute(() -> finish(then));
         });
     if (tasks.size() == 1) {
       workers.execute(tasks.element());

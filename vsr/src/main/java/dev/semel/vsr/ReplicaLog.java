@@ -96,7 +96,7 @@ public final class ReplicaLog {
   }
 
   /** The memory that the entries above {@code op} take. */
-  public long bytesAfter(long op) {
+  long bytesAfter(long op) {
     return bytesThrough(lastOp()) - bytesThrough(op);
   }
 

@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class Lane {
   private static final int WINDOWS_IN_TAKE_OVER = 8;
 
-  /** As these close, the receiver is told at once: it has kept every outcome of the take-over. */
-  private static final int LAST_OF_A_TAKE_OVER = 1024;
+  /**
+   * With fewer inherited effects open, a take-over is as good as done: some may be stuck for good.
+   * The receiver has kept every outcome of it, and is told soon that it may forget them.
+   */
+  private static final int STRAGGLERS = 1024;
 
   private final OutboxContext context;
   private final ViewContext view;
@@ -234,7 +237,7 @@ public final class Lane {
     count(effect.row.progress(), -1);
     if (effect.sequence <= inheritedThrough) {
       inheritedOpen--;
-      if (fence != null && inheritedOpen < LAST_OF_A_TAKE_OVER) {
+      if (fence != null && inheritedOpen < STRAGGLERS) {
         fence.reportSoon();
       }
     }
