@@ -33,7 +33,7 @@ final class Control {
     clock = new RunClock(context::nanoTime);
     neighbours = new Neighbours(context, witness, clock);
     vitals = new Vitals(context, clock, founding);
-    balancer = new Balancer(random, () -> shards.commonLagNanos() > Stamina.STRAINED_NANOS);
+    balancer = new Balancer(random, this::isStrained);
     checkpointer = new Checkpointer(context, shards, witness, loop);
   }
 
@@ -65,7 +65,7 @@ final class Control {
       neighbours.want(nodesSharingAGroup());
       balancer.noteArrivals(context.outlook);
     }
-    vitals.tick();
+    vitals.tick(isStrained());
     if (shards.anyIsSwamped()) {
       vitals.onSwamped();
     }
@@ -73,6 +73,10 @@ final class Control {
     neighbours.tick();
     checkpointer.tick(clock.nanos());
     steer(context.outlook);
+  }
+
+  private boolean isStrained() {
+    return shards.commonLagNanos() > Stamina.STRAINED_NANOS;
   }
 
   private void steer(Outlook outlook) {

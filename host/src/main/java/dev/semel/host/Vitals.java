@@ -79,10 +79,15 @@ final class Vitals {
     return readsAreStuck;
   }
 
-  void tick() {
+  /**
+   * @param strained whether this node is short of processor time. Everything is late then, so a
+   *     late read says little about the disk, and to flee would only overload the others.
+   */
+  void tick(boolean strained) {
     syncNanos = context.log.oldestUnsyncedNanos();
     readsAreStuck =
-        syncNanos > STUCK_NANOS
+        !strained
+            && syncNanos > STUCK_NANOS
             && context.primariesReads.oldestNanos() > STUCK_NANOS
             && context.outlook.noOtherSyncIsLate();
     long change = readsAreStuck ? SLOW_SCORE : syncNanos > SLOW_SYNC_NANOS ? 5 : -1;

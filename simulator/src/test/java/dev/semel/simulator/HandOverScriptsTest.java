@@ -68,6 +68,19 @@ class HandOverScriptsTest {
   }
 
   @Test
+  void aPrimaryThatIsShortOfProcessorTimeSitsOutAHiccup() {
+    semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS, 1);
+    primary = semel.primary(0);
+    semel.store(0, 10);
+    starve(2 * SECOND);
+    primary.drive().slowBy(200 * MILLI);
+    starve(400 * MILLI);
+    primary.drive().slowBy(0);
+    starve(SECOND);
+    assertThat(semel.primary(0)).isEqualTo(primary);
+  }
+
+  @Test
   void aNodeIsDrainedThoughEverySyncTakesTensOfMilliseconds() {
     semel.cluster.machines().forEach(machine -> machine.drive().slowBy(45 * MILLI));
     semel.cluster.assign(List.of(members()), Set.of(primary.node()));
@@ -76,6 +89,15 @@ class HandOverScriptsTest {
 
     semel.await("a hand-over", () -> sendAndFind(0) && !semel.primary(0).equals(primary));
     assertThat(semel.world.now() - startNanos).isLessThan(2 * SECOND);
+  }
+
+  /** Keeps sending commands to a primary that runs for only a quarter of this time. */
+  private void starve(long nanos) {
+    for (long passed = 0; passed < nanos; passed += 20 * MILLI) {
+      requireNonNull(primary.process()).pause(15 * MILLI);
+      sendAndFind(0);
+      semel.run(20 * MILLI);
+    }
   }
 
   /** Sends a command, and says whether the group has reached this epoch. */
