@@ -6,9 +6,10 @@ load must offer more than that in about four cores, and its own delays count in 
 A shopper is one thread with its own customers, client, connections and history. Every shopper draws
 the whole Poisson stream and keeps the arrivals of its own customers, so the arrivals are exact with
 no shared state, in one process or on several machines. Histories are written on another thread, and
-the process runs on ZGC, so that neither a disk nor a collector's pause is charged to the cluster.
+the process has a node's JVM options, so that neither a disk nor a collector's pause is charged to the cluster.
+It first ran on ZGC with a growing heap, [which collapsed](holding-the-peak.md#it-was-the-lab-a-third-time).
 
-It was measured alone, at 200,000 orders and 50,000 reads a second on five shoppers, against five
+That first version was measured alone, at 200,000 orders and 50,000 reads a second on five shoppers, against five
 ports that answered at once. These are single runs on a 32-core machine that was busy with other work.
 
 | A shopper sends what is due every | Cores | Wait p50 / p99 | Load average |

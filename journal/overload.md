@@ -73,3 +73,16 @@ that rate before the overload either. It now falls to 0.8, where refusals must e
 where the cluster must settle 90% of what it did before. A first version timed a probe instead, which retried, and so
 "recovered" in 68 ms from a cluster that was still saturated. In the last run, calls stopped failing after 3 s, and it settled 5% less
 than before. That claim counts calls that were given up, not 429s that a retry overcame.
+
+## A starved node took its disk for slow
+
+A node whose sync and read have both taken 80 ms hands all its groups over at once, so that a stuck disk costs customers little.
+Offered 150,000 orders a second, one machine first settled nearly all of them, and then 75,000. The nodes' logs of a like run
+said "this node's disk is slow". With no core to spare everything is late, and a node that fled for one hiccup loaded the
+others until they fled too.
+
+| Option | |
+|---|---|
+| Flee only when the others are rested | Not built. Being unrested also follows a restart, when a stuck disk should still be left. |
+| A threshold that grows with the loops' lag | Not built: a second number to tune, for the same effect |
+| **No quick exit while all of a node's loops lag** | Chosen. A disk that stays slow is still left, after a second or two. |

@@ -39,8 +39,13 @@ The aim of 5 µs is missed.
   write stalls, and checkpoints that become visible at once without a lock.
 - **Absent keys were the real cost.** A key can be in any bucket, each bucket is 10 or more uncompacted runs,
   and each run's filter is wrong once in a hundred. Three absent keys cost 58 µs an order. A filter for each
-  group and bucket, in Java, makes that 3 µs. The filters may take 512 MiB; beyond that the largest are given up,
-  and those look-ups go to RocksDB. The first limit, 192 MiB, was [too little for a day's orders](separate-machines.md#thirty-minutes).
+  group and bucket, in Java, makes that 3 µs. The filters may take 512 MiB; without one, look-ups go to RocksDB.
+  The first limit, 192 MiB, was [too little for a day's orders](separate-machines.md#thirty-minutes).
+- **Which filters to keep.** 512 MiB covers about 35 million orders, and a week has 98 million. But only a primary looks keys up,
+  and a node leads a fifth of its groups. So when room is short, the filters that nobody has asked lately go first, and come back by a scan
+  once they are asked. That should move the limit to about 175 million orders; we checked it with the budget cut to 14 MB, not at that size.
+  The first try counted every read as use and saved nothing, since a backup reads one row at each checkpoint. The price is that
+  a new primary of so large a store starts without its filters.
 - **LZ4 stays on for expiring rows.** 1.4 µs buys 45% of the disk and of its bandwidth, which the log's syncs share.
 
 ## Decisions

@@ -65,6 +65,17 @@ class RocksStoreTest {
   }
 
   @Test
+  void onlyAPrimarysLookUpsKeepAFilterInUse() {
+    fill(0, Row.PERMANENT);
+    GroupRows rows = (GroupRows) store.rows(0);
+    Table table = rows.state().permanent();
+    rows.get(key(1));
+    assertThat(table.countIdleFlush()).isTrue();
+    rows.peek(key(1));
+    assertThat(table.countIdleFlush()).isFalse();
+  }
+
+  @Test
   void anExpiredBucketLeavesTheDiskInOneFlush() {
     fill(0, 64);
     store.flush();
