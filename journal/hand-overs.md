@@ -1,7 +1,7 @@
 # Hand-overs that customers do not notice
 
-`rolling-restart` allows a wait of 150 ms and had 224. `grow` allows 50 ms at p99 and had 224 too. All figures are from
-single runs on one of two 32-core machines, the second of them slower, with nothing else running.
+`rolling-restart` allows a wait of 150 ms and had 224. `grow` allows 50 ms at p99 and had 224 too. Up to [the second round](#the-second-round),
+figures are from single runs on one of two 32-core machines, the second of them slower, with nothing else running.
 
 ## A node's first primary
 
@@ -36,7 +36,7 @@ every 0.6 s, and a stopping node one every 10 ms.
 | 40,000 a second, paced | 19 s | Up to 295 ms in its worst second |
 | The same with the compiler's threads at low priority | 24 s | Up to 209 ms; not kept |
 
-**At 40,000 the target is missed.** Ten nodes then share 32 cores, five of them compiling everything at once, and each of
+**At 40,000 the target was missed.** Ten nodes then share 32 cores, five of them compiling everything at once, and each of
 160 swaps restarts its group's engine. On the second machine the cluster was saturated as soon as the new JVMs started.
 
 ## Nobody to ask
@@ -56,7 +56,37 @@ wait while shrinking fell from 975 ms to 83.
 | `stop`, every group at once | 168 ms | 150 ms |
 | `stop`, one every 10 ms | 309 and 291 ms | 150 ms |
 
-**The planned hand-over misses its target.** Other changes lie between those rows, so they do not show whether the pacing
+**The planned hand-over missed its target.** Other changes lie between those rows, so they do not show whether the pacing
 helps or harms. The second machine could not hold the peak; there `slow` gave 586 ms, and 6 s after the disk had recovered.
 
 `zone-loss` once had a wait of 9.5 s on a busy machine. On a quiet one it gave 363 ms before these changes and 371 after.
+
+## The second round
+
+On [separate machines](separate-machines.md#earlier-runs) a slow disk still cost 2.8 s, and the median second of growing had a p99 of 43 ms.
+These changes followed. **The figures taken between them were not kept**, so nothing shows what each one gained.
+
+| Problem | Change |
+|---|---|
+| A new primary folded up to 4 s of log while customers waited | Heartbeats name the heir 300 ms ahead, and it folds while the old primary serves. A node's hand-overs are spread over a second. |
+| Between two primaries a request was refused, and its client searched | It waits at the coming primary, for up to 150 ms. |
+| Each swap of a member pauses its group, and a new map started all groups at once | Groups start within 12 s of each other. Between swaps, one serves 250 commands for each request that the last pause held up, or waits 20 s. Repairs and idle groups do not wait. |
+| A cold node was given more than uncompiled code can serve | It starts at a load of 400 commands a second, which may grow by half every 1.5 s. |
+| The balancer compared commands, so a node short of CPU kept its groups | A node whose loops lag by over 4 ms sheds load, even its only group. One that lags by over 2 ms takes no more. |
+| A slow disk was noticed after a second or two | A node leaves at once when a sync and a primary's read have both taken 80 ms, and no neighbour's sync is late. |
+
+Three first tries were wrong:
+
+- **Shedding when any loop lagged.** One hot group made its loop look strained wherever it went, and on a busy host every node in turn gave all its
+  groups away. Now all loops must lag, and the taker must be below the mean.
+- **Letting a neighbour's late sync block every hand-over that is not urgent.** On disks whose syncs take over 25 ms, a drain could wait for ever.
+- **Rehearsing longer.** The longest wait at a first primary was 317 ms after one round, 264 after a hundred and 291 after a thousand. One round was kept.
+
+With all of it, on [separate machines](separate-machines.md#the-latest-runs):
+
+| | Result | Target |
+|---|---|---|
+| Five nodes become ten at 40,000 orders/s: p99 over the move, three runs | 16.9, 17.7 and 18.4 ms | 50 ms |
+| SIGTERM at peak: longest wait during the hand-overs | 63 ms | 150 ms |
+
+Pacing has a price: the move takes 52 to 61 s, where it took 43 on the earlier machines. Single seconds of it still have long waits.

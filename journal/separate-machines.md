@@ -1,10 +1,74 @@
 # On separate machines
 
 One machine cannot show real power loss, a real partition, or whether more machines add capacity.
-These are single runs of `bin/larkfield node`, `services`, `load` and `audit` on virtual machines, as
-[the lab](../docs/lab.md#across-machines) describes. **Every audit was clean, and no effect in doubt
-was sent again. Five machines settle the peak for 20 minutes, but far outside the 25 ms limit and with
-nothing to spare for a fault. They hold 20,000 orders/s.**
+These are runs of `bin/larkfield node`, `services`, `load` and `audit` on virtual machines, as
+[the lab](../docs/lab.md#across-machines) describes. **Every audit was clean, and no effect in doubt was sent again.**
+The [latest runs](#the-latest-runs) come first. The [earlier ones](#earlier-runs) had older code and other machines, so the
+two do not show what the code gained.
+
+## The latest runs
+
+The machines were AMD EPYC (family 26) with 8 cores and 32 GiB. Their traffic went through software tunnels, with a
+round trip of about 2 ms. Steal time was at most 0.1%. Runs had 64 groups, syncs of at least 2 ms, a 30 s warm-up and no TLS. Unless
+it says otherwise they lasted 180 s, with 60 s of retention and no preload. Load and services had machines of their own, and
+one in 100 of the retained orders was read back. Every run made is listed.
+
+### The network pauses
+
+The first runs had waits of 0.3 to 1.6 s on machines that were two thirds idle. We suspected the collector or a disk. In two runs
+with both watched, no safepoint took over 6 ms and no sync over 80. So each machine was made to send every other a UDP datagram each
+40 ms, outside Semel. Those went missing between single pairs of machines for up to 1.5 s, 5 to 28 times in a run, and nearly every long wait
+fell into such a gap. Whether the load itself brings them on is not known. A pause that cuts a node off from its peers moves its groups, as it
+should, and a run with such a view change does not count as held.
+
+### Rates
+
+| Nodes | Load + service machines | Commit | `--rate` | Settled/s | Refused | Wait p50 / p99 / p99.9, ms | CPU, µs an order | A node's machine busy | Held |
+|---|---|---|---|---|---|---|---|---|---|
+| 5 | 1 + 1 | cc725ad | 40,000 | 39,986 | 0 | 11.1 / 15.5 / 39 | 159 | 24 to 31% | yes |
+| 5 | 1 + 1 | cc725ad | 60,000 | 59,982 | 0 | 11.6 / 16.9 / 1,047 | 141 | 33 to 36% | no: one node was taken for down once |
+| 5 | 1 + 1 | cc725ad | 80,000 | 79,995 | 0 | 12.5 / 19.7 / 40 | 136 | 39 to 44% | yes |
+| 5 | 1 + 1 | cc725ad | 100,000 | 99,998 | 0 | 13.3 / 29.3 / 382 | 137 | 46 to 52% | no: p99 |
+
+### Five become ten
+
+`semel nodes add` for five idle nodes, 40 s after the warm-up, at 40,000 orders/s on cc725ad. The first run lasted 180 s and the others 120.
+The move is the time that the command took, rounded out to whole seconds. Its p99 is of all requests scheduled in those seconds: the
+audit's histograms for them, which are exact to 1%, were written out and added.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Seed | 1752 | 5753 | 6754 |
+| Time to move 160 replicas | 52 s | 57 s | 61 s |
+| **p99 during the move**, ms | **16.9** | **17.7** | **18.4** |
+| Its median / worst second, ms | 16.5 / 963 | 17.2 / 342 | 17.9 / 31 |
+| Longest wait during the move, ms | 1,040 | 518 | 416 |
+| p99 of the 40 s before, ms | 15.7 | 53.5 | 16.6 |
+| Its median / worst second, ms | 15.7 / 17 | 16.1 / 528 | 16.6 / 19 |
+| Longest wait before, ms | 33 | 582 | 31 |
+| Refused | 0 | 0 | 0 |
+
+**The target of 50 ms is met over the move, but not in each second of it.** Run 2's bad seconds, before and during, were pauses of
+the network. Run 1 had no datagrams to tell by; it had like seconds after the move too, and twice a node was then taken for down. Run 3's 416 ms had no
+pause beside it. It came 11 s into the move, as the newcomers got their first primaries.
+
+### Faults under load
+
+Five nodes. Each fault befell another node for 15 s, with 35 s or more between them. The slow disk was capped at 20 operations a second.
+Nothing was refused. The cells give the longest wait in ms from the fault until the node's restart or the cap's end.
+
+| Fault | 40,000/s, cc725ad | 80,000/s, cc725ad | Target at peak |
+|---|---|---|---|
+| Slow disk | 189 | 502, in a pause of the network of 605 | 250 |
+| SIGTERM, during its hand-overs | 48 | 63 | 150 |
+| Killed | 178 | 309 | 1,000 |
+
+The slow node began to hand over 0.14 to 0.15 s after the cap.
+
+## Earlier runs
+
+These were single runs. Five machines settled the peak for 20 minutes, but far outside the 25 ms limit and with
+nothing to spare for a fault. They held 20,000 orders/s.
 
 The machines were AMD EPYC with 4 GiB a core, and 8 cores except where it says otherwise. Their traffic
 went through software tunnels, with a round trip of 2 ms or more, and the median wait was 13 ms even at
@@ -12,7 +76,7 @@ went through software tunnels, with a round trip of 2 ms or more, and the median
 factor of 2 between such machines, and the rows below ran on different ones. Runs had 64 groups, syncs of
 at least 2 ms, a 30 s warm-up and no TLS. Load and services were on other machines than the nodes.
 
-## Thirty minutes
+### Thirty minutes
 
 Five nodes, 9 million preloaded customers, and a retention of 14 million orders.
 
@@ -46,7 +110,7 @@ priority; its threads had the normal one. By arithmetic, a day's orders need mor
 other change to a node, those look-ups stayed at 5% and the peak went on settling. No run with 60 s of retention could have
 shown it. The same cliff must lie somewhere near 35 million retained orders a node; that was not measured.
 
-## More machines
+### More machines
 
 180 s a run, 60 s of retention, no preload. A lab of "1" ran load and services on one machine.
 
@@ -76,13 +140,13 @@ So what settles grows from about 80,000 to 160,000 and 283,000, which is 3.5 tim
 some orders from 240,000 on, while their machines have CPU left; the busiest group, which has one event loop, would then get about
 9,600 a second. **No run of ten or twenty held its rate,** so the target of 3.2 times the held rate is not shown.
 
-## Growing from five to ten
+### Growing from five to ten
 
 At 40,000 orders/s, on 293d445, `semel nodes add` moved 160 replicas in 43 s. Nothing was refused. The p99 of the whole 180 s was
 38.7 ms, against a target of 50. During the move, the median second had a p99 of 43 ms and the worst 99 ms, and the
 longest wait was 414 ms; before it they were 37, 87 and 204.
 
-## Faults on five
+### Faults on five
 
 On 293d445, with 60 s of retention. Each fault befell another node and lasted 15 s, with 30 s or more between them. The slow disk was
 capped at 20 operations a second.
@@ -105,7 +169,7 @@ of 250 ms is missed. Why the empty disk cost one wait of 3 s was not looked into
 At peak, four nodes cannot carry the load, and a returning node does not catch up before the next fault, so the faults overlap and
 every wait misses its target. The empty node had 42 of its 64 groups after two minutes, when the load ended.
 
-## 320 nodes
+### 320 nodes
 
 64 groups of five, one replica a node, in three zones, on eb3801b. Of 320 two-core machines asked for, 244
 came, so 76 of them ran two nodes, of different groups. A node had one loop and a 1.5 GB heap, 256 MB of it
@@ -135,7 +199,7 @@ With one group a node, little can be batched, and packets are the cost. A typica
 core and its machine 1.2, tunnels included; a backup's 0.20 and 0.44. An order cost all nodes 1,081 µs. On machines of one
 core, one group of five did not keep up with 1,500 orders/s (2.2% refused), so the peak needs two.
 
-### The cost of an idle node
+#### The cost of an idle node
 
 | Nodes | Where | Bytes/s to peers | Control loop, % of a core | Event loop, % of a core |
 |---|---|---|---|---|
@@ -146,11 +210,11 @@ core, one group of five did not keep up with 1,500 orders/s (2.2% refused), so t
 These are medians, with one replica a node. Only the status document grew with the cluster: it listed every node, so it was
 1,083 bytes at 5 nodes and 5,746 at 60, and `semel status` read the square of that. It now lists a node's neighbours.
 
-## The first runs
+### The first runs
 
 These came before most of the [work on speed](speed.md). No customers were preloaded.
 
-### Rates
+#### Rates
 
 Nodes had 8 cores, and retention was 60 s. One in 10 to 100 of the retained orders was read back.
 
@@ -171,7 +235,7 @@ once one was killed. The busiest machine was at 93% CPU, and its median young co
 In one sample, a node's two store writers took 0.6 to 1.4 cores. Why the rate fell was not profiled.
 The ceilings of ten and twenty nodes were not found, nor a rate that they hold.
 
-### Faults
+#### Faults
 
 The longest wait of any request, in ms. A power loss drops the writes that were not synced. The slow
 disk was capped at 20 operations a second, reads included.
@@ -202,7 +266,7 @@ Three things missed their targets:
   CPU and had not caught up when the load ended 27 s later. About 15% of the orders of the first 20 s
   ran into their deadline.
 
-### What they found
+#### What they found
 
 **A node with many primaries never gave any away.** In the first fault run, refusals outlasted each
 fault by many seconds while the median wait stayed near 20 ms. The first guess was the client's retry
