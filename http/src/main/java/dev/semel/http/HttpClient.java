@@ -2,6 +2,7 @@ package dev.semel.http;
 
 import dev.semel.http.HttpFailure.Kind;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
@@ -209,6 +210,9 @@ public final class HttpClient implements AutoCloseable {
     Throwable cause = failure.getCause();
     if (cause != null) {
       return describe(cause);
+    }
+    if (failure instanceof NotSslRecordException) {
+      return "the server does not speak TLS"; // Its own message is the whole reply, in hex.
     }
     return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
   }

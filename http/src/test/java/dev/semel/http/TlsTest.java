@@ -46,6 +46,15 @@ class TlsTest extends Loopback {
     assertThat(call(url, http2, mutual).get().status()).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void saysSoIfTheServerHasNoTls(boolean http2) throws Exception {
+    URI url = URI.create("https://127.0.0.1:" + serve(new ServerOptions(), ECHO).getPort());
+    Tls trust = Tls.trusting(authority().toTempRootCertPem().toPath());
+
+    assertThatThrownBy(call(url, http2, trust)::get).hasMessageEndingWith("does not speak TLS");
+  }
+
   private URI serveTls(Tls tls, HttpHandler handler) throws Exception {
     return URI.create(
         "https://127.0.0.1:" + serve(new ServerOptions().tls(tls), handler).getPort());
