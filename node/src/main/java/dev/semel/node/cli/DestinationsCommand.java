@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,7 +31,11 @@ final class DestinationsCommand {
     @Parameters(paramLabel = "NAME", description = "The destination, as the cluster file names it.")
     private String name;
 
-    @Option(names = "--group", paramLabel = "N", description = "Only in this group. Repeatable.")
+    @Option(
+        names = "--group",
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description = "Only in this group. Repeatable.")
     private List<Integer> groups = new ArrayList<>();
 
     private record Result(

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
@@ -21,7 +22,11 @@ final class NodeCommand implements Callable<Integer> {
   @ParentCommand private Semel semel;
   @Mixin private ConfigOption config;
 
-  @Option(names = "--id", required = true, description = "Its number in the cluster file.")
+  @Option(
+      names = "--id",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "Its number in the cluster file.")
   private int id;
 
   @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its data folder.")

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -67,12 +68,17 @@ final class NodesCommand {
       name = "replace",
       description = "Moves one node's replicas to a new node, and then forgets the old one.")
   static final class Replace extends Change {
-    @Parameters(index = "0", paramLabel = "OLD", description = "The node to go, running or not.")
+    @Parameters(
+        index = "0",
+        paramLabel = "OLD",
+        showDefaultValue = Visibility.NEVER,
+        description = "The node to go, running or not.")
     private int leaver;
 
     @Parameters(
         index = "1",
         paramLabel = "NEW",
+        showDefaultValue = Visibility.NEVER,
         description = "A running node in the cluster file.")
     private int newcomer;
 
