@@ -256,7 +256,7 @@ components:
       description: The application's answer, which has committed.
       headers:
         Semel-Repeated:
-          description: Present if this is the stored answer to an earlier use of the idempotency key.
+          description: Present if this is the stored answer to an earlier use of the idempotency key, perhaps by a forwarding node that tried twice.
           schema: { type: boolean }
       content:
         application/json: { schema: { $ref: "#/components/schemas/Answer" } }
