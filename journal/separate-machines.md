@@ -29,6 +29,8 @@ should, and a run with such a view change does not count as held.
 | 5 | 1 + 1 | cc725ad | 60,000 | 59,982 | 0 | 11.6 / 16.9 / 1,047 | 141 | 33 to 36% | no: one node was taken for down once |
 | 5 | 1 + 1 | cc725ad | 80,000 | 79,995 | 0 | 12.5 / 19.7 / 40 | 136 | 39 to 44% | yes |
 | 5 | 1 + 1 | cc725ad | 100,000 | 99,998 | 0 | 13.3 / 29.3 / 382 | 137 | 46 to 52% | no: p99 |
+| 10 | 2 + 2 | a0be12b | 160,000 | 159,890 | 48 requests | 16.3 / 104 / 2,388 | 183 | 48 to 67% | no: p99 |
+| 5, one down | 1 + 1 | a0be12b | 80,000 | 79,835 | 0.20% | 27.6 / 635 / 5,870 | 208 | 67 to 74% | no |
 
 ### Five become ten
 
@@ -54,16 +56,21 @@ pause beside it. It came 11 s into the move, as the newcomers got their first pr
 
 ### Faults under load
 
-Five nodes. Each fault befell another node for 15 s, with 35 s or more between them. The slow disk was capped at 20 operations a second.
-Nothing was refused. The cells give the longest wait in ms from the fault until the node's restart or the cap's end.
+Five nodes, for 190 s. Each fault befell another node for 15 s, with 30 s or more between them. The slow disk was capped at 20 operations a second.
+The cells give the longest wait in ms. For the disk that is while the cap lasted, and for the others in the two seconds from the signal.
 
-| Fault | 40,000/s, cc725ad | 80,000/s, cc725ad | Target at peak |
-|---|---|---|---|
-| Slow disk | 189 | 502, in a pause of the network of 605 | 250 |
-| SIGTERM, during its hand-overs | 48 | 63 | 150 |
-| Killed | 178 | 309 | 1,000 |
+| | 40,000/s, cc725ad | 80,000/s, cc725ad | 80,000/s, a0be12b, slower machines | Target at peak |
+|---|---|---|---|---|
+| Slow disk | 189 | 502, in a pause of the network of 605 | 268 | 250 |
+| SIGTERM | 48 | 63 | 200 | 150 |
+| Killed | 178 | 309 | 13,631, already overloaded | 1,000 |
+| Whole run: p99 / longest wait | 17.4 / 1,672, in a pause | 62 / 652, in a pause | 241 / 18,629 | |
+| Refused | 0 | 0 | 0.07% | |
+| CPU, µs an order | 188 | 155 | 193 | |
 
-The slow node began to hand over 0.14 to 0.15 s after the cap.
+The slow node began to hand over 0.13 to 0.15 s after the cap, where it used to take 1.7 s. **At peak the slow disk missed its target in both runs, and the other two met theirs only
+in the first.** In the second, refusals began 7 s before the kill. The node that had been stopped led nothing until 44 s after its restart, and the other four could not
+carry the peak for that long.
 
 ## Earlier runs
 
