@@ -19,10 +19,11 @@ four snapshot slots, while the others' patience doubled from 3 s to 12.
 |---|---|
 | Put log positions in heartbeats or wishes | Not built. A wish is made before the logs have stopped, and heartbeats would grow with the groups. |
 | Let it wish itself away | Not built. It needs two more wishes, and the next in line may lag as well. |
-| It yields to the holder of the best log, as in a planned hand-over | Chosen. It costs one more view change and no timeout. Each step goes to a better log, so it ends. |
+| It yields to the holder of the best log, as in a planned hand-over | Chosen. It costs one more view change and no timeout. Each step goes to a better log. |
 
 It yields if it would need a snapshot, or if it lacks over 200 entries and the holder looks as fit as itself. Its own
-snapshot starts all the same, in case the holder cannot lead.
+snapshot starts all the same, in case the holder cannot lead. We first thought that this must end, but a holder that cannot
+hear a majority was yielded to for ever. After three failed views a candidate now fetches the entries instead.
 
 **A group with two members that are up to date cannot commit, whoever leads.** It needs a third member's snapshot, and that
 queued among those of groups that were serving. The primary now marks its advice as urgent, and a node starts no other snapshot

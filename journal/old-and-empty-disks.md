@@ -30,6 +30,23 @@ that it has left, refuses snapshots of earlier epochs, and tells whoever asks wh
 back to the time when it was a newcomer then caught up, found itself seated, and voted. Now a
 replica goes through recovery whenever it gains a seat.
 
+## A fourth, found by seed 388590
+
+The simulator had been clean for 300,000 seeds, and this one committed two different entries as op 513.
+
+A deposed primary held an uncommitted op 513 of view 11. It took a snapshot at op 513 of view 12, which replaced its log
+in memory, and at the next view change it recorded "committed through 513". Then its store alone was put back to an older
+copy. At boot, the dead entries on disk followed on from that store and reached op 513, so the log and the store seemed to
+meet, and the node took the wrong entry for committed. A commit number says nothing without the entry's stamp.
+
+| Option | |
+|---|---|
+| Take commit numbers only from entries' records | No. A replica that enters a new epoch must remember that the reconfiguration committed, and no entry need follow it. |
+| Write a record when a snapshot replaces the log | It would do, but it is one more record that each checkpoint would have to reason about |
+| **The record of a view names the stamp at its commit number** | Chosen. A boot that finds another stamp there gives the disk up, like any whose log and store do not meet. |
+
+An entry's own record needs no such stamp, since its commit number is below it, and equal stamps at one op mean equal logs up to it.
+
 ## What cannot be done
 
 A disk that is rolled back while the only nodes that saw its lost writes are unreachable looks like an

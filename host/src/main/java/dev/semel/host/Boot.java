@@ -126,7 +126,7 @@ final class Boot implements SharedLog.Listener {
         StoredReplica stored = StoredReplica.of(new Checkpoint(0, 0, members));
         ports.store().write(group, stored.checkpoint(), List.of(), 0);
         replicas.put(group, stored);
-        records.add(new Entered(group, stored.view(), 0));
+        records.add(new Entered(group, stored.view(), 0, 0));
       }
     }
     ports.store().flush();

@@ -166,7 +166,7 @@ final class Group {
           }
           StoredReplica stored = StoredReplica.of(checkpoint);
           leftTo = null;
-          arriving = new Entered(number, stored.view(), stored.commit());
+          arriving = new Entered(number, stored.view(), checkpoint.op(), checkpoint.stamp());
           shard.output.write(
               arriving,
               _ -> {
@@ -214,7 +214,8 @@ final class Group {
     for (Entry entry : log.between(cut, log.lastOp())) {
       shard.output.write(new Appended(number, entry, cut), _ -> {});
     }
-    shard.output.write(new Entered(number, replica.replica.view(), log.commit()), _ -> {});
+    shard.output.write(
+        new Entered(number, replica.replica.view(), log.commit(), log.commitStamp()), _ -> {});
     if (cut == from.op()) {
       return CompletableFuture.completedFuture(() -> {});
     }

@@ -204,8 +204,8 @@ final class HostedReplica implements ReplicaHost {
   }
 
   @Override
-  public long storeView(long view, long commit) {
-    return shard.output.write(new Entered(group.number, view, commit), whenDurable);
+  public long storeView(long view, long commit, long commitStamp) {
+    return shard.output.write(new Entered(group.number, view, commit, commitStamp), whenDurable);
   }
 
   @Override

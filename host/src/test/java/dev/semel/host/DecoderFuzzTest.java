@@ -51,7 +51,7 @@ class DecoderFuzzTest {
   private static final List<LogRecord> RECORDS =
       List.of(
           new LogRecord.Identity(1, -5, 100, List.of(MARK)),
-          new LogRecord.Entered(2, VIEW, 40),
+          new LogRecord.Entered(2, VIEW, 40, VIEW),
           new LogRecord.Appended(2, ENTRIES.get(0), 40),
           new LogRecord.Appended(2, ENTRIES.get(1), 41),
           new LogRecord.Marks(List.of(MARK, Mark.NONE)),

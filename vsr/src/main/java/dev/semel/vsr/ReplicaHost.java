@@ -22,7 +22,7 @@ public interface ReplicaHost {
   long store(Entry entry, long commit);
 
   /** Writes the view that the replica has entered, and returns a ticket as above. */
-  long storeView(long view, long commit);
+  long storeView(long view, long commit, long commitStamp);
 
   /** Whether memory and disk allow a backup to take more entries. */
   boolean hasRoom();

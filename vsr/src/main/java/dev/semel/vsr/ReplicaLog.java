@@ -76,6 +76,10 @@ public final class ReplicaLog {
     return commit;
   }
 
+  public long commitStamp() {
+    return stampAt(commit);
+  }
+
   public long durableOp() {
     return durableOp;
   }

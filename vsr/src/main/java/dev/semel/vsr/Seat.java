@@ -55,7 +55,7 @@ final class Seat {
         Members.epochOf(newView) == members.epoch(),
         "an epoch is entered only once its reconfiguration is known to have committed");
     view = newView;
-    viewTicket = host.storeView(view, log.commit());
+    viewTicket = host.storeView(view, log.commit(), log.commitStamp());
   }
 
   /** The view that the log shows the group to have reached, in the epoch that it shows. */

@@ -119,7 +119,7 @@ final class ScriptedNode implements ReplicaHost {
   }
 
   @Override
-  public long storeView(long view, long commit) {
+  public long storeView(long view, long commit, long commitStamp) {
     writes.add(new Write(null, view, commit));
     return writes.size();
   }

@@ -12,8 +12,13 @@ public sealed interface LogRecord {
   /** A group's entry, and how far the group had committed when it was written. */
   record Appended(int group, Entry entry, long commit) implements LogRecord {}
 
-  /** The view that a group's replica has entered. */
-  record Entered(int group, long view, long commit) implements LogRecord {}
+  /**
+   * The view that a group's replica has entered.
+   *
+   * @param commitStamp that of the entry at {@code commit}, which may have come in a snapshot and
+   *     so be in no record
+   */
+  record Entered(int group, long view, long commit, long commitStamp) implements LogRecord {}
 
   /**
    * The replica has given up its copy. This is kept for good: having forgotten its votes, the disk
@@ -54,7 +59,8 @@ public sealed interface LogRecord {
   default void writeTo(ByteWriter out) {
     switch (this) {
       case Appended r -> r.entry().writeTo(out.int8(0).varint(r.group()).varint(r.commit()));
-      case Entered r -> out.int8(1).varint(r.group()).varint(r.view()).varint(r.commit());
+      case Entered r ->
+          out.int8(1).varint(r.group()).varint(r.view()).varint(r.commit()).varint(r.commitStamp());
       case Left r -> r.members().writeTo(out.int8(2).varint(r.group()));
       case Marks r -> out.int8(3).list(r.marks(), Mark::writeTo);
       case Identity r ->
@@ -74,7 +80,7 @@ public sealed interface LogRecord {
         long commit = in.varint();
         yield new Appended(group, Entry.readFrom(in), commit);
       }
-      case 1 -> new Entered(in.varint32(), in.varint(), in.varint());
+      case 1 -> new Entered(in.varint32(), in.varint(), in.varint(), in.varint());
       case 2 -> new Left(in.varint32(), Members.readFrom(in));
       case 3 -> new Marks(in.list(Mark::readFrom));
       case 4 -> new Identity(in.varint32(), in.int64(), in.int64(), in.list(Mark::readFrom));

@@ -94,8 +94,17 @@ public final class Replay {
     private long view = -1;
     private long commit;
 
+    /** The furthest commit that an {@link Entered} names. */
+    private long namedOp;
+
+    private long namedStamp;
+
     void add(Entered record) {
       view = Math.max(view, record.view());
+      if (record.commit() > namedOp) {
+        namedOp = record.commit();
+        namedStamp = record.commitStamp();
+      }
       commit = Math.max(commit, record.commit());
     }
 
@@ -119,7 +128,9 @@ public final class Replay {
               && next < entries.size()
               && entries.get((int) next).previousStamp() == checkpoint.stamp();
       List<Entry> above = follows ? entries.subList((int) next, entries.size()) : List.of();
-      if (view < 0 || commit > checkpoint.op() + above.size()) {
+      // A store from before a snapshot may fit the uncommitted entries that the snapshot replaced.
+      boolean superseded = namedOp > checkpoint.op() && !holds(namedOp, namedStamp);
+      if (view < 0 || superseded || commit > checkpoint.op() + above.size()) {
         throw new DamagedDisk("the log and the store of group " + group + " do not meet");
       }
       return new StoredReplica(
