@@ -31,6 +31,8 @@ should, and a run with such a view change does not count as held.
 | 5 | 1 + 1 | cc725ad | 100,000 | 99,998 | 0 | 13.3 / 29.3 / 382 | 137 | 46 to 52% | no: p99 |
 | 10 | 2 + 2 | a0be12b | 160,000 | 159,890 | 48 requests | 16.3 / 104 / 2,388 | 183 | 48 to 67% | no: p99 |
 | 5, one down | 1 + 1 | a0be12b | 80,000 | 79,835 | 0.20% | 27.6 / 635 / 5,870 | 208 | 67 to 74% | no |
+| 10 | 2 + 2 | a0be12b | 120,000 | 119,959 | 0 | 15.0 / 29.1 / 64 | 212 | 44 to 58% | no: p99 |
+| 20 | 3 + 3 | a0be12b | 256,000 | 255,374 | 0.027% | 22.2 / 151 / 1,438 | 214 | 43 to 64% | no |
 
 ### Five become ten
 
