@@ -73,7 +73,7 @@ These changes followed. **The figures taken between them were not kept**, so not
 | Each swap of a member pauses its group, and a new map started all groups at once | Groups start within 12 s of each other. Between swaps, one serves 250 commands for each request that the last pause held up, or waits 20 s. Repairs and idle groups do not wait. |
 | A cold node was given more than uncompiled code can serve | It starts at a load of 400 commands a second, which may grow by half every 1.5 s. |
 | The balancer compared commands, so a node short of CPU kept its groups | A node whose loops lag by over 4 ms sheds load, even its only group. One that lags by over 2 ms takes no more. |
-| A slow disk was noticed after a second or two | A node leaves at once when a sync and a primary's read have both taken 80 ms, and no neighbour's sync is late. |
+| A slow disk was noticed after a second or two | A node leaves at once when a sync and a primary's read have both taken 80 ms, and no neighbour's sync is late, unless it is [short of CPU](overload.md#a-starved-node-took-its-disk-for-slow). |
 
 Three first tries were wrong:
 
@@ -87,6 +87,11 @@ With all of it, on [separate machines](separate-machines.md#the-latest-runs):
 | | Result | Target |
 |---|---|---|
 | Five nodes become ten at 40,000 orders/s: p99 over the move, three runs | 16.9, 17.7 and 18.4 ms | 50 ms |
-| SIGTERM at peak: longest wait during the hand-overs | 63 ms | 150 ms |
+| SIGTERM at peak: longest wait during the hand-overs, two runs | 63 and 200 ms | 150 ms |
+| A slow disk at peak: longest wait, two runs | 502 ms, in a pause of the network, and 268 | 250 ms |
+| The two at 40,000 orders/s, one run | 48 and 189 ms | |
+
+The second run at peak was on slower machines, where the seconds before SIGTERM already had waits of up to 175 ms.
 
 Pacing has a price: the move takes 52 to 61 s, where it took 43 on the earlier machines. Single seconds of it still have long waits.
+And a node with only one full loop still looks able to take more, which [may have cost ten machines waits of seconds](separate-machines.md#rates).

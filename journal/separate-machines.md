@@ -8,17 +8,24 @@ two do not show what the code gained.
 
 ## The latest runs
 
+**Five machines held the peak for 3 minutes, once. They settled it for 30 with nothing refused, but at a p99 of 97 ms.
+Growing from five to ten met its target. No run of ten or twenty held its rate.**
+
 The machines were AMD EPYC (family 26) with 8 cores and 32 GiB. Their traffic went through software tunnels, with a
-round trip of about 2 ms. Steal time was at most 0.1%. Runs had 64 groups, syncs of at least 2 ms, a 30 s warm-up and no TLS. Unless
+round trip of about 2 ms. Steal time averaged under 1% on every node's machine. Runs had 64 groups, syncs of at least 2 ms, a 30 s warm-up and no TLS. Unless
 it says otherwise they lasted 180 s, with 60 s of retention and no preload. Load and services had machines of their own, and
 one in 100 of the retained orders was read back. Every run made is listed.
+
+**The machines seem to have slowed during the hour.** The runs on cc725ad came first. Between two like runs at peak on the same machines, the nodes' CPU
+rose by 25%, and that of the load and the services, whose code had not changed, by about 20%. We take it for other work on their hosts. The commit changed
+too, and the older one was not run again, so a share of the code is not ruled out.
 
 ### The network pauses
 
 The first runs had waits of 0.3 to 1.6 s on machines that were two thirds idle. We suspected the collector or a disk. In two runs
 with both watched, no safepoint took over 6 ms and no sync over 80. So each machine was made to send every other a UDP datagram each
-40 ms, outside Semel. Those went missing between single pairs of machines for up to 1.5 s, 5 to 28 times in a run, and nearly every long wait
-fell into such a gap. Whether the load itself brings them on is not known. A pause that cuts a node off from its peers moves its groups, as it
+40 ms, outside Semel. Those went missing between single pairs of machines for up to 1.5 s, up to 28 times in three minutes. Short of overload, most
+waits above 300 ms fell into such a gap. Whether the load itself brings them on is not known. A pause that cuts a node off from its peers moves its groups, as it
 should, and a run with such a view change does not count as held.
 
 ### Rates
@@ -29,10 +36,39 @@ should, and a run with such a view change does not count as held.
 | 5 | 1 + 1 | cc725ad | 60,000 | 59,982 | 0 | 11.6 / 16.9 / 1,047 | 141 | 33 to 36% | no: one node was taken for down once |
 | 5 | 1 + 1 | cc725ad | 80,000 | 79,995 | 0 | 12.5 / 19.7 / 40 | 136 | 39 to 44% | yes |
 | 5 | 1 + 1 | cc725ad | 100,000 | 99,998 | 0 | 13.3 / 29.3 / 382 | 137 | 46 to 52% | no: p99 |
-| 10 | 2 + 2 | a0be12b | 160,000 | 159,890 | 48 requests | 16.3 / 104 / 2,388 | 183 | 48 to 67% | no: p99 |
 | 5, one down | 1 + 1 | a0be12b | 80,000 | 79,835 | 0.20% | 27.6 / 635 / 5,870 | 208 | 67 to 74% | no |
+| 10 | 1 + 2 | a0be12b | 100,000 | 99,997 | 0 | 17.0 / 47.2 / 100 | 255 | 44 to 62% | no: p99 |
 | 10 | 2 + 2 | a0be12b | 120,000 | 119,959 | 0 | 15.0 / 29.1 / 64 | 212 | 44 to 58% | no: p99 |
+| 10 | 2 + 2 | a0be12b | 160,000 | 159,890 | 48 requests | 16.3 / 104 / 2,388 | 183 | 48 to 67% | no: p99 |
 | 20 | 3 + 3 | a0be12b | 256,000 | 255,374 | 0.027% | 22.2 / 151 / 1,438 | 214 | 43 to 64% | no |
+
+Ten machines ran from the highest rate down, so the lowest came last, and did worse than 120,000. Twenty settled 99.8% of 3.2 times what five held,
+but **the target is a held rate, and is missed.** Their service machines were 67 to 76% busy. No lower rate was tried on twenty.
+
+**The balancer can overload a slow machine.** At 160,000, one machine was 77 to 93% busy for 16 s, and some waits reached the deadline of 20 s. It
+eased after that node had given up two groups. 43 s later three neighbours each handed it one, and waits of seconds came back. Our guess is that one of its loops
+was full. That does not count as [strain](hand-overs.md#the-second-round), and load is measured in commands. This is not fixed.
+
+### The peak for half an hour
+
+Five nodes on a0be12b, with 9 million preloaded customers and 175 s of retention, which is 14 million orders (seed 2032). They were other machines
+than those above, and kept their data on the main disk.
+
+| | |
+|---|---|
+| Settled/s, refused | 80,004, none |
+| Wait p50 / p99 / p99.9 / longest, ms | 16.2 / 97 / 173 / 4,596 |
+| p99 of each five minutes, ms | 45, 89, 100, 99, 113, 103 |
+| Dispatch p99, ms | 104 |
+| CPU, bytes to a backup | 217 µs and 556 an order |
+| A node's machine busy | 55 to 66% |
+| Any node's most log / disk / memory, MB | 402 / 8,421 / 5,586 |
+| View changes that were not hand-overs | 13, all in one pause of the network of 0.5 s |
+| Audited | 145,342,809 orders, 907,027,622 calls |
+
+**It did not hold:** both p99s are over their limits, and views changed. Even its first five minutes were worse than the short run that held, which had a third
+of the retention and no preload. How much of that is the larger state, and how much the machines, was not separated. The waits of 3 to 4.6 s came in two spells of
+three seconds, with no pause of the network beside them, and were not traced.
 
 ### Five become ten
 
@@ -54,7 +90,7 @@ audit's histograms for them, which are exact to 1%, were written out and added.
 
 **The target of 50 ms is met over the move, but not in each second of it.** Run 2's bad seconds, before and during, were pauses of
 the network. Run 1 had no datagrams to tell by; it had like seconds after the move too, and twice a node was then taken for down. Run 3's 416 ms had no
-pause beside it. It came 11 s into the move, as the newcomers got their first primaries.
+pause beside it. It came 11 s into the move, while newcomers were being handed primaries.
 
 ### Faults under load
 
@@ -71,7 +107,7 @@ The cells give the longest wait in ms. For the disk that is while the cap lasted
 | CPU, µs an order | 188 | 155 | 193 | |
 
 The slow node began to hand over 0.13 to 0.15 s after the cap, where it used to take 1.7 s. **At peak the slow disk missed its target in both runs, and the other two met theirs only
-in the first.** In the second, refusals began 7 s before the kill. The node that had been stopped led nothing until 44 s after its restart, and the other four could not
+in the first.** In the second, refusals began 7 s before the kill. The node that had been stopped led nothing until 45 s after its restart, and the other four could not
 carry the peak for that long.
 
 ## Earlier runs
@@ -293,4 +329,5 @@ memory, the same seed had none. All later runs used these heaps.
 
 ## Not measured
 
-320 nodes on as many machines; five nodes at peak with two down; TLS; any run repeated for its range.
+320 nodes on as many machines; five nodes at peak with two down; TLS; a rate that ten or twenty hold; any rate repeated for its range.
+On the latest code: power loss, partitions, an empty disk and the time to catch up.
