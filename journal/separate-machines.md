@@ -23,7 +23,7 @@ too, and the older one was not run again, so a share of the code is not ruled ou
 ### The network pauses
 
 The first runs had waits of 0.3 to 1.6 s on machines that were two thirds idle. We suspected the collector or a disk. In two runs
-with both watched, no safepoint took over 6 ms and no sync over 80. So each machine was made to send every other a UDP datagram each
+with both watched, no safepoint took over 6 ms and no sync over 80. From those runs on, bar that of twenty, each machine also sent every other a UDP datagram each
 40 ms, outside Semel. Those went missing between single pairs of machines for up to 1.5 s, up to 28 times in three minutes. Short of overload, most
 waits above 300 ms fell into such a gap. Whether the load itself brings them on is not known. A pause that cuts a node off from its peers moves its groups, as it
 should, and a run with such a view change does not count as held.
