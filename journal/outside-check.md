@@ -3,7 +3,8 @@
 The lab, its audit and the simulator share code and authors with the system. So someone who wrote none of it
 checked [the promises](../docs/guarantees.md) again with a separate program, in JavaScript, working from the
 manual. It shares no code with the project, and is kept out of the repository so that it stays that way. It ran
-first on one machine at a low rate, and later at peak on separate machines.
+first on one machine at a low rate, and later at peak on separate machines. A second such program checked
+[the release's code](#the-releases-code-at-peak).
 
 ## On one machine
 
@@ -145,6 +146,96 @@ applies to those that do, and one must. The same record was judged again; each b
 Load hides a read without its confirmation round, so the round for that, and a storm, were run again on one machine
 (f3f5785, seed 399623, 37,885 attempts). They passed, with 3 old-view effects accepted before a fence, each once.
 
+## The release's code at peak
+
+**No promise was broken, and the project's audit was clean. Recovery with two lagging members is still slow.** This is one
+run, the only one made: seed 290649, on 66c8de9, whose last change to code is fbbf01d.
+
+The program was written anew from the manual, and the layout was as above: 8-core machines, 2 ms syncs, 60 s of retention, no TLS
+or zones. Ten nodes began, with an eleventh to add. The peak was offered for 940 s. Beside it went 2,500 requests/s to `outbox`, 30% of
+them commands, and their repeats. **The outside checkers again saw only those**, about 3% of the requests.
+
+It checks [the same promises](#at-peak-on-separate-machines), and also that:
+
+- a condition on a version holds, and a refusal is justified;
+- no answer comes from a view older than one that was already seen;
+- sequences have no gaps, the service is told of every closed effect, and no later view calls one again.
+
+The services hold a tenth of the fences for 300 ms and one call in fifty for up to 2 s, so that old calls land after new
+fences. One effect in 400 fails for up to 90 s. Every 29 s, one group starts to gain up to 12,000 effects that its service refuses for 70 s, which
+is more than the 8,192 failing ones that it keeps in memory.
+
+| Rounds, in a seeded order | What is new in them |
+|---|---|
+| Mute, deaf, isolated, two against three; two killed; two frozen; a slow disk | All but the last strike both halves at once. Twelve freezes of 0.3 to 1.7 s follow the long one. |
+| Planned stops; a drain | Another member is killed or frozen, or the giver is, at about the time of the hand-overs |
+| Far behind | Two return after 18 s, and 6 s later one or two of the others die |
+| A damaged, an old and an empty disk, in the worst case | |
+| A rotten store and an empty disk at once | Another member freezes, and the empty node is killed again, while they are repaired |
+| An old store beside a current log | The kind of fault that [seed 388590](old-and-empty-disks.md#a-fourth-found-by-seed-388590) needed, though not its interleaving |
+| All lose power, and again 20 s later | |
+| Last: a node is added and two are removed | Kills, freezes and a stop during the first two moves. In the third, every disk is slowed and all lose power. |
+| After the peak: two nodes freeze with only reads waiting | |
+
+| | |
+|---|---:|
+| The check's attempts | 3,998,263 |
+| Commands acknowledged; stored with no answer | 683,299; 860 |
+| Reads answered | 1,165,727 |
+| Repeats answered; of those, in a later view | 125,364; 15,708 |
+| Effects accepted; outcomes read back | 1,704,639; 1,115,327 |
+| Old-view effects rejected; accepted after a client saw a newer view | 691; 0 |
+| Views seen; shown before a fence | 1,625; 0 |
+| At-most-once effects left unknown | 868 |
+| Refusals timed at a minority; the slowest | 13,887; 758 ms |
+| Requests to each bad disk while its vote was needed; answered | 2,445 to 4,098; 0 |
+| Forged records caught | 48 of 48 |
+| The audit's orders; calls | 63,831,519; 399,134,463 |
+| Its effects in doubt, none sent again | 8,359,535 |
+| Orders settled a second; refused | 66,482; 16.5% |
+| Seconds in which 95% of the peak settled | 578 of 940 |
+| A node's most memory; log | 5,637 MB; 772 MB |
+
+Six spoilt disks took a new identity, and no other did. No node halted, and the groups ended whole.
+
+### The slow recovery, timed again
+
+Two members had missed 5 s of commands, one disk was bad, and the other two members had been killed. Times run from when both of
+those answered HTTP again, 8 to 10 s after their launch, to each group's first command:
+
+| The bad disk | The median of 32 groups | The last |
+|---|---:|---:|
+| Damaged | 12 s | 20 s |
+| Old | 13 s | 19 s |
+| Empty | 20 s | 33 s |
+
+**That is no better than before**, though lagging candidates did yield. In the empty disk's round, the logs show why.
+Each group needed a third member's snapshot, of 28 to 90 MB, for those 5 s. The node that booted first came to lead 26 of the first 29 groups, and was
+the source of 51 of the 55 snapshots. They took 4.9 s on average, while it answered most of the check's requests with 429; the four from other
+nodes took about 1 s. The other node with a whole log sent two. Ten of the 55 went to the empty node, while groups were still down.
+
+With one good log and two members 18 s behind, groups were down for up to 28 s. After all nodes lost power, the last group took commands 13 and
+16 s after the launch. Two rounds struck two members while a third was still being repaired, and some groups then stopped for 10 and 22 s.
+
+### What else it found
+
+**A first attempt can be answered with `Semel-Repeated`**, when a forwarding node has repeated it across a fail-over. The command runs once, and
+the manual now says so. The check had taken that header as proof of an earlier attempt, and failed a rehearsal. It now does so only for direct attempts,
+which is looser: a false `"applied":"no"` could hide behind a forwarded repeat. So it lists those cases. Of 76 such answers, 28 had a
+`"no"` beside them, and each of the 28 had waited through a change of view.
+
+### The check's own mistakes
+
+All were found in four rehearsals at a low rate, three of them on one machine. Nothing in the check changed after the run began.
+
+- The rule for `"applied":"no"` missed its forgery, by comparing two infinite times.
+- Bit flips at fixed places in the log fell in its padding, so a sound disk voted and the check cried foul. They now go inside a batch.
+- The header above. Someone else read this correction and the one before.
+
+**Not covered:** five nodes alone at peak, TLS, zones, full disks, wrong clocks, a receiver that restarts, repeats after 35 s, an operator's
+`resolve`, `retry` and `pause`, `nodes replace`, and the Java client but through the audit. One order in ten of those retained was read back.
+The rules were tried on forged records only, not on broken nodes. Faults are timed by the clock, so a kill need not have hit a hand-over in flight.
+
 ## Tests that their authors had changed
 
 | Change | Verdict |
@@ -178,3 +269,14 @@ Changes after d5f200a were read the same way:
 | The lab's records and journals sync and roll over in smaller pieces | The workload and the audit's rules are the same. |
 | `in-doubt` times accepted effects by what the services are told, after the old claim had failed | As strict for the target, and it cannot pass with fewer than 200,000 closed. **Weaker** for effects never sent: 6 s, where they had 3. |
 | The simulator no longer waits for a node outside every group to give up an old disk, after a seed had failed | Sound: it has no vote, and no safety check changed. It goes by the store, so a replica with no checkpoint yet is excused too. |
+
+And those from abd91f0 to 66c8de9:
+
+| Change | Verdict |
+|---|---|
+| `BalancerTest` lets a node that was strained take a group if it has far less load | The policy changed on purpose. The old case is still asserted, with its new answer, beside one that must still be refused. |
+| `FilterBudgetTest` notes a filter's use itself | **Weaker** at first, since nothing showed that a look-up does. `RocksStoreTest` now does. |
+| Scripted clusters also check committed logs and stored rows | Stricter. |
+| The frozen 1.0.0 data was made again, for the stamp in a view's record | Allowed only because 1.0.0 was not yet released. `ReplayTest` has the failing case and both of its sound neighbours. |
+| The report caps hand-overs at the number of view changes | It changes no claim of the audit's. |
+| The rest | New cases, or new signatures with the same assertions. |
