@@ -37,6 +37,10 @@ while an urgent one waits. In the script, 11 of 24 groups are stuck, two nodes l
 
 Such a group is still down for as long as one snapshot takes, and those ahead of it.
 
+**On real machines at peak this gained nothing:** [the next check](outside-check.md#the-slow-recovery-timed-again) saw such groups down for up to
+33 s. The script's snapshots take a second from any source. There, yielding gathered the primaries on the first node to boot, which then
+served nearly every snapshot while overloaded, at 5 s each. Taking urgent snapshots from any member with the whole log is the next thing to try.
+
 **After a power cut of all nodes** the last group served after 11 to 18 s. The protocol is little of that. In a script with boots
 0 to 1.5 s apart, every group served within 0.1 to 2.1 s of the third boot: at worst one grace period to boot, and one for a later node's report.
 The rest was not traced. We take it for starting five JVMs, and for code that is not yet compiled. Nothing was changed for it.
@@ -103,7 +107,7 @@ No snapshot was outdated. The empty node took 1 GB in 29 s, about 35 MB/s. At th
 
 **After 2 minutes the target of 30 s is missed.** 31 groups came by snapshot and 33 by log, and the log was the slower. The node twice ran out of room for
 entries and took none for 8 and 4 s, about half of which went to the store's flush, on one thread. With so short a retention, those groups' log was also four times the
-size of their snapshots. Neither a flush on several threads nor a choice by size was built. At peak no design would do: two minutes' orders are 2.6 GB even as
+size of their snapshots. A flush on four threads was written but not measured, and is left out, since it changes how staged files are named. A choice by size was not built. At peak no design would do: two minutes' orders are 2.6 GB even as
 snapshots, and the live log leaves 85 MB/s of the network.
 
 **The wait of 8.7 s** came when the slowest survivor, whose loops were already running or waiting for a core three quarters of the time, also served snapshots and

@@ -168,3 +168,23 @@ A short interval buys little: replaying 4 s of log is the small part of a restar
 missed and the code that is not yet compiled. A longer one cannot help at peak, where 192 MB of log makes a checkpoint
 due anyway. Both are slower than the 5 s measured in the first round. A boot has since gained a larger heap to touch and
 a check of the store, but those explain only a few seconds, and the rest was not traced.
+
+## One machine at two speeds
+
+A newly started machine with later processors (family 26) ran `cc725ad` far better than any before it. An hour later the release's code did
+much worse on it, and separate machines had slowed over the same hour, across the same commits. That looked like a regression, so the old commit
+was run again.
+
+| When | Commit | Offered | Settled | p99 wait | CPU an order | The notification service, cores |
+|---|---|---|---|---|---|---|
+| First quarter of an hour | `cc725ad` | 80,000 | All | 14.8 ms | 176 µs | |
+| | `cc725ad` | 120,000 | All | 25.3 ms | 145 µs | 1.14 |
+| | `cc725ad` | 110,000, beside a build | All | 68 ms | 155 µs | |
+| | `cc725ad` | 150,000, three runs | 90,500; 125,200; 122,000 | 3.9 to 4.1 s | 150 to 175 µs | |
+| An hour later | `cc725ad` | 100,000 | 95,300 | 3.9 s | 209 µs | 1.17 |
+| | `fbbf01d` | 100,000 | 94,500 | 3.8 s | 229 µs | 1.23 |
+
+It was the machine: the same commit cost over 40% more, and the services, which do not change, a quarter more. One pair of overloaded runs
+cannot show or rule out the tenth between the commits; nothing on an order's path changed between them. A random read of memory then took 240 to 290 ns, and little steal
+time showed. We guess at neighbours on the host's caches and memory. Since most of an order's cost is cache misses, **what Semel
+holds depends on its host by a factor of two**, and the figures name the machine's state for that reason.

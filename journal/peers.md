@@ -101,7 +101,21 @@ know whether the collector or the tables' write-back made them. The five logs ta
 
 ## The second search
 
-The README has its nine runs. Aeron's held rate rose from 25,000 to 44,000 and PostgreSQL's from 12,000 to
+Commit `34c8d6b`, in turn, 30 s a run:
+
+| System | Offered orders/s | Held | p50 / p99 wait, ms | CPU an order, µs | CPU-seconds lost |
+|---|---|---|---|---|---|
+| Semel | 80,000 | no: 46,600 settled | 942 / 12,034 | 343 | 308 |
+| | 70,000 | no | 16.3 / 87.7 | 268 | 44 |
+| | 61,000 | no | 11.3 / 30.4 | 290 | 7 |
+| Aeron 1.49.3 | 50,000 | no | 8.3 / 92.4 | 214 | 7 |
+| | 44,000 | yes | 7.6 / 15.2 | 225 | 3 |
+| | 44,000 | yes | 7.4 / 11.6 | 211 | 1 |
+| PostgreSQL 18 | 20,000 | no | 15.7 / 76.7 | 699 | 61 |
+| | 17,000 | yes | 14.2 / 19.6 | 714 | 1 |
+| | 17,000 | yes | 14.0 / 19.3 | 679 | 1 |
+
+Aeron's held rate rose from 25,000 to 44,000 and PostgreSQL's from 12,000 to
 17,000. Semel held none of 80,000, 70,000 and 61,000 there, so neither target is shown. Were its held rate
 80,000, the ratios would be at most 1.8 and 4.7.
 
@@ -110,4 +124,31 @@ The README has its nine runs. Aeron's held rate rose from 25,000 to 44,000 and P
   hand-overs. With a warm-up of only 18 s and 16 lost, it settled 77,100 of 90,000.
 - Both peers can probably do better. Aeron's p99 at 50,000 was under 25 ms in 23 of 30 seconds, and it used
   only 11 cores. PostgreSQL's worst second at 20,000 was its last, about when its written log ran out.
-- Not tried: decisions on several clusters, spinning threads, other collectors, or a smaller outbox row.
+- Not tried: spinning threads, other collectors, or a smaller outbox row.
+
+## The third search
+
+Aeron with decisions on two clusters had held 52,000 in a trial, so it ran that way. Offered orders a second in the order run, with the
+p99 wait in ms and the CPU-seconds that the host took; bold was held.
+
+| Machine | System | Runs |
+|---|---|---|
+| Family 25 | Semel | 75,000 (4,178; 345), 58,000 (25.1; 4), **51,000** (21.0; 8), 70,000 (3,942; 266), 60,000 (99.7; 35), 55,000 (26.8; 5), **51,000** (17.2; 2), **51,000** (17.9; 2) |
+| | Aeron | 58,000 (3,566; 1,076), 47,000 (27.9; 101), **42,000** (14.1; 5), 55,000 (32.9; 180), **48,000** (23.2; 112), **51,000** (17.7; 33), **51,000** (17.1; 41), **51,000** (17.7; 11) |
+| | PostgreSQL | 20,000 (854; 593), **16,000** (21.8; 25), **18,000** (20.0; 8), 21,000 (670; 288), **19,000** (24.3; 107), 20,000 (267; 58), 19,000 (197; 13), **19,000** (19.2; 2) |
+| Family 26 | Semel | 112,200 (108), 100,500 (153), 95,100 (94.6) |
+| | Aeron | **91,700** (21.0), 113,300 (229), 101,900 (45.1) |
+| | PostgreSQL | 29,700 (25.2), **24,400** (16.2), **26,900** (24.3) |
+
+The second machine's search was stopped after three rounds, because [the machine was slowing down](holding-the-peak.md#one-machine-at-two-speeds).
+
+### Why twice Aeron is out of reach
+
+The target was set against Aeron's usual design, in which every member runs every command. That held 25,000, and missed
+45,000 with three clusters. The peer as it now stands is Semel's own design on Aeron's log: the leader decides, entries are
+compressed and sealed on a beat, and the handlers, HTTP server and sender are Semel's code.
+
+So the two differ mainly in replication and the store. In [Semel's profile](../docs/performance.md#where-an-orders-cpu-goes), sockets, HTTP,
+handlers and compression are 44% of the CPU, and the peer pays for the same. Checkpoints and the store are another 32%, which it is spared.
+To hold twice as much on the same cores, Semel would have to do all that is not shared for next to nothing. We kept the stronger
+peer all the same, since it is what a good team would build.
