@@ -121,3 +121,11 @@ still give its old disk up.
 
 Seeds 200,001 to 300,000 were then clean. Five mistakes whose code had changed were made again: 4, 8a and 13 were caught by
 seed 1, 15 by seed 35, and 9 by seed 613, after a crash of the patched code at seed 329.
+
+## A seed that was right
+
+Of seeds 300,001 to 400,000, one failed: 388590 found [a hole in booting from an old store](old-and-empty-disks.md#a-fourth-found-by-seed-388590).
+With the fix, that seed runs the same way up to the boot, where the node now gives its disk up. Seeds 400,001 to 800,000 were then clean.
+
+One failure in 400,000 seeds says that rarer ones may remain. And two bugs of the same round were found by reading, not by any seed: chunks of two
+snapshots could be joined after a late copy of the first request, and a candidate could yield for ever. Each now has a script.
