@@ -184,7 +184,9 @@ was run again.
 | An hour later | `cc725ad` | 100,000 | 95,300 | 3.9 s | 209 µs | 1.17 |
 | | `fbbf01d` | 100,000 | 94,500 | 3.8 s | 229 µs | 1.23 |
 
-It was the machine: the same commit cost over 40% more, and the services, which do not change, a quarter more. One pair of overloaded runs
-cannot show or rule out the tenth between the commits; nothing on an order's path changed between them. A random read of memory then took 240 to 290 ns, and little steal
+It was the machine: the same commit cost over 40% more, and the services, which do not change, a quarter more. A random read of memory then took 240 to 290 ns, and little steal
 time showed. We guess at neighbours on the host's caches and memory. Since most of an order's cost is cache misses, **what Semel
 holds depends on its host by a factor of two**, and the figures name the machine's state for that reason.
+
+That pair left a tenth between the commits, so they were run in turn at 60,000 another hour later. By then the host took 69 to 197 CPU-seconds from each
+run, and neither came near holding it. An order cost `cc725ad` 766, 348 and 332 µs, and `fbbf01d` 333, 349 and 322. That shows no regression, though it could hide a small one.
