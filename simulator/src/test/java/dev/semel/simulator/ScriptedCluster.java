@@ -117,22 +117,37 @@ final class ScriptedCluster {
 
   /** Commits a new record of this size. */
   void store(int group, int bytes) {
-    store(group, "key " + commands, bytes);
+    requireDone(ask(primary(group), group, command("key " + commands, bytes)));
   }
 
-  /** Adds so much to the group's log, and nothing to its state but a receipt. */
+  /**
+   * Adds so much to the group's log, and nothing to its state but a receipt. If the primary has
+   * just handed over, its successor is asked.
+   */
   void overwrite(int group, int bytes) {
-    store(group, "one key", bytes);
+    Request command = command("one key", bytes);
+    Reply reply = ask(primary(group), group, command);
+    if (reply instanceof Reply.NotPrimary(int node) && node != Reply.NotPrimary.UNKNOWN) {
+      reply = ask(cluster.machine(node), group, command);
+    }
+    requireDone(reply);
   }
 
-  private void store(int group, String key, int bytes) {
+  private Request command(String key, int bytes) {
     byte[] body = ("" + bytes).getBytes(UTF_8);
-    Request command = new Request.Command("ballast", key, "store", "" + commands++, body, 0);
+    return new Request.Command("ballast", key, "store", "" + commands++, body, 0);
+  }
+
+  private Reply ask(Machine machine, int group, Request command) {
     List<Reply> replies = new ArrayList<>();
-    primary(group).knock(handler -> handler.submit(group, command, replies::add));
+    machine.knock(handler -> handler.submit(group, command, replies::add));
     await("a reply", () -> !replies.isEmpty());
-    if (!(replies.getFirst() instanceof Reply.Done)) {
-      throw new AssertionError("the command got " + replies);
+    return replies.getFirst();
+  }
+
+  private static void requireDone(Reply reply) {
+    if (!(reply instanceof Reply.Done)) {
+      throw new AssertionError("the command got " + reply);
     }
   }
 
