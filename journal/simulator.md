@@ -129,3 +129,7 @@ With the fix, that seed runs the same way up to the boot, where the node now giv
 
 One failure in 400,000 seeds says that rarer ones may remain. And two bugs of the same round were found by reading, not by any seed: chunks of two
 snapshots could be joined after a late copy of the first request, and a candidate could yield for ever. Each now has a script.
+
+The fix changed the log's bytes, and so the timing of every script. One then failed, because it sent a command to a primary just after a planned
+hand-over and took the redirect for an error. That script now follows one redirect. A second reader found it as strict for what it claims,
+though it no longer fails by chance on an unplanned change of view.
