@@ -43,3 +43,9 @@ test now computes the best loads that the zones allow, and requires exactly thos
 
 **Former peers kept their sockets.** After growing to 80 nodes, one node had 4 peers and 198
 sockets. A connection is now closed after a minute without a frame.
+
+## Kills that came too early
+
+A short `grow` once failed its claim that the kills came during moves. Only the first victim had learnt the new map, and the others learnt it
+after both kills; the change was kept, the moves finished and the audit was clean. The scenario was wrong, so it now waits until three nodes have the map.
+Its claims are the same. A second reader showed that our first wait, for any node, left the race open. The case that this run hit by accident is no longer played.

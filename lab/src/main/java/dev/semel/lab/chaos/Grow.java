@@ -102,6 +102,8 @@ final class Grow implements Scenario {
       Drill drill, UnaryOperator<ClusterMap> change, int taker, int giver) throws Exception {
     drill.nodes.afflict(taker, faults -> faults.syncMillis = Faults.STALLED);
     change(drill, change);
+    drill.await(
+        "the change spreads", survey -> survey.moves() > 0 && nodesWithNewestMap(survey) > 2);
     drill.stage.mark("killed node " + taker + ", which takes replicas on");
     drill.nodes.kill(taker);
     Thread.sleep(drill.random.nextInt(1000));
@@ -110,6 +112,13 @@ final class Grow implements Scenario {
     drill.claims.atLeast("the kills came during moves", drill.survey().moves(), 1, "moves left");
     drill.hold(3);
     drill.nodes.healAll();
+  }
+
+  /** If more than two have it, one of them survives the kills. */
+  private static long nodesWithNewestMap(Survey survey) {
+    return survey.answers().values().stream()
+        .filter(node -> node.mapVersion() == survey.map().version())
+        .count();
   }
 
   /** A change is refused while a group that would move is choosing a primary. */
