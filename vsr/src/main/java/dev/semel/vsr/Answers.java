@@ -23,7 +23,7 @@ final class Answers {
 
   void sendStanding(Member to, long nonce) {
     Members members = seat.members();
-    boolean settled = Members.epochOf(log.stampAt(log.commit())) == members.epoch();
+    boolean settled = Members.epochOf(log.commitStamp()) == members.epoch();
     seat.host.send(to, new Standing(seat.view(), nonce, members, settled));
   }
 

@@ -66,7 +66,7 @@ final class Seat {
       return log.lastStamp();
     }
     // The slot that appended the reconfiguration leads first, so everyone picks the same view.
-    Member proposer = latest.primaryOf(log.stampAt(log.commit()));
+    Member proposer = latest.primaryOf(log.commitStamp());
     return latest.nextViewLedBy(proposer, latest.firstView() - 1);
   }
 
@@ -77,7 +77,7 @@ final class Seat {
 
   /** Whether an entry of this view is known to have committed. */
   boolean hasViewCommitted() {
-    return log.stampAt(log.commit()) == view;
+    return log.commitStamp() == view;
   }
 
   void onDurable(long ticket) {
