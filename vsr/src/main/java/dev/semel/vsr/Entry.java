@@ -14,13 +14,27 @@ public record Entry(long op, long stamp, long previousStamp, Kind kind, byte[] b
   public enum Kind {
     /** A batch of the engine's decisions, opaque to replication. */
     DECISIONS,
-    /** Nothing. The first entry of each view. */
+    /** The first entry of each view: empty, or one byte if the view follows a restore. */
     VIEW_START,
     /** The members of the next epoch. */
     RECONFIGURATION
   }
 
   private static final Kind[] KINDS = Kind.values();
+
+  /** The first entry of a view, marked if an operator let the group go on from copies. */
+  public static Entry viewStart(long op, long view, long previousStamp, boolean followsRestore) {
+    byte[] body = followsRestore ? new byte[] {1} : new byte[0];
+    return new Entry(op, view, previousStamp, Kind.VIEW_START, body);
+  }
+
+  /**
+   * Whether this entry starts a view after a restore. The log before it may lack entries that were
+   * committed, so an effect that is open here may have been sent, or even settled, since.
+   */
+  public boolean followsRestore() {
+    return kind == Kind.VIEW_START && body.length > 0;
+  }
 
   public void writeTo(ByteWriter out) {
     out.varint(op).varint(stamp).varint(stamp - previousStamp).int8(kind.ordinal()).bytes(body);
