@@ -2,9 +2,11 @@ package dev.semel.engine;
 
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.engine.store.Row;
@@ -198,17 +200,18 @@ public class LoneGroup implements Term, PrimaryPorts {
     private boolean holdsOutcomes;
 
     @Override
-    public void send(
-        Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
-      highest.mergeLong(channel.number(), sequence, Math::max);
+    public void send(Channel channel, EffectCall call, Consumer<Result.OfSend> then) {
+      highest.mergeLong(channel.number(), call.sequence(), Math::max);
       if (!holdsOutcomes) {
         after(callMillis(channel.destination().name()), () -> then.accept(ACCEPTED));
       }
     }
 
     @Override
-    public void fence(Channel channel, Consumer<Result.OfFence> then) {
-      after(1, () -> then.accept(new Result.Fenced("store", highest.get(channel.number()))));
+    public void fence(
+        Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
+      ReceiverTime now = new ReceiverTime("clock", wallMillis());
+      after(1, () -> then.accept(new Result.Fenced("store", highest.get(channel.number()), now)));
     }
 
     @Override
@@ -222,8 +225,9 @@ public class LoneGroup implements Term, PrimaryPorts {
     }
 
     @Override
-    public void closed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> then) {
-      fence(channel, then);
+    public void closed(
+        Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
+      fence(channel, null, then);
     }
   }
 

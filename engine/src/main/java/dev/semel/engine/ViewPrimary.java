@@ -4,7 +4,6 @@ import dev.semel.engine.app.Handlers;
 import dev.semel.engine.log.Fold;
 import dev.semel.engine.log.Tally;
 import dev.semel.engine.outbox.NodeShare;
-import dev.semel.engine.outbox.Reconciliation;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.engine.request.Reply;
@@ -37,7 +36,7 @@ final class ViewPrimary implements Primary {
   private final ArrayDeque<Early> early = new ArrayDeque<>();
 
   private @Nullable LoadedPrimary loaded;
-  private @Nullable String conflict;
+
   private long checkpointOp;
   private boolean opened;
   private boolean stopped;
@@ -65,24 +64,16 @@ final class ViewPrimary implements Primary {
     }
     Tally tally = fold.tally();
     Invariant.check(tally.op() == view.term().lastOp(), "a new primary's tip covers its whole log");
-    conflict = Reconciliation.conflict(destinations, tally.destinations());
-    if (conflict == null) {
-      loaded = new LoadedPrimary(view, tally, fold.records(), apps, destinations.values());
-      loaded.onCheckpoint(checkpointOp);
-      openIfReady();
-    } else {
-      view.ports().warn("declining to lead group " + view.group().group() + ": " + conflict, null);
-      resubmitEarly();
-    }
+    loaded = new LoadedPrimary(view, tally, fold.records(), apps, destinations.values());
+    loaded.onCheckpoint(checkpointOp);
+    openIfReady();
   }
 
   @Override
   public void submit(Request request, Consumer<Reply> then) {
     if (stopped) {
       then.accept(Refusals.NOT_PRIMARY);
-    } else if (conflict != null) {
-      then.accept(
-          new Reply.Failure(Problem.NO_MAJORITY, "this node declines to lead: " + conflict));
+
     } else if (!view.term().inContact()) {
       then.accept(Refusals.NO_MAJORITY);
     } else if (waiting() >= view.limits().waitingRequests()
@@ -161,14 +152,7 @@ final class ViewPrimary implements Primary {
     return loaded != null
         ? loaded.report(opened)
         : new PrimaryReport(
-            view.group().group(),
-            view.term().view(),
-            false,
-            conflict,
-            0,
-            early.size(),
-            0,
-            List.of());
+            view.group().group(), view.term().view(), false, null, 0, early.size(), 0, List.of());
   }
 
   private int waiting() {

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import java.util.ArrayList;
@@ -16,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /** Outside services. A call arrives in one task of the queue, and its reply in another. */
 final class FakeServices implements Sender {
@@ -23,11 +27,14 @@ final class FakeServices implements Sender {
   static final Result.Failed REFUSED = new Result.Failed("connection refused", false, 0);
   static final Result.Failed TIMED_OUT = new Result.Failed("timed out", true, 0);
 
+  private static final Result.Alarm RESTORED = new Result.Alarm("restored");
+
   /** One destination's service. */
   static final class Service {
     /** The body of every call that arrived, and of every action that was done. */
     final List<String> calls = new ArrayList<>();
 
+    final List<EffectCall> sent = new ArrayList<>();
     final List<String> actions = new ArrayList<>();
     final TreeMap<Long, Answer> taken = new TreeMap<>();
     final Set<Long> inProgress = new HashSet<>();
@@ -37,6 +44,13 @@ final class FakeServices implements Sender {
     long highest;
     int pageLimit = Integer.MAX_VALUE;
     boolean down;
+
+    /** Whether it knows neither leases nor the checks for a restore. */
+    boolean outdated;
+
+    /** The most outcomes that fit in a reply that the sender can receive. */
+    int largestPage = Integer.MAX_VALUE;
+
     boolean withholdsAnswers;
 
     /** By a call's body: a result to give in place of acting, or null. */
@@ -49,7 +63,10 @@ final class FakeServices implements Sender {
   private final Map<String, Service> services = new TreeMap<>();
   private final Consumer<Runnable> later;
 
-  FakeServices(Consumer<Runnable> later) {
+  private final LongSupplier millis;
+
+  FakeServices(Consumer<Runnable> later, LongSupplier millis) {
+    this.millis = millis;
     this.later = later;
   }
 
@@ -57,27 +74,44 @@ final class FakeServices implements Sender {
     return services.computeIfAbsent(name, _ -> new Service());
   }
 
+  /** A third party's response. A body that begins with {@code <} is labelled as HTML. */
+  static Result.Response response(int status, String body, String... header) {
+    Map<String, String> headers = new TreeMap<>();
+    headers.put("content-type", body.startsWith("<") ? "text/html" : "application/json");
+    if (header.length > 0) {
+      headers.put(header[0], header[1]);
+    }
+    return new Result.Response(status, headers::get, body.getBytes(UTF_8), false, 0);
+  }
+
   @Override
-  public void send(
-      Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
+  public void send(Channel channel, EffectCall call, Consumer<Result.OfSend> then) {
     Service service = get(channel.destination().name());
-    String text = new String(body, UTF_8);
+    String text = new String(call.body(), UTF_8);
+    service.sent.add(call);
     later.accept(
         () -> {
           service.calls.add(text);
           Result.OfSend setback = admit(service, channel, true);
           Result.OfSend scripted = setback == null ? service.instead.apply(text) : setback;
-          Result.OfSend result =
-              scripted == null ? act(service, channel, sequence, text) : scripted;
-          if (!(service.withholdsAnswers && result instanceof Result.Accepted)) {
+          Result.OfSend result = scripted == null ? act(service, channel, call, text) : scripted;
+          if (!(service.withholdsAnswers && scripted == null)) {
             later.accept(() -> then.accept(result));
           }
         });
   }
 
-  private static Result.OfSend act(Service service, Channel channel, long sequence, String body) {
+  private Result.OfSend act(Service service, Channel channel, EffectCall call, String body) {
+    long sequence = call.sequence();
     if (service.closed.contains(sequence)) {
       return new Result.Closed();
+    }
+    if (call instanceof EffectCall.Fenced fenced && !service.outdated) {
+      if (fenced.acknowledged() > service.highest) {
+        return RESTORED;
+      } else if (fenced.lease().millis() <= millis.getAsLong()) {
+        return new Result.LeaseExpired();
+      }
     }
     boolean duplicate =
         channel.destination().kind() != Kind.AT_MOST_ONCE
@@ -86,17 +120,27 @@ final class FakeServices implements Sender {
       service.actions.add(body);
       service.highest = Math.max(service.highest, sequence);
     }
-    return service.losesReply.apply(body) ? TIMED_OUT : new Result.Accepted(OK, duplicate);
+    if (service.losesReply.apply(body)) {
+      return TIMED_OUT;
+    }
+    return call instanceof EffectCall.Fenced
+        ? new Result.Accepted(OK, duplicate)
+        : response(200, "{}");
+  }
+
+  private Result.Fenced position(Service service) {
+    ReceiverTime time = service.outdated ? null : new ReceiverTime("clock", millis.getAsLong());
+    return new Result.Fenced(service.store, service.highest, time);
   }
 
   @Override
-  public void fence(Channel channel, Consumer<Result.OfFence> then) {
+  public void fence(Channel channel, ReceiverTime lease, Consumer<Result.OfFence> then) {
     control(
         channel,
         false,
         then::accept,
         service -> {
-          Result.Fenced reply = new Result.Fenced(service.store, service.highest);
+          Result.Fenced reply = position(service);
           return () -> then.accept(reply);
         });
   }
@@ -119,27 +163,41 @@ final class FakeServices implements Sender {
                               e.getKey(),
                               service.inProgress.contains(e.getKey()) ? null : e.getValue()))
                   .toList();
-          Result.Page reply = new Result.Page(page, page.size() < all.size());
+          Result.OfTaken reply =
+              page.size() > service.largestPage
+                  ? new Result.Failed("too large", true, 0)
+                  : new Result.Page(page, page.size() < all.size());
           return () -> then.accept(reply);
         });
   }
 
   @Override
-  public void closed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> then) {
+  public void closed(
+      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
     control(
         channel,
         true,
         then::accept,
         service -> {
+          if (!service.outdated && lacksAny(service, ranges, acceptedAbove)) {
+            return () -> then.accept(RESTORED);
+          }
           for (Range range : ranges) {
             Set<Long> sequences =
                 service.taken.subMap(range.first(), true, range.last(), true).keySet();
             service.closed.addAll(sequences);
             sequences.clear();
           }
-          Result.Fenced reply = new Result.Fenced(service.store, service.highest);
+          Result.Fenced reply = position(service);
           return () -> then.accept(reply);
         });
+  }
+
+  private static boolean lacksAny(Service service, List<Range> ranges, long above) {
+    return ranges.stream()
+        .flatMapToLong(
+            range -> LongStream.rangeClosed(Math.max(range.first(), above + 1), range.last()))
+        .anyMatch(each -> !service.closed.contains(each) && !service.taken.containsKey(each));
   }
 
   private void control(

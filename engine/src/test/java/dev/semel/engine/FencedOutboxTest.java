@@ -1,7 +1,6 @@
 package dev.semel.engine;
 
 import static dev.semel.engine.TestGroup.body;
-import static dev.semel.engine.TestGroup.get;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
@@ -9,13 +8,13 @@ import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.Limits;
+import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Reply.Problem;
 import dev.semel.engine.request.Request;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +26,7 @@ class FencedOutboxTest {
   @Test
   void anEffectIsSentOnlyOnceItHasCommitted() {
     group.newView().backupsAnswer = false;
+    group.backupsConfirm = true;
     group.order("o");
     group.runSeconds(1);
     assertThat(pay.calls).isEmpty();
@@ -41,23 +41,6 @@ class FencedOutboxTest {
     group.runSeconds(2);
     assertThat(ship.calls).containsExactly("o");
     assertThat(pay.closed).containsExactly(1L);
-  }
-
-  @Test
-  void aViewOpensWhenFencedOrAfter100Milliseconds() {
-    group.newView(0);
-    assertThat(group.order("o")).isInstanceOf(Reply.Done.class);
-
-    ship.down = true;
-    group.newView(0);
-    CompletableFuture<Reply> reply = group.submit(get("sum"));
-    group.run(Duration.ofMillis(90));
-    assertThat(reply).isNotDone();
-    assertThat(group.primary.report().opened()).isFalse();
-    group.run(Duration.ofMillis(10));
-    assertThat(reply).isDone();
-    assertThat(group.report("pay").fencedView()).isEqualTo(2);
-    assertThat(group.report("ship").fencedView()).isEqualTo(-1);
   }
 
   @Test
@@ -85,6 +68,44 @@ class FencedOutboxTest {
     assertThat(pay.calls).hasSize(sent);
     assertThat(ship.actions).hasSize(1000).doesNotHaveDuplicates();
     assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  void aTakeOverAsksForSmallerPagesWhenOneIsTooLarge() {
+    pay.withholdsAnswers = true;
+    pay.largestPage = 5;
+    group.newView();
+    IntStream.range(0, 100).forEach(i -> group.order("o" + i));
+    group.newView().runSeconds(20);
+    assertThat(ship.actions).hasSize(100);
+    assertThat(pay.calls).hasSize(100);
+  }
+
+  @Test
+  void aTakeOverLetsOnlyPartOfAWindowWaitForTheDisk() {
+    group.limits = Limits.DEFAULT.withLittleMemory(64);
+    pay.withholdsAnswers = true;
+    group.newView();
+    IntStream.range(0, 200).forEach(i -> group.order("o" + i));
+    group.checkpoint();
+    group.rows.cold = () -> true;
+    group.newView(0);
+    Counters counters = group.engine.counters();
+    long mostWaiting = 0;
+    for (int step = 0; step < 100_000 && ship.actions.size() < 200; step++) {
+      if (group.tasks.isEmpty()) {
+        group.replicate(group.log.size());
+        group.tick();
+      } else {
+        group.tasks.removeFirst().run();
+      }
+      if (group.primary.report().opened()) {
+        long handled = 200 - group.report("pay").open();
+        mostWaiting = Math.max(mostWaiting, counters.get(Event.EFFECT_RECOVERED) - handled);
+      }
+    }
+    assertThat(ship.actions).hasSize(200);
+    assertThat(mostWaiting).isBetween(1L, 8L);
   }
 
   @Test
@@ -118,7 +139,7 @@ class FencedOutboxTest {
   void anOutageSpillsIsProbedSlowlyAndDrainsByARamp() {
     group.limits = Limits.DEFAULT.withLittleMemory(100);
     group.newView();
-    ship.down = true;
+    ship.instead = _ -> FakeServices.REFUSED;
     for (int i = 0; i < 1000; i++) {
       group.ask(group.command("flood", "20"));
       group.tick();
@@ -126,9 +147,7 @@ class FencedOutboxTest {
     group.checkpoint();
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(19_000);
     assertThat(ship.calls).hasSizeLessThan(600);
-    assertThat(group.report("ship").unreachable()).isTrue();
-
-    ship.down = false;
+    ship.instead = _ -> null;
     group.runSeconds(1);
     assertThat(ship.actions).hasSizeBetween(1, 200);
     group.runSeconds(10);
@@ -177,7 +196,7 @@ class FencedOutboxTest {
   }
 
   @Test
-  void aReplacedReceiverHaltsItsDestinationUntilAnOperatorResumes() {
+  void aReplacedReceiverHaltsItsDestinationUntilAnOperatorClearsThatAlarm() {
     group.newView().order("a");
     pay.store = "second";
     pay.highest = 0;
@@ -187,6 +206,12 @@ class FencedOutboxTest {
     assertThat(pay.actions).containsExactly("a");
 
     group.ask(new Request.SetPaused("pay", false));
+    Reply other = group.ask(new Request.ClearAlarm("pay", "the receiver has lost"));
+    group.runSeconds(3);
+    assertThat(CommandsTest.problem(other)).isEqualTo(Problem.CONFLICT);
+    assertThat(pay.actions).containsExactly("a");
+
+    group.ask(new Request.ClearAlarm("pay", group.report("pay").alarm()));
     group.runSeconds(3);
     assertThat(group.report("pay").alarm()).isNull();
     assertThat(pay.actions).containsExactly("a", "b");
@@ -198,27 +223,35 @@ class FencedOutboxTest {
     pay.highest = 0;
     ship.highest = 2;
     group.runSeconds(2);
-    assertThat(group.report("pay").alarm()).contains("it has accepted 1 before");
-    assertThat(group.report("ship").alarm()).contains("issued only 1");
+    assertThat(group.report("pay").alarm()).contains("is 0, and was at least 1");
+    assertThat(group.report("ship").alarm()).contains("does not know of, up to sequence 2");
   }
 
   @Test
   void closedForAnOpenEffectRaisesAnAlarm() {
     pay.closed.add(1L);
     group.newView().order("a");
-    assertThat(group.report("pay").alarm()).contains("000000c0ffee-0-1-1 is closed");
+    assertThat(group.report("pay").alarm()).contains("is closed: 000000c0ffee-0-1-1");
   }
 
   @Test
-  void aNodeWhoseDestinationsConflictWithOpenEffectsDeclinesToLead() {
+  void onlyTheEffectsOfADestinationThatIsNoLongerDeclaredWait() {
     ship.down = true;
     group.newView().order("a");
     group.destinations =
         List.of(
             Destination.fenced("pay"), Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
-    group.newView();
-    assertThat(group.primary.report().conflict()).contains("ship", "fenced");
-    assertThat(CommandsTest.problem(group.order("b"))).isEqualTo(Problem.NO_MAJORITY);
+    ship.down = false;
+    group.newView().runSeconds(2);
+    assertThat(group.report("ship").undeclared()).isTrue();
+    group.order("b");
+    assertThat(ship.actions).containsExactly("b");
+
+    group.destinations = List.of(Destination.fenced("pay"), Destination.fenced("ship"));
+    ship.taken.clear();
+    ship.highest = 0;
+    group.newView().runSeconds(2);
+    assertThat(ship.actions).containsExactly("b", "a");
   }
 
   @Test

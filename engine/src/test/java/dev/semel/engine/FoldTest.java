@@ -94,14 +94,14 @@ class FoldTest {
 
   @Test
   void aNewerFormatIsRefusedByName() {
-    Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, new byte[] {2, 0, 0});
+    Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, new byte[] {3, 0, 0});
     assertThatThrownBy(() -> store(List.of(List.of(entry))))
-        .hasMessageContaining("an entry has format 2");
+        .hasMessageContaining("an entry has format 3");
 
     MemoryRows rows = store(List.of(log));
-    rows.rows.firstEntry().getValue().value()[0] = 2;
+    rows.rows.firstEntry().getValue().value()[0] = 3;
     assertThatThrownBy(() -> Engine.fold(rows, List.of()))
-        .hasMessageContaining("the stored state has format 2");
+        .hasMessageContaining("the stored state has format 3");
   }
 
   @Test

@@ -62,10 +62,12 @@ class ManyStuckTest {
     group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO), Destination.fenced("ship"));
+            Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(100),
+            Destination.fenced("ship"));
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.newView();
-    IntStream.range(0, 100).forEach(i -> group.order("o" + i));
+    // All are in flight together, before the breaker can open.
+    IntStream.range(0, 100).forEach(i -> group.submit(group.command("order", "\"o" + i + '"')));
     group.runSeconds(60);
     group.checkpoint();
     group.run(Duration.ofMillis(300));
@@ -78,8 +80,8 @@ class ManyStuckTest {
     for (EffectReport effect : unknown.reversed()) {
       group.ask(
           effect.id().sequence() % 2 == 0
-              ? new Request.ResolveEffect(effect.id(), FakeServices.OK)
-              : new Request.RetryEffect(effect.id()));
+              ? new Request.ResolveEffect(effect.id(), FakeServices.OK, null, 0)
+              : new Request.RepeatEffect(effect.id(), 0));
     }
     group.runSeconds(10);
     assertThat(pay.actions).hasSize(50).doesNotHaveDuplicates();

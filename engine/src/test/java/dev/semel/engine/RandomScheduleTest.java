@@ -64,7 +64,8 @@ class RandomScheduleTest {
         .hasSizeBetween(ORDERS - unknown.size(), ORDERS);
     assertThat(unknown)
         .allMatch(effect -> kind == Kind.AT_MOST_ONCE && effect.state() == State.UNKNOWN);
-    unknown.forEach(effect -> group.ask(new Request.ResolveEffect(effect.id(), FakeServices.OK)));
+    unknown.forEach(
+        effect -> group.ask(new Request.ResolveEffect(effect.id(), FakeServices.OK, null, 0)));
     group.runSeconds(30);
 
     assertThat(answers.values()).hasSize(ORDERS).doesNotHaveDuplicates();

@@ -28,7 +28,7 @@ final class TestGroup {
   final Random random;
   final MemoryRows rows = new MemoryRows();
   final List<Runnable> tasks = new ArrayList<>();
-  final FakeServices services = new FakeServices(tasks::add);
+  final FakeServices services = new FakeServices(tasks::add, this::runningMillis);
   final Shop shop = new Shop();
   final List<Entry> log = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();
@@ -41,6 +41,9 @@ final class TestGroup {
   /** While false, nothing commits and no round is confirmed. */
   boolean backupsAnswer = true;
 
+  /** While true, rounds are confirmed even if nothing commits, as when all disks are slow. */
+  boolean backupsConfirm;
+
   boolean inContact = true;
   boolean shortOfRoom;
   long wallMillis = 1_800_000_000_000L;
@@ -48,6 +51,7 @@ final class TestGroup {
   int commit;
 
   private long nanos = Long.MAX_VALUE - TimeUnit.SECONDS.toNanos(3); // A monotonic clock may wrap.
+  private long ticks;
   private int checkpoint;
   private long round;
   private long confirmedRound;
@@ -64,13 +68,24 @@ final class TestGroup {
     return this;
   }
 
+  /** Starts a view on a copy of the log, as an operator's command would. */
+  void restore(int throughOp) {
+    commit = throughOp;
+    newView(0, true);
+    run(Duration.ofMillis(150));
+  }
+
   void newView(int uncommittedEntriesKept) {
+    newView(uncommittedEntriesKept, false);
+  }
+
+  private void newView(int uncommittedEntriesKept, boolean followsRestore) {
     if (primary != null) {
       primary.close();
     }
     log.subList(Math.min(log.size(), commit + uncommittedEntriesKept), log.size()).clear();
     view++;
-    append(Entry.Kind.VIEW_START, new byte[0]);
+    append(Entry.Kind.VIEW_START, Entry.viewStart(1, view, 0, followsRestore).body());
     commit = log.size();
     backupsAnswer = true;
     engine = new Engine(List.of(shop), Map.of(), destinations, limits);
@@ -147,6 +162,8 @@ final class TestGroup {
       }
       if (backupsAnswer) {
         replicate(log.size());
+      } else if (backupsConfirm) {
+        replicate(commit);
       }
     } while (!tasks.isEmpty());
   }
@@ -157,7 +174,19 @@ final class TestGroup {
     primary.onProgress();
   }
 
+  long runningMillis() {
+    return 10 * ticks;
+  }
+
+  /** Lets time pass while the primary's process is frozen. */
+  void freeze(Duration duration) {
+    ticks += duration.toMillis() / 10;
+    nanos += duration.toNanos();
+    wallMillis += duration.toMillis();
+  }
+
   void tick() {
+    ticks++;
     nanos += TimeUnit.MILLISECONDS.toNanos(10);
     wallMillis += 10;
     primary.tick();

@@ -128,7 +128,7 @@ class ThirdPartyTest {
   @Test
   void retryAfterIsHonoured() {
     start(Kind.IDEMPOTENCY_KEY);
-    pay.instead = _ -> new Result.Failed("429", false, 7000);
+    pay.instead = _ -> new Result.Response(429, _ -> null, new byte[0], false, 7000);
     group.order("a");
     group.order("b");
     pay.instead = _ -> null;
@@ -142,13 +142,12 @@ class ThirdPartyTest {
   @Test
   void anOperatorResolvesOnlyAnUnknownEffectAndItsHandlerRunsOnce() {
     start(Kind.IDEMPOTENCY_KEY);
-    Request resolve = new Request.ResolveEffect(CHARGE, new Answer(false, 402, new byte[0]));
-    pay.down = true;
+    Request resolve =
+        new Request.ResolveEffect(CHARGE, new Answer(false, 402, new byte[0]), null, 0);
+    pay.instead = _ -> FakeServices.TIMED_OUT;
     group.order("o");
     assertThat(CommandsTest.problem(group.ask(resolve))).isEqualTo(Problem.CONFLICT);
-    pay.down = false;
-    pay.instead = _ -> new Result.Unknown("500");
-    group.runSeconds(1);
+    group.runSeconds(100);
 
     assertThat(((Reply.Effects) group.ask(resolve)).effects())
         .extracting(EffectReport::state)
@@ -165,7 +164,8 @@ class ThirdPartyTest {
     group.order("o");
     group.checkpoint();
     pay.instead = _ -> null;
-    group.newView().ask(new Request.RetryEffect(CHARGE));
+    group.newView().runSeconds(36);
+    group.ask(new Request.RepeatEffect(CHARGE, 0));
     assertThat(pay.actions).containsExactly("o");
     assertThat(group.report("pay").unknown()).isZero();
   }

@@ -1,7 +1,9 @@
 package dev.semel.host;
 
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.host.port.Loop;
@@ -57,14 +59,13 @@ final class Calls implements Sender {
   }
 
   @Override
-  public void send(
-      Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
+  public void send(Channel channel, EffectCall effect, Consumer<Result.OfSend> then) {
     calls++;
     if (!lending) {
-      new Call(own, channel, sequence, path, body, then).make();
+      new Call(own, channel, effect, then).make();
       return;
     }
-    outgoing.add(new Call(others.get(turn), channel, sequence, path, body, then));
+    outgoing.add(new Call(others.get(turn), channel, effect, then));
     if (outgoing.size() == 1) {
       own.loop.execute(this::lend);
     } else if (outgoing.size() == BATCH) {
@@ -73,8 +74,8 @@ final class Calls implements Sender {
   }
 
   @Override
-  public void fence(Channel channel, Consumer<Result.OfFence> then) {
-    own.sender.fence(channel, asTask(then));
+  public void fence(Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
+    own.sender.fence(channel, lease, asTask(then));
   }
 
   @Override
@@ -86,8 +87,9 @@ final class Calls implements Sender {
   }
 
   @Override
-  public void closed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> then) {
-    own.sender.closed(channel, ranges, asTask(then));
+  public void closed(
+      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
+    own.sender.closed(channel, ranges, acceptedAbove, asTask(then));
   }
 
   private <R> Consumer<R> asTask(Consumer<R> then) {
@@ -135,29 +137,19 @@ final class Calls implements Sender {
   private static final class Call implements Consumer<Result.OfSend> {
     private final Way way;
     private final Channel channel;
-    private final long sequence;
-    private final String path;
-    private final byte[] body;
+    private final EffectCall effect;
     private final Consumer<Result.OfSend> then;
     private Result.@Nullable OfSend result;
 
-    Call(
-        Way way,
-        Channel channel,
-        long sequence,
-        String path,
-        byte[] body,
-        Consumer<Result.OfSend> then) {
+    Call(Way way, Channel channel, EffectCall effect, Consumer<Result.OfSend> then) {
       this.way = way;
       this.channel = channel;
-      this.sequence = sequence;
-      this.path = path;
-      this.body = body;
+      this.effect = effect;
       this.then = then;
     }
 
     void make() {
-      way.sender.send(channel, sequence, path, body, this);
+      way.sender.send(channel, effect, this);
     }
 
     @Override

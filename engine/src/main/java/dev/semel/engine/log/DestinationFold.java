@@ -1,5 +1,6 @@
 package dev.semel.engine.log;
 
+import dev.semel.engine.port.Destination;
 import dev.semel.engine.store.Change;
 import dev.semel.engine.store.ChangeTable;
 import dev.semel.engine.store.Row;
@@ -19,11 +20,12 @@ public final class DestinationFold {
   private static final byte[] CLOSED = new byte[0];
 
   /** An effect still inside its entry. Nearly all are closed before anyone needs their row. */
-  record Emitted(long origin, Steps steps, int subjectOffset, int headOffset, int bodyOffset) {
+  record Emitted(
+      long origin, long nonce, Steps steps, int subjectOffset, int headOffset, int bodyOffset) {
     EffectRow row() {
       Subject subject = Subject.parse(steps.from(subjectOffset).bytes());
       Intent intent = Intent.readFrom(steps.from(headOffset), steps.from(bodyOffset));
-      return new EffectRow(origin, subject, intent, Progress.PLAIN);
+      return new EffectRow(origin, subject, intent, Progress.PLAIN, nonce, 0);
     }
   }
 
@@ -93,6 +95,15 @@ public final class DestinationFold {
     record = next;
   }
 
+  /** The log up to here is a copy, and whatever followed it is lost. */
+  void onRestore() {
+    // A fenced receiver has been sent nothing since an earlier restore that is still unchecked.
+    if (record.kind() != Destination.Kind.FENCED
+        || record.restoredThrough() == DestinationRecord.NOT_RESTORED) {
+      record = record.withRestoredThrough(sequences.issued());
+    }
+  }
+
   void emit(Emitted effect, boolean hasHandler) {
     sequences.issue(hasHandler);
     effect.steps().retain();
@@ -135,8 +146,8 @@ public final class DestinationFold {
     sequences.writeTo(out);
   }
 
-  static DestinationFold readFrom(ByteReader in) {
-    return new DestinationFold(DestinationRecord.readFrom(in), Sequences.readFrom(in));
+  static DestinationFold readFrom(ByteReader in, int version) {
+    return new DestinationFold(DestinationRecord.readFrom(in, version), Sequences.readFrom(in));
   }
 
   private void requireOpen(long sequence) {

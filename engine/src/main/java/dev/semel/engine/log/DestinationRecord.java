@@ -9,7 +9,11 @@ import dev.semel.vsr.ByteWriter;
  *
  * @param store the first store identity that a fenced receiver gave, or empty
  * @param alarm why the destination is halted, or empty
- * @param forgivenThrough an operator has accepted that the receiver lost effects up to here
+ * @param forgivenThrough a fenced receiver need not know the closed effects up to here, because an
+ *     operator has given one up or has accepted their loss
+ * @param leaseMillis for how long after its view has ended a primary's call may still take effect
+ * @param restoredThrough the last sequence that had been issued when the log was restored from a
+ *     copy, or {@link #NOT_RESTORED}; the copy does not know what happened to those effects later
  */
 public record DestinationRecord(
     String name,
@@ -18,12 +22,27 @@ public record DestinationRecord(
     String store,
     boolean paused,
     String alarm,
-    long forgivenThrough) {
+    long forgivenThrough,
+    long leaseMillis,
+    long restoredThrough) {
+  public static final long NOT_RESTORED = -1;
+
+  /** Format 1 had no leases, and its primaries waited this long for a fence. */
+  private static final long FORMAT_1_WAIT_MILLIS = 500;
+
   private static final Destination.Kind[] KINDS = Destination.Kind.values();
 
   public static DestinationRecord of(Destination declared) {
     return new DestinationRecord(
-        declared.name(), declared.kind(), declared.keyLifetime().toMillis(), "", false, "", 0);
+        declared.name(),
+        declared.kind(),
+        declared.keyLifetime().toMillis(),
+        "",
+        false,
+        "",
+        0,
+        0,
+        NOT_RESTORED);
   }
 
   public boolean halted() {
@@ -31,36 +50,104 @@ public record DestinationRecord(
   }
 
   public DestinationRecord withKeyLifetime(long millis) {
-    return new DestinationRecord(name, kind, millis, store, paused, alarm, forgivenThrough);
+    return new DestinationRecord(
+        name, kind, millis, store, paused, alarm, forgivenThrough, leaseMillis, restoredThrough);
   }
 
   public DestinationRecord withStore(String identity) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, identity, paused, alarm, forgivenThrough);
+        name,
+        kind,
+        keyLifetimeMillis,
+        identity,
+        paused,
+        alarm,
+        forgivenThrough,
+        leaseMillis,
+        restoredThrough);
   }
 
   public DestinationRecord withPaused(boolean pause) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, store, pause, alarm, forgivenThrough);
+        name,
+        kind,
+        keyLifetimeMillis,
+        store,
+        pause,
+        alarm,
+        forgivenThrough,
+        leaseMillis,
+        restoredThrough);
   }
 
   public DestinationRecord withAlarm(String why) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, store, paused, why, forgivenThrough);
+        name,
+        kind,
+        keyLifetimeMillis,
+        store,
+        paused,
+        why,
+        forgivenThrough,
+        leaseMillis,
+        restoredThrough);
   }
 
-  /** Clears the alarm, and takes the receiver as it is now. */
-  public DestinationRecord forgiving(long highestClosed) {
-    return new DestinationRecord(name, kind, keyLifetimeMillis, "", paused, "", highestClosed);
+  public DestinationRecord forgiving(long sequence) {
+    return new DestinationRecord(
+        name,
+        kind,
+        keyLifetimeMillis,
+        store,
+        paused,
+        alarm,
+        Math.max(forgivenThrough, sequence),
+        leaseMillis,
+        restoredThrough);
+  }
+
+  public DestinationRecord withLease(long millis) {
+    return new DestinationRecord(
+        name,
+        kind,
+        keyLifetimeMillis,
+        store,
+        paused,
+        alarm,
+        forgivenThrough,
+        millis,
+        restoredThrough);
+  }
+
+  public DestinationRecord withRestoredThrough(long sequence) {
+    return new DestinationRecord(
+        name,
+        kind,
+        keyLifetimeMillis,
+        store,
+        paused,
+        alarm,
+        forgivenThrough,
+        leaseMillis,
+        sequence);
   }
 
   void writeTo(ByteWriter out) {
     out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis);
     out.text(store).bool(paused).text(alarm).varint(forgivenThrough);
+    out.varint(leaseMillis).varint(restoredThrough + 1);
   }
 
-  static DestinationRecord readFrom(ByteReader in) {
+  static DestinationRecord readFrom(ByteReader in, int version) {
     return new DestinationRecord(
-        in.text(), in.oneOf(KINDS), in.varint(), in.text(), in.bool(), in.text(), in.varint());
+        in.text(),
+        in.oneOf(KINDS),
+        in.varint(),
+        in.text(),
+        in.bool(),
+        in.text(),
+        in.varint(),
+        version == 1 ? FORMAT_1_WAIT_MILLIS : in.varint(),
+        version == 1 ? NOT_RESTORED : in.varint() - 1);
   }
 }

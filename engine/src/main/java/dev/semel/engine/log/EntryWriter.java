@@ -40,6 +40,9 @@ public final class EntryWriter implements AutoCloseable {
       step(Step.ORIGIN).varint(distance << 1 ^ distance >> 63);
       origin = effect.origin();
     }
+    if (effect.nonce() != Nonce.NONE) {
+      step(Step.NONCE).int64(effect.nonce());
+    }
     Intent intent = effect.intent();
     boolean same = Arrays.equals(intent.body(), lastBody);
     intent.writeHead(step(same ? Step.EMIT_SAME_BODY : Step.EMIT).varint(destination));

@@ -27,6 +27,7 @@ public final class Fold {
   // What the entry being read has selected, and where in its steps.
   private int subjectOffset;
   private long origin;
+  private long nonce;
   private int bodyOffset;
 
   /** Starts from what the rows reflect, with room for about this many entries. */
@@ -46,6 +47,8 @@ public final class Fold {
           tally.op = entry.op();
           if (entry.kind() == Entry.Kind.DECISIONS) {
             read(entry.body(), unpacker);
+          } else if (entry.followsRestore()) {
+            tally.destinations.forEach(DestinationFold::onRestore);
           }
         }
       }
@@ -73,7 +76,7 @@ public final class Fold {
 
   private void read(byte[] body, Unpacker unpacker) {
     ByteReader header = new ByteReader(body);
-    Format.checkVersion(header, "an entry");
+    int version = Format.readVersion(header, "an entry");
     tally.clockMillis = header.varint();
     tally.horizonSeconds = header.varint();
     Steps steps = unpacker.unpack(header, body);
@@ -81,6 +84,7 @@ public final class Fold {
     bodyOffset = NOWHERE;
     subjectOffset = NOWHERE;
     origin = Origin.NONE;
+    nonce = Nonce.NONE;
     while (in.hasMore()) {
       switch (in.oneOf(STEPS)) {
         case SUBJECT -> select(in, steps);
@@ -88,11 +92,12 @@ public final class Fold {
         case DELETE ->
             records.put(new Change(key(in, steps), null, Row.PERMANENT, in.varint() - 1));
         case ORIGIN -> moveOrigin(in.varint());
+        case NONCE -> nonce = in.int64();
         case EMIT -> emit(destination(in), in, steps, true);
         case EMIT_SAME_BODY -> emit(destination(in), in, steps, false);
         case CLOSE -> destination(in).close(in.varint());
         case AMEND -> destination(in).amend(in.varint(), in.bytes());
-        case DESTINATION -> declare(in.varint32(), DestinationRecord.readFrom(in));
+        case DESTINATION -> declare(in.varint32(), DestinationRecord.readFrom(in, version));
         case DICTIONARY -> {
           tally.dictionary = in.bytes();
           unpacker.use(tally.dictionary);
@@ -151,8 +156,9 @@ public final class Fold {
       throw new ByteReader.Malformed("an entry's first effect has no body");
     }
     destination.emit(
-        new DestinationFold.Emitted(origin, steps, subjectOffset(), headOffset, bodyOffset),
+        new DestinationFold.Emitted(origin, nonce, steps, subjectOffset(), headOffset, bodyOffset),
         hasHandler);
+    nonce = Nonce.NONE;
   }
 
   private void declare(int number, DestinationRecord record) {

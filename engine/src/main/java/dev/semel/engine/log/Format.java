@@ -6,7 +6,7 @@ import dev.semel.vsr.ByteReader;
  * The version that starts every entry and the tally row; the tally's covers all of a group's rows.
  */
 final class Format {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** The steps that an entry is made of. The order is part of the format. */
   enum Step {
@@ -20,16 +20,19 @@ final class Format {
     DESTINATION,
     /** An effect with the same body as the one before it in the entry. */
     EMIT_SAME_BODY,
-    DICTIONARY
+    DICTIONARY,
+    /** The nonce of the next effect. */
+    NONCE
   }
 
   private Format() {}
 
-  static void checkVersion(ByteReader in, String what) {
+  static int readVersion(ByteReader in, String what) {
     int version = in.int8();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new ByteReader.Malformed(
-          what + " has format " + version + ", and this Semel reads only format " + VERSION);
+          what + " has format " + version + ", and this Semel reads only formats 1 to " + VERSION);
     }
+    return version;
   }
 }

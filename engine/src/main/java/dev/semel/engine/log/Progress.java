@@ -11,8 +11,12 @@ public sealed interface Progress {
   /** A third party has certainly not seen it. A fenced receiver can be asked. */
   record Plain() implements Progress {}
 
-  /** A third party may have seen it, from this wall time and this group time on. */
-  record Marked(long wallMillis, long clockMillis) implements Progress {}
+  /**
+   * A third party may have seen it, from this wall time and this group time on.
+   *
+   * @param address where its key is valid; empty if format 1 stored it, which did not say
+   */
+  record Marked(long wallMillis, long clockMillis, String address) implements Progress {}
 
   /** Parked for an operator. */
   record Unknown(String why) implements Progress {}
@@ -23,10 +27,14 @@ public sealed interface Progress {
   static void write(Progress progress, ByteWriter out) {
     switch (progress) {
       case Plain _ -> out.int8(0);
-      case Marked mark -> out.int8(1).varint(mark.wallMillis()).varint(mark.clockMillis());
+      case Marked mark ->
+          out.int8(4).varint(mark.wallMillis()).varint(mark.clockMillis()).text(mark.address());
       case Unknown unknown -> out.int8(2).text(unknown.why());
       case Answered(Answer answer) ->
-          out.int8(3).bool(answer.succeeded()).varint(answer.status()).bytes(answer.body());
+          out.int8(answer.truncated() ? 5 : 3)
+              .bool(answer.succeeded())
+              .varint(answer.status())
+              .bytes(answer.body());
     }
   }
 
@@ -34,9 +42,10 @@ public sealed interface Progress {
     int tag = in.int8();
     return switch (tag) {
       case 0 -> PLAIN;
-      case 1 -> new Marked(in.varint(), in.varint());
+      case 1 -> new Marked(in.varint(), in.varint(), "");
       case 2 -> new Unknown(in.text());
-      case 3 -> new Answered(new Answer(in.bool(), in.varint32(), in.bytes()));
+      case 3, 5 -> new Answered(new Answer(in.bool(), in.varint32(), in.bytes(), tag == 5));
+      case 4 -> new Marked(in.varint(), in.varint(), in.text());
       default -> throw new ByteReader.Malformed("unknown progress of an effect: " + tag);
     };
   }

@@ -28,14 +28,14 @@ public final class Tally {
     Row row = rows.get(Key.ofTally());
     if (row != null) {
       ByteReader in = new ByteReader(row.value());
-      Format.checkVersion(in, "the stored state");
+      int version = Format.readVersion(in, "the stored state");
       tally.storedIn = row.bucket();
       tally.op = in.varint();
       tally.clockMillis = in.varint();
       tally.horizonSeconds = in.varint();
       tally.lastOrigin = in.varint();
       tally.dictionary = in.bytes();
-      tally.destinations.addAll(in.list(DestinationFold::readFrom));
+      tally.destinations.addAll(in.list(item -> DestinationFold.readFrom(item, version)));
     }
     return tally;
   }

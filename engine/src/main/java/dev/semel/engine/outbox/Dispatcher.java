@@ -1,24 +1,18 @@
 package dev.semel.engine.outbox;
 
-import dev.semel.engine.log.Intent;
 import dev.semel.engine.log.Progress;
 import dev.semel.engine.outbox.OpenEffect.Stage;
-import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.view.DecisionLog;
-import dev.semel.engine.view.GroupClock;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Makes one lane's calls, and decides what each result means for the destination's kind.
- *
- * <p>A third party cannot be asked what it took. So an effect is <i>marked</i> in the log before it
- * is sent there, and whoever inherits a mark knows that the call may have been made. The mark is
- * lifted again only while every attempt has certainly done nothing.
+ * Makes one lane's calls within its limits, and acts on what its {@link Protocol} makes of them.
  */
 final class Dispatcher {
   /** A loop that made calls for seconds on end would be taken for dead. The rest wait a tick. */
@@ -30,29 +24,34 @@ final class Dispatcher {
   private final PrimaryPorts ports;
   private final Counters counters;
   private final DecisionLog log;
-  private final GroupClock clock;
+
   private final Standing standing;
   private final Throttle throttle;
-  private final Kind kind;
+  private final Protocol protocol;
 
   /** In order of their marks' ops. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
 
   private int inFlight;
 
-  Dispatcher(Lane lane, OutboxContext context, Standing standing, Throttle throttle) {
+  Dispatcher(
+      Lane lane, OutboxContext context, Standing standing, Throttle throttle, Protocol protocol) {
     this.lane = lane;
     this.ports = context.view().ports();
     this.counters = context.view().counters();
     this.log = context.log();
-    this.clock = context.clock();
+
     this.standing = standing;
     this.throttle = throttle;
-    this.kind = standing.record().kind();
+    this.protocol = protocol;
   }
 
   int inFlight() {
     return inFlight;
+  }
+
+  boolean isIdle() {
+    return inFlight == 0 && marking.isEmpty();
   }
 
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
@@ -65,13 +64,14 @@ final class Dispatcher {
       if (started % CALLS_A_CLOCK_READING == 0 && ports.nanos() - nowNanos > SLICE_NANOS) {
         return;
       }
-      OpenEffect effect = queues.peek();
+      OpenEffect effect = queues.peek(protocol.admitsNewEffects(nowNanos));
       if (effect == null || !throttle.tryAcquire(queues.size(), nowNanos)) {
         return;
       }
       queues.remove();
-      if (kind != Kind.FENCED && effect.row.progress() instanceof Progress.Plain) {
-        lane.amend(effect, new Progress.Marked(ports.wallMillis(), clock.millis()));
+      Progress.Marked mark = protocol.prepare(effect, nowNanos);
+      if (mark != null) {
+        lane.amend(effect, mark);
         effect.stage = Stage.MARKING;
         marking.add(effect);
       } else {
@@ -90,12 +90,12 @@ final class Dispatcher {
   }
 
   private void send(OpenEffect effect) {
-    if (effect.row.progress() instanceof Progress.Marked mark && !keyIsRemembered(mark)) {
-      if (effect.inDoubt) {
-        lane.park(effect, "the service may have forgotten the key before it gave an answer");
+    String hazard = protocol.hazard(effect);
+    if (hazard != null) {
+      if (effect.isInDoubt()) {
+        lane.park(effect, hazard);
       } else {
-        lane.amend(effect, Progress.PLAIN);
-        lane.stuck().backOff(effect, 0);
+        backOff(effect, 0);
       }
       return;
     }
@@ -105,25 +105,9 @@ final class Dispatcher {
     }
     inFlight++;
     counters.count(Event.CALL_SENT);
-    Intent intent = effect.row.intent();
     ports
         .sender()
-        .send(
-            standing.channel(),
-            effect.sequence,
-            intent.path(),
-            intent.body(),
-            result -> onResult(effect, result));
-  }
-
-  /** Goes by the clock that has moved further, and distrusts a wall clock that has gone back. */
-  private boolean keyIsRemembered(Progress.Marked mark) {
-    long lifetime = standing.record().keyLifetimeMillis();
-    long byWall = ports.wallMillis() - mark.wallMillis();
-    long byGroup = clock.millis() - mark.clockMillis();
-    return kind != Kind.IDEMPOTENCY_KEY
-        || (Math.max(byWall, byGroup) < lifetime - lifetime / 10
-            && byWall > byGroup - lifetime / 10);
+        .send(standing.channel(), protocol.call(effect), result -> onResult(effect, result));
   }
 
   private void onResult(OpenEffect effect, Result.OfSend result) {
@@ -131,43 +115,28 @@ final class Dispatcher {
     if (log.isStopped()) {
       return;
     }
-    switch (result) {
-      case Result.Accepted accepted -> {
-        standing.onReply();
+    if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
+      counters.count(Event.CALL_DUPLICATE);
+    }
+    switch (protocol.judge(effect, result)) {
+      case Protocol.Final(Answer answer) -> {
         throttle.onSuccess();
-        if (accepted.duplicate()) {
-          counters.count(Event.CALL_DUPLICATE);
+        lane.acknowledge(effect, answer.bounded());
+      }
+      case Protocol.Again again -> {
+        long retryAfterNanos = TimeUnit.MILLISECONDS.toNanos(again.retryAfterMillis());
+        if (again.failed()) {
+          countFailure(effect, retryAfterNanos);
         }
-        lane.acknowledge(effect, accepted.answer());
+        effect.detail = again.why();
+        backOff(effect, retryAfterNanos + Backoff.CALL.nanos(effect.attempts, ports.random()));
       }
-      case Result.InProgress _ -> {
-        standing.onReply();
-        onNoOutcome(effect, "in progress at the receiver", true, 0);
-      }
-      case Result.Closed _ ->
-          onSetback(
-              effect,
-              new Result.Alarm("the receiver says that the open effect " + effect + " is closed"));
-      case Result.Unknown unknown when kind == Kind.FENCED ->
-          onSetback(effect, new Result.Failed(unknown.why(), true, 0));
-      case Result.Unknown unknown -> {
+      case Protocol.Unknown(String why) -> {
         countFailure(effect, 0);
-        lane.park(effect, unknown.why());
+        lane.park(effect, why);
       }
-      case Result.Setback setback -> onSetback(effect, setback);
     }
     lane.onCallEnded();
-  }
-
-  private void onSetback(OpenEffect effect, Result.Setback setback) {
-    boolean maybeTaken = true;
-    long retryAfterNanos = 0;
-    if (setback instanceof Result.Failed failed) {
-      maybeTaken = failed.maybeTaken();
-      retryAfterNanos = TimeUnit.MILLISECONDS.toNanos(failed.retryAfterMillis());
-    }
-    countFailure(effect, retryAfterNanos);
-    onNoOutcome(effect, standing.onSetback(setback), maybeTaken, retryAfterNanos);
   }
 
   private void countFailure(OpenEffect effect, long retryAfterNanos) {
@@ -177,18 +146,10 @@ final class Dispatcher {
     }
   }
 
-  private void onNoOutcome(
-      OpenEffect effect, String why, boolean maybeTaken, long retryAfterNanos) {
-    effect.detail = why;
-    effect.inDoubt |= maybeTaken;
-    if (kind == Kind.AT_MOST_ONCE && effect.inDoubt) {
-      lane.park(effect, why);
-      return;
-    }
-    if (kind != Kind.FENCED && !effect.inDoubt) {
+  private void backOff(OpenEffect effect, long nanos) {
+    if (effect.row.progress() instanceof Progress.Marked && !effect.isInDoubt()) {
       lane.amend(effect, Progress.PLAIN);
     }
-    lane.stuck()
-        .backOff(effect, retryAfterNanos + Backoff.CALL.nanos(effect.attempts, ports.random()));
+    lane.stuck().backOff(effect, nanos);
   }
 }

@@ -3,8 +3,10 @@ package dev.semel.engine.outbox;
 import dev.semel.engine.log.DestinationFold;
 import dev.semel.engine.log.DestinationRecord;
 import dev.semel.engine.log.EffectRow;
+import dev.semel.engine.log.Nonce;
 import dev.semel.engine.log.Progress;
 import dev.semel.engine.log.Sequences;
+import dev.semel.engine.outbox.OpenEffect.Doubt;
 import dev.semel.engine.outbox.OpenEffect.Stage;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Destination;
@@ -32,6 +34,12 @@ public final class Lane {
    */
   private static final int STRAGGLERS = 1024;
 
+  /**
+   * No more calls start while this part of a window has answers whose handlers wait for the disk.
+   * Otherwise a drain could turn a whole backlog into such answers, faster than they are handled.
+   */
+  private static final int WINDOW_PARTS_FOR_HANDLING = 8;
+
   private final OutboxContext context;
   private final ViewContext view;
   private final PrimaryPorts ports;
@@ -47,16 +55,30 @@ public final class Lane {
   private final Throttle throttle;
   private final Dispatcher dispatcher;
   private final TakeOver takeOver;
-  private final @Nullable Fence fence;
+  private final Protocol protocol;
+  private final @Nullable FencedProtocol fence;
+  private final Breaker breaker;
+  private final KeptRefusals refusals;
+
+  /** Whether this node lacks the destination, so that its effects only wait. */
+  private final boolean undeclared;
+
   private final Stuck stuck;
 
   private long inheritedOpen;
   private int unknown;
   private int pendingOutcomes;
+  private int handling;
 
   private boolean loading;
 
-  Lane(OutboxContext context, NodeShare share, int number, DestinationFold inherited) {
+  Lane(
+      OutboxContext context,
+      NodeShare share,
+      int number,
+      DestinationFold inherited,
+      boolean undeclared) {
+    this.undeclared = undeclared;
     this.context = context;
     this.view = context.view();
     this.ports = view.ports();
@@ -78,14 +100,16 @@ public final class Lane {
     takeOver = new TakeOver(ports, log, standing, queues::addOld);
     fence =
         declared.kind() == Kind.FENCED
-            ? new Fence(
-                ports,
-                log,
+            ? new FencedProtocol(
+                context,
                 standing,
                 sequences,
                 () -> backlog.closedRanges(sequences.issued(), pendingOutcomes > 0))
             : null;
-    dispatcher = new Dispatcher(this, context, standing, throttle);
+    breaker = share.breaker();
+    protocol = fence != null ? fence : new ThirdPartyProtocol(context, standing, breaker);
+    dispatcher = new Dispatcher(this, context, standing, throttle, protocol);
+    refusals = new KeptRefusals(context, standing, sequences);
 
     List<Spill.Stored> unstored = new ArrayList<>();
     inherited.forEachEmitted((sequence, row) -> unstored.add(new Spill.Stored(sequence, row)));
@@ -98,11 +122,13 @@ public final class Lane {
 
   /** Whether commands that lead here must be refused. */
   public boolean isOverQuota() {
-    return sequences.open() >= declared.backlogQuota();
+    return sequences.open() - refusals.size() >= declared.backlogQuota();
   }
 
   /** Decides an effect. It is sent once the open entry has committed. */
-  public EffectId emit(EffectRow row) {
+  public EffectId emit(EffectRow decided) {
+    EffectRow row =
+        fence != null ? decided : decided.withNonce(Nonce.draw(ports.wallMillis(), ports.random()));
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
     OpenEffect effect = new OpenEffect(this, sequence, row, log.tipOp());
@@ -133,31 +159,71 @@ public final class Lane {
     return stuck;
   }
 
-  boolean isFenced() {
-    return fence == null || fence.isConfirmed();
+  boolean isUndeclared() {
+    return undeclared;
   }
 
-  boolean hasFenceFailed() {
-    return fence != null && fence.hasFailed();
+  KeptRefusals refusals() {
+    return refusals;
+  }
+
+  /** Whether no receiver here can still take a call of an earlier view. */
+  boolean letsViewOpen(long nowNanos) {
+    return fence == null || fence.hasFencedEarlierViews(nowNanos);
+  }
+
+  /** Whether an earlier primary may still be making a call for this effect. */
+  boolean mayHaveEarlierCall(OpenEffect effect) {
+    return effect.sequence <= inheritedThrough
+        && effect.isInDoubt()
+        && !protocol.hasFencedEarlierViews(ports.nanos());
+  }
+
+  /** Why its effects that wait for a call are not being sent. */
+  String whyWaiting() {
+    DestinationRecord record = standing.record();
+    if (undeclared) {
+      return "this node declares no destination of this name and kind";
+    } else if (record.halted()) {
+      return "the destination is halted: " + record.alarm();
+    } else if (record.paused()) {
+      return "the destination is paused";
+    } else if (fence != null && !fence.isConfirmed()) {
+      return "the destination has not confirmed the fence: " + standing.lastError();
+    } else if (breaker.reason() != null) {
+      return "the breaker is open: " + breaker.reason();
+    } else if (standing.isUnreachable()) {
+      return "calls to the destination fail: " + standing.lastError();
+    }
+    return "it waits its turn";
   }
 
   /** Starts whatever loads, questions and calls are possible now. */
   void advance(long nowNanos) {
     load();
-    if (!isFenced() || !standing.isSound()) {
+    if (undeclared) {
+      if (fence != null) {
+        fence.letLeaseEnd(nowNanos);
+      }
+      return;
+    }
+    boolean paused = standing.record().paused();
+    protocol.advance(!dispatcher.isIdle() || (queues.size() > 0 && !paused), nowNanos);
+    if (!standing.isSound() || (fence != null && !fence.isConfirmed())) {
       return;
     }
     takeOver.ask(nowNanos);
-    if (!standing.record().paused() && context.maySend().getAsBoolean()) {
+    if (!paused
+        && handlingRoom() > 0
+        && protocol.maySend(nowNanos)
+        && context.maySend().getAsBoolean()) {
       dispatcher.dispatch(queues, nowNanos);
     }
   }
 
   void tick(long nowNanos) {
-    if (fence != null) {
-      fence.tick(nowNanos);
-    }
-    throttle.tick(queues.peek() == null && backlog.spill().isEmpty(), nowNanos);
+
+    throttle.tick(queues.peek(true) == null && backlog.spill().isEmpty(), nowNanos);
     stuck.tick(nowNanos);
     advance(nowNanos);
   }
@@ -185,7 +251,10 @@ public final class Lane {
 
   /** Acknowledges some of the outcomes that the take-over found, and returns how many. */
   int recover(int limit) {
-    int count = takeOver.drain(limit, this::acknowledge);
+    int count = 0;
+    while (count < limit && handlingRoom() > 0 && takeOver.deliverNext(this::acknowledge)) {
+      count++;
+    }
     if (count > 0) {
       view.counters().add(Event.EFFECT_RECOVERED, count);
       advance(ports.nanos());
@@ -203,14 +272,18 @@ public final class Lane {
   }
 
   void setPaused(boolean paused) {
-    DestinationRecord record = standing.record().withPaused(paused);
     if (paused) {
       liftUnusedMarks();
-    } else if (record.halted() && fence != null) {
-      record = record.forgiving(sequences.highestClosed());
-      fence.repeat();
     }
-    standing.update(record);
+    standing.update(standing.record().withPaused(paused));
+  }
+
+  /** Takes the receiver as it is now, whatever it has lost. */
+  void clearAlarm() {
+    standing.update(standing.record().withAlarm("").withStore("").forgiving(sequences.issued()));
+    if (fence != null) {
+      fence.fenceAgain();
+    }
   }
 
   void liftUnusedMarks() {
@@ -224,28 +297,52 @@ public final class Lane {
   // From stage to stage.
 
   void acknowledge(OpenEffect effect, Answer answer) {
-    effect.stage = Stage.HANDLING;
+    beginHandling(effect);
     context.onOutcome().accept(effect, answer);
   }
 
   /** Returns whether it was the last effect of its origin in memory. */
-  @SuppressWarnings("ReferenceEquality")
   boolean close(OpenEffect effect) {
-    Invariant.check(backlog.get(effect.sequence) == effect, "only an open effect is closed");
     log.entry().close(number, effect.sequence);
     sequences.close(effect.sequence);
+    return forget(effect);
+  }
+
+  /** Like {@link #close}, for a refused effect with no handler, whose row stays for an operator. */
+  boolean keepRefusal(OpenEffect effect, int status) {
+    refusals.keep(effect, status);
+    return forget(effect);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean forget(OpenEffect effect) {
+    Invariant.check(
+        backlog.get(effect.sequence) == effect && effect.stage == Stage.HANDLING,
+        "only an open effect with an answer is closed");
+    effect.stage = Stage.CLOSED;
+    handling--;
     count(effect.row.progress(), -1);
     if (effect.sequence <= inheritedThrough) {
       inheritedOpen--;
       if (fence != null && inheritedOpen < STRAGGLERS) {
-        fence.reportSoon();
+        fence.reports().expedite();
       }
     }
     view.counters().count(Event.EFFECT_CLOSED);
     return backlog.remove(effect);
   }
 
+  private void beginHandling(OpenEffect effect) {
+    effect.stage = Stage.HANDLING;
+    handling++;
+  }
+
+  private int handlingRoom() {
+    return Math.ceilDiv(view.limits().window(), WINDOW_PARTS_FOR_HANDLING) - handling;
+  }
+
   void postpone(OpenEffect effect, Answer answer, String why) {
+    handling--;
     if (!effect.isAnswered()) {
       amend(effect, new Progress.Answered(answer));
       effect.attempts = 0;
@@ -256,36 +353,60 @@ public final class Lane {
 
   void park(OpenEffect effect, String why) {
     amend(effect, new Progress.Unknown(why));
+    effect.addDoubt(Doubt.UNANSWERED);
     stuck.park(effect);
     ports.warn("effect " + effect + " for " + name() + " is unknown: " + why, null);
   }
 
-  /** An operator's word: no more waiting, and for an unknown effect, the risk of a repeat. */
+  /** Ends the back-off of a call or of a handler. */
   void retryNow(OpenEffect effect) {
-    if (effect.stage == Stage.PARKED || effect.stage == Stage.BACKING_OFF) {
+    if (effect.stage == Stage.BACKING_OFF) {
       stuck.release(effect);
-      if (effect.stage == Stage.PARKED) {
-        amend(effect, Progress.PLAIN);
-        effect.inDoubt = false;
-      }
       retry(effect);
     }
   }
 
-  /** An operator's word on what became of an unknown effect. */
-  void resolve(OpenEffect effect, Answer answer) {
+  /** An operator's word that an unknown effect did not happen, or may happen twice. */
+  void repeat(OpenEffect effect) {
     stuck.release(effect);
+    amend(effect, effect.row.repeated());
+    effect.doubt = Doubt.NONE;
+    effect.firstRefusalMillis = Long.MAX_VALUE;
+    retry(effect);
+  }
+
+  /** Takes a waiting effect from whatever part has it, so that an operator's word can close it. */
+  void withdraw(OpenEffect effect) {
+    switch (effect.stage) {
+      case QUEUED -> queues.withdraw(effect);
+      case BACKING_OFF, PARKED -> stuck.release(effect);
+      case CHECKING -> {} // The take-over passes over an effect that has left this stage.
+      case MARKING, IN_FLIGHT, HANDLING, CLOSED ->
+          throw new IllegalStateException("only a waiting effect is withdrawn");
+    }
+    if (fence != null && !effect.isAnswered()) {
+      standing.update(standing.record().forgiving(effect.sequence));
+    }
+    beginHandling(effect);
+  }
+
+  /** Gives a withdrawn effect's handler an operator's word on what became of it. */
+  void resolve(OpenEffect effect, Answer answer) {
     // The handler may have to wait for the disk, and the operator's word must commit all the same.
     amend(effect, new Progress.Answered(answer));
-    acknowledge(effect, answer);
+    context.onOutcome().accept(effect, answer);
   }
 
   void amend(OpenEffect effect, Progress progress) {
+    amend(effect, effect.row.with(progress));
+  }
+
+  private void amend(OpenEffect effect, EffectRow row) {
     log.sealIfFull();
     count(effect.row.progress(), -1);
-    count(progress, 1);
-    effect.row = effect.row.with(progress);
-    log.entry().amend(number, effect.sequence, effect.row);
+    count(row.progress(), 1);
+    effect.row = row;
+    log.entry().amend(number, effect.sequence, row);
     effect.op = log.tipOp();
   }
 
@@ -307,6 +428,35 @@ public final class Lane {
 
   // Back from the store.
 
+  /** Runs {@code then} once the effect is in memory, if it is open. */
+  void fetch(long sequence, Runnable then) {
+    Spill spill = backlog.spill();
+    if (!spill.mayHold(sequence)) {
+      stuck.fetch(sequence, then);
+      return;
+    }
+    ports.background(
+        spill.reader(sequence - 1, 1),
+        window -> {
+          if (log.isStopped()) {
+            return;
+          }
+          if (spill.mayHold(sequence)) {
+            spill.remove(sequence);
+            admit(window.effects().stream().filter(each -> each.sequence() == sequence).toList());
+          }
+          stuck.fetch(sequence, then);
+        });
+  }
+
+  /** What must be assumed of the earlier attempts for an effect that was shelved or inherited. */
+  Doubt doubtOfStored(Spill.Stored stored) {
+    // A fenced effect's row says nothing of its attempts.
+    return fence == null && stored.row().progress() instanceof Progress.Plain
+        ? Doubt.NONE
+        : Doubt.UNANSWERED;
+  }
+
   private void load() {
     int window = view.limits().window();
     boolean hasRoom =
@@ -320,8 +470,12 @@ public final class Lane {
   private void onLoaded(Spill.Window window) {
     loading = false;
     if (!log.isStopped()) {
-      backlog.spill().removeThrough(window.through());
-      admit(window.effects());
+      Spill spill = backlog.spill();
+      // An operator may have fetched one of them since the read began.
+      List<Spill.Stored> effects =
+          window.effects().stream().filter(stored -> spill.mayHold(stored.sequence())).toList();
+      spill.removeThrough(window.through());
+      admit(effects);
       stuck.trim();
       advance(ports.nanos());
     }
@@ -330,24 +484,42 @@ public final class Lane {
   private void admit(List<Spill.Stored> effects) {
     List<OpenEffect> toCheck = new ArrayList<>();
     for (Spill.Stored stored : effects) {
+      if (stored.row().isKeptRefusal()) {
+        inheritedOpen--;
+        refusals.add(stored.sequence(), stored.row());
+        continue;
+      }
       OpenEffect effect = new OpenEffect(this, stored.sequence(), stored.row(), 0);
       backlog.add(effect);
       count(effect.row.progress(), 1);
+      if (effect.sequence <= inheritedThrough) {
+        effect.addDoubt(doubtOfStored(stored));
+        markIfRestored(effect);
+      }
       switch (effect.row.progress()) {
         case Progress.Plain _ when fence != null && effect.sequence <= inheritedThrough ->
             toCheck.add(effect);
         case Progress.Plain _ -> queues.addOld(effect);
         case Progress.Marked _ when declared.kind() == Kind.AT_MOST_ONCE ->
-            park(effect, "the primary changed while the call may have been under way");
-        case Progress.Marked _ -> {
-          effect.inDoubt = true;
-          queues.addOld(effect);
-        }
+            park(effect, "an earlier primary may have made the call");
+        case Progress.Marked _ -> queues.addOld(effect);
         case Progress.Unknown _ -> stuck.park(effect);
         case Progress.Answered _ -> stuck.backOff(effect, 0);
       }
     }
     takeOver.add(toCheck);
+  }
+
+  /** A copy of the log cannot know which calls were made after it was taken. */
+  private void markIfRestored(OpenEffect effect) {
+    if (fence == null
+        && effect.sequence <= standing.record().restoredThrough()
+        && effect.row.progress() instanceof Progress.Plain) {
+      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
+      String address = standing.channel().address();
+      amend(effect, new Progress.Marked(emittedMillis, context.clock().millis(), address));
+      effect.addDoubt(Doubt.UNANSWERED);
+    }
   }
 
   int pendingOutcomes() {
@@ -356,7 +528,7 @@ public final class Lane {
 
   DestinationReport report() {
     DestinationRecord record = standing.record();
-    long open = sequences.open() - pendingOutcomes;
+    long open = sequences.open() - pendingOutcomes - refusals.size();
     return new DestinationReport(
         name(),
         number,
@@ -364,12 +536,16 @@ public final class Lane {
         open,
         dispatcher.inFlight(),
         unknown,
+        refusals.size(),
         Math.min(open, inheritedOpen),
         Math.max(0, context.clock().seconds() - backlog.oldestSeconds()),
         fence != null && fence.isConfirmed() ? standing.channel().view() : -1,
         record.paused(),
-        standing.isUnreachable(),
+        undeclared ? open > 0 : standing.isUnreachable(),
         record.halted() ? record.alarm() : null,
+        breaker.reason(),
+        undeclared && open > 0,
+        fence != null && fence.isOutdated(),
         standing.lastError());
   }
 }

@@ -33,6 +33,7 @@ public final class NodeShare {
   record Grant(int calls, long fromNanos) {}
 
   private final Destination destination;
+  private final Breaker breaker;
   private int groups;
   private int draining;
   private boolean started;
@@ -47,6 +48,11 @@ public final class NodeShare {
 
   public NodeShare(Destination destination) {
     this.destination = destination;
+    this.breaker = new Breaker(destination.kind());
+  }
+
+  Breaker breaker() {
+    return breaker;
   }
 
   public Destination destination() {

@@ -22,7 +22,18 @@ public final class OpenEffect {
     /** It has an answer, which its handler is about to get. */
     HANDLING,
     /** Unknown. May be shelved. */
-    PARKED
+    PARKED,
+    CLOSED
+  }
+
+  /** What the attempts so far leave open. It only rises, since no later reply takes it back. */
+  enum Doubt {
+    /** Every attempt certainly did nothing. */
+    NONE,
+    /** Every attempt was turned away with a 4xx status, but not all of those were proof. */
+    REJECTED,
+    /** Some attempt had a server's error, or no response at all. */
+    UNANSWERED
   }
 
   final Lane lane;
@@ -37,8 +48,10 @@ public final class OpenEffect {
   long dueNanos;
   String detail = "";
 
-  /** Whether some attempt may have reached a third party. No later reply takes that back. */
-  boolean inDoubt;
+  Doubt doubt = Doubt.NONE;
+
+  /** The group time of the first refusal that could not be believed, or the most a long holds. */
+  long firstRefusalMillis = Long.MAX_VALUE;
 
   OpenEffect(Lane lane, long sequence, EffectRow row, long op) {
     this.lane = lane;
@@ -49,6 +62,14 @@ public final class OpenEffect {
 
   public EffectRow row() {
     return row;
+  }
+
+  boolean isInDoubt() {
+    return doubt != Doubt.NONE;
+  }
+
+  void addDoubt(Doubt more) {
+    doubt = more.compareTo(doubt) > 0 ? more : doubt;
   }
 
   boolean isAnswered() {

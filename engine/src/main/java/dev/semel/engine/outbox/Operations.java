@@ -1,11 +1,7 @@
 package dev.semel.engine.outbox;
 
-import dev.semel.engine.log.DestinationRecord;
-import dev.semel.engine.log.EffectRow;
-import dev.semel.engine.log.Origin;
-import dev.semel.engine.log.Progress;
+import dev.semel.engine.outbox.OpenEffect.Doubt;
 import dev.semel.engine.outbox.OpenEffect.Stage;
-import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
@@ -18,7 +14,6 @@ import dev.semel.engine.view.Refusals;
 import dev.semel.engine.view.ViewContext;
 import dev.semel.engine.view.Waiter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,17 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves operators. Their changes go through the log, and their reads are confirmed like any other.
+ * A change that could repeat or lose an action applies only to the state that the operator names.
  */
 public final class Operations {
   private static final int LONGEST_LIST = 10_000;
-  private static final Comparator<EffectReport> BY_ID =
-      Comparator.<EffectReport>comparingInt(effect -> effect.id().destination())
-          .thenComparingLong(effect -> effect.id().sequence());
 
   private final ViewContext view;
   private final DecisionLog log;
-  private final GroupClock clock;
   private final Outbox outbox;
+  private final EffectReports reports;
 
   /** Those who wait for the store. */
   private final List<Consumer<Reply>> reading = new ArrayList<>();
@@ -45,17 +38,17 @@ public final class Operations {
   public Operations(ViewContext view, DecisionLog log, GroupClock clock, Outbox outbox) {
     this.view = view;
     this.log = log;
-    this.clock = clock;
     this.outbox = outbox;
+    this.reports = new EffectReports(clock);
   }
 
   public void serve(Request.Operation operation, Consumer<Reply> then) {
     switch (operation) {
       case Request.ListEffects list -> list(list, then);
       case Request.ShowEffect show -> show(show.id(), then);
-      case Request.RetryEffect retry -> fetch(retry.id(), () -> retry(retry.id(), then), then);
-      case Request.ResolveEffect resolve -> fetch(resolve.id(), () -> resolve(resolve, then), then);
+      case Request.EffectChange change -> fetchAndChange(change, then);
       case Request.SetPaused pause -> setPaused(pause, then);
+      case Request.ClearAlarm clear -> clearAlarm(clear, then);
     }
   }
 
@@ -68,137 +61,191 @@ public final class Operations {
 
   private void list(Request.ListEffects request, Consumer<Reply> then) {
     String name = request.destination();
-    Lane named = name == null ? null : outbox.lane(name);
-    if (name != null && named == null) {
+    List<Lane> lanes = name == null ? outbox.lanes() : outbox.lanesNamed(name);
+    if (name != null && lanes.isEmpty()) {
       then.accept(noDestination(name));
     } else if (request.limit() < 1 || request.limit() > LONGEST_LIST) {
       then.accept(
           new Reply.Failure(Problem.MALFORMED, "the limit must be from 1 to " + LONGEST_LIST));
     } else {
       EffectId after = request.after() == null ? new EffectId(0, 0, 0, 0) : request.after();
-      Supplier<List<EffectReport>> search =
-          search(
-              named == null ? outbox.lanes() : List.of(named),
-              after,
-              request.stuckOnly(),
-              request.limit());
-      answerFromStore(search, this::effects, then);
+      answerFromStore(
+          reports.search(lanes, after, request.stuckOnly(), request.limit()), this::effects, then);
     }
   }
 
   private void show(EffectId id, Consumer<Reply> then) {
-    Lane lane = laneOf(id);
+    Lane lane = outbox.laneOf(id);
     EffectId before = new EffectId(id.cluster(), id.group(), id.destination(), id.sequence() - 1);
-    Supplier<List<EffectReport>> search =
-        search(lane == null ? List.of() : List.of(lane), before, false, 1);
     answerFromStore(
-        search,
+        reports.search(lane == null ? List.of() : List.of(lane), before, false, 1),
         found ->
             found.isEmpty() || !found.getFirst().id().equals(id) ? notOpen(id) : effects(found),
         then);
   }
 
-  /** Runs {@code act} with the effect in memory, if it is stuck. */
-  private void fetch(EffectId id, Runnable act, Consumer<Reply> then) {
-    Lane lane = laneOf(id);
+  private void fetchAndChange(Request.EffectChange change, Consumer<Reply> then) {
+    Lane lane = outbox.laneOf(change.id());
     if (lane == null) {
-      act.run();
+      log.await(Waiter.ofRead(notOpen(change.id()), then));
       return;
     }
     reading.add(then);
-    lane.stuck()
-        .fetch(
-            id.sequence(),
-            () -> {
-              if (reading.remove(then)) {
-                act.run();
-              }
-            });
+    lane.fetch(
+        change.id().sequence(),
+        () -> {
+          if (reading.remove(then)) {
+            change(lane, change, then);
+          }
+        });
   }
 
-  private void retry(EffectId id, Consumer<Reply> then) {
-    OpenEffect effect = inMemory(id);
-    if (effect == null) {
-      show(id, then);
-    } else {
-      effect.lane.retryNow(effect);
-      log.await(Waiter.ofWrite(effects(List.of(describe(effect))), then));
-    }
-  }
-
-  private void resolve(Request.ResolveEffect request, Consumer<Reply> then) {
-    OpenEffect effect = inMemory(request.id());
-    if (effect == null || effect.stage != Stage.PARKED) {
-      Reply refusal =
-          new Reply.Failure(
-              Problem.CONFLICT,
-              "only an unknown effect can be resolved, and " + request.id() + " is not one now");
-      show(request.id(), reply -> then.accept(reply instanceof Reply.Effects ? refusal : reply));
+  private void change(Lane lane, Request.EffectChange change, Consumer<Reply> then) {
+    long sequence = change.id().sequence();
+    OpenEffect effect = lane.backlog().get(sequence);
+    if (effect == null && lane.refusals().get(sequence) == null) {
+      log.await(Waiter.ofRead(notOpen(change.id()), then));
       return;
     }
-    effect.lane.resolve(effect, request.answer());
-    log.await(Waiter.ofWrite(effects(List.of(describe(effect))), then));
-  }
-
-  private void setPaused(Request.SetPaused request, Consumer<Reply> then) {
-    Lane lane = outbox.lane(request.destination());
-    if (lane == null) {
-      then.accept(noDestination(request.destination()));
+    EffectReport before =
+        effect == null
+            ? reports.describeRefusal(lane, sequence, State.REFUSED)
+            : reports.describe(effect);
+    String objection = objection(change, before, effect);
+    if (objection != null) {
+      String is = "the effect " + change.id() + " is " + before.state().label();
+      log.await(Waiter.ofRead(new Reply.Failure(Problem.CONFLICT, is + ": " + objection), then));
+      return;
+    }
+    EffectReport after;
+    if (effect == null) {
+      after = reports.describeRefusal(lane, sequence, State.CLOSED);
+      lane.refusals().discard(sequence);
     } else {
-      lane.setPaused(request.paused());
-      log.await(Waiter.ofWrite(effects(List.of()), then));
+      apply(change, effect);
+      after = reports.describe(effect).withMayHaveActed(before.mayHaveActed());
     }
+    String was =
+        before.state().label()
+            + (before.mayHaveActed() ? " and may have acted" : " and had not acted");
+    decided(
+        act(change) + " effect " + change.id() + " for " + lane.name() + ", which was " + was,
+        List.of(after),
+        then);
   }
 
-  /** Looks at memory now, and returns the task that adds what is only in the store. */
-  private Supplier<List<EffectReport>> search(
-      List<Lane> lanes, EffectId after, boolean stuckOnly, int limit) {
-    List<EffectReport> found = new ArrayList<>();
-    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
-    for (Lane lane : lanes) {
-      if (lane.number() < after.destination()) {
-        continue;
+  /** Why the change must not be made, or null. {@code effect} is null for a kept refusal. */
+  private static @Nullable String objection(
+      Request.EffectChange change, EffectReport seen, @Nullable OpenEffect effect) {
+    State state = seen.state();
+    boolean answered = state == State.OUTCOME_PENDING || state == State.REFUSED;
+    if (change instanceof Request.DiscardEffect discard) {
+      if (!answered) {
+        return "only a pending outcome or a refusal can be discarded; resolve it instead";
       }
-      long above = lane.number() == after.destination() ? after.sequence() : 0;
-      Backlog backlog = lane.backlog();
-      backlog
-          .inMemory()
-          .filter(effect -> effect.sequence > above && (!stuckOnly || isStuck(effect)))
-          .sorted(Comparator.comparingLong(effect -> effect.sequence))
-          .limit(limit)
-          .forEach(effect -> found.add(describe(effect)));
-      long[] shelved =
-          backlog.shelf().above(above, limit).filter(each -> backlog.get(each) == null).toArray();
-      reads.add(describing(lane, backlog.shelf().reader(shelved), State.BACKING_OFF, Shelf.WHY));
-      if (!stuckOnly) {
-        Supplier<Spill.Window> spilled = backlog.spill().reader(above, limit);
-        reads.add(describing(lane, () -> spilled.get().effects(), State.WAITING, whyWaiting(lane)));
-      }
+      return state != discard.expected()
+          ? "it was expected to be " + discard.expected().label()
+          : effect != null && effect.stage == Stage.HANDLING
+              ? "its handler is about to run; try again"
+              : null;
+    } else if (effect == null || (answered && !(change instanceof Request.RetryEffect))) {
+      return "it has its answer, and can only be discarded";
     }
-    return () -> {
-      reads.forEach(read -> found.addAll(read.get()));
-      return found.stream().sorted(BY_ID).limit(limit).toList();
+    return switch (change) {
+      case Request.RepeatEffect repeat ->
+          state == State.UNKNOWN
+              ? unseenCall(effect, repeat.repeats())
+              : "only an unknown effect can be repeated";
+      case Request.ResolveEffect resolve -> objectionToResolving(resolve, state, effect);
+      case Request.RetryEffect _, Request.DiscardEffect _ ->
+          state == State.UNKNOWN
+              ? "sending it again could repeat the action, so it must be resolved or repeated"
+              : null;
     };
   }
 
-  /** A background task that describes what another reads from the store. */
-  private Supplier<List<EffectReport>> describing(
-      Lane lane, Supplier<List<Spill.Stored>> read, State state, String why) {
-    Channel channel = lane.standing().channel();
-    long nowSeconds = clock.seconds();
-    return () ->
-        read.get().stream()
-            .map(
-                stored ->
-                    describe(
-                        channel.effectId(stored.sequence()),
-                        lane.name(),
-                        stored.row(),
-                        state,
-                        0,
-                        why,
-                        nowSeconds))
-            .toList();
+  private static @Nullable String objectionToResolving(
+      Request.ResolveEffect resolve, State state, OpenEffect effect) {
+    State expected = resolve.expected();
+    boolean givesUpRejected = !resolve.answer().succeeded() && effect.doubt != Doubt.UNANSWERED;
+    if (state == State.IN_FLIGHT) {
+      return "try again when its call has ended, and pause the destination if it never rests";
+    } else if (expected != null && expected != state) {
+      return "it was expected to be " + expected.label();
+    } else if (expected == null && state != State.UNKNOWN && !givesUpRejected) {
+      return "to resolve an effect that is still being tried, name the state that you expect";
+    }
+    return unseenCall(effect, resolve.repeats());
+  }
+
+  /** The operator has judged by the service's records, which a call that they missed outdates. */
+  private static @Nullable String unseenCall(OpenEffect effect, int repeats) {
+    if (effect.row.repeats() != repeats) {
+      return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
+    }
+    return effect.lane.mayHaveEarlierCall(effect)
+        ? "an earlier primary's call may still be under way; try again when the destination's timeout has passed"
+        : null;
+  }
+
+  private void apply(Request.EffectChange change, OpenEffect effect) {
+    Lane lane = effect.lane;
+    switch (change) {
+      case Request.RetryEffect _ -> lane.retryNow(effect);
+      case Request.RepeatEffect _ -> lane.repeat(effect);
+      case Request.ResolveEffect resolve when effect.row.intent().hasHandler() -> {
+        lane.withdraw(effect);
+        lane.resolve(effect, resolve.answer().bounded());
+      }
+      case Request.ResolveEffect _, Request.DiscardEffect _ -> {
+        lane.withdraw(effect);
+        outbox.close(effect);
+      }
+    }
+  }
+
+  private static String act(Request.EffectChange change) {
+    return switch (change) {
+      case Request.RetryEffect _ -> "retried";
+      case Request.RepeatEffect _ -> "repeated";
+      case Request.DiscardEffect _ -> "discarded";
+      case Request.ResolveEffect resolve ->
+          resolve.answer().succeeded() ? "resolved as succeeded" : "resolved as refused";
+    };
+  }
+
+  private void setPaused(Request.SetPaused request, Consumer<Reply> then) {
+    List<Lane> lanes = outbox.lanesNamed(request.destination());
+    if (lanes.isEmpty()) {
+      then.accept(noDestination(request.destination()));
+      return;
+    }
+    lanes.forEach(lane -> lane.setPaused(request.paused()));
+    decided((request.paused() ? "paused " : "resumed ") + request.destination(), List.of(), then);
+  }
+
+  private void clearAlarm(Request.ClearAlarm request, Consumer<Reply> then) {
+    Lane lane = outbox.lane(request.destination());
+    if (lane == null) {
+      then.accept(noDestination(request.destination()));
+      return;
+    }
+    String alarm = lane.standing().record().alarm();
+    if (alarm.isEmpty()) {
+      log.await(Waiter.ofRead(effects(List.of()), then));
+    } else if (request.alarm().isBlank() || !alarm.startsWith(request.alarm())) {
+      Reply other = new Reply.Failure(Problem.CONFLICT, "the alarm is another: " + alarm);
+      log.await(Waiter.ofRead(other, then));
+    } else {
+      lane.clearAlarm();
+      decided("cleared the alarm of " + lane.name() + ": " + alarm, List.of(), then);
+    }
+  }
+
+  /** Logs a decision before it commits, since it may commit after this node has stopped. */
+  private void decided(String what, List<EffectReport> effects, Consumer<Reply> then) {
+    view.ports().warn("an operator " + what, null);
+    log.await(Waiter.ofWrite(effects(effects), then));
   }
 
   private void answerFromStore(
@@ -214,84 +261,6 @@ public final class Operations {
                 log.await(Waiter.ofRead(toReply.apply(found), then));
               }
             });
-  }
-
-  private static boolean isStuck(OpenEffect effect) {
-    return effect.stage == Stage.PARKED || effect.isAnswered() || !effect.detail.isEmpty();
-  }
-
-  private EffectReport describe(OpenEffect effect) {
-    Lane lane = effect.lane;
-    State state =
-        switch (effect.stage) {
-          case IN_FLIGHT, MARKING, HANDLING -> State.IN_FLIGHT;
-          case BACKING_OFF -> State.BACKING_OFF;
-          case QUEUED, CHECKING, PARKED -> State.WAITING;
-        };
-    boolean closed = lane.backlog().get(effect.sequence) == null;
-    String detail =
-        effect.detail.isEmpty() && state == State.WAITING ? whyWaiting(lane) : effect.detail;
-    EffectRow row = closed ? effect.row.with(Progress.PLAIN) : effect.row;
-    return describe(
-        lane.effectId(effect.sequence),
-        lane.name(),
-        row,
-        closed ? State.CLOSED : state,
-        effect.attempts,
-        closed ? "" : detail,
-        clock.seconds());
-  }
-
-  private static EffectReport describe(
-      EffectId id,
-      String destination,
-      EffectRow row,
-      State unlessLogged,
-      int attempts,
-      String detail,
-      long nowSeconds) {
-    State state =
-        switch (row.progress()) {
-          case Progress.Unknown _ -> State.UNKNOWN;
-          case Progress.Answered _ -> State.OUTCOME_PENDING;
-          case Progress.Plain _, Progress.Marked _ -> unlessLogged;
-        };
-    return new EffectReport(
-        id,
-        destination,
-        row.subject().app(),
-        row.subject().key(),
-        row.intent().path(),
-        state,
-        Math.max(0, nowSeconds - Origin.seconds(row.origin())),
-        attempts,
-        row.progress() instanceof Progress.Unknown(String why) ? why : detail);
-  }
-
-  private static String whyWaiting(Lane lane) {
-    DestinationRecord record = lane.standing().record();
-    if (record.halted()) {
-      return "the destination is halted: " + record.alarm();
-    } else if (record.paused()) {
-      return "the destination is paused";
-    } else if (!lane.isFenced()) {
-      return "the destination has not confirmed the fence: " + lane.standing().lastError();
-    } else if (lane.standing().isUnreachable()) {
-      return "calls to the destination fail: " + lane.standing().lastError();
-    }
-    return "it waits its turn";
-  }
-
-  private @Nullable Lane laneOf(EffectId id) {
-    return outbox.lanes().stream()
-        .filter(lane -> lane.effectId(id.sequence()).equals(id))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private @Nullable OpenEffect inMemory(EffectId id) {
-    Lane lane = laneOf(id);
-    return lane == null ? null : lane.backlog().get(id.sequence());
   }
 
   private Reply effects(List<EffectReport> effects) {

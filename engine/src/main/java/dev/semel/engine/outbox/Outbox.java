@@ -6,6 +6,7 @@ import dev.semel.engine.log.DestinationFold;
 import dev.semel.engine.log.DestinationRecord;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.EffectId;
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.engine.view.DecisionLog;
 import dev.semel.engine.view.GroupClock;
@@ -17,17 +18,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's open effects, in a lane for each destination. */
 public final class Outbox {
-  /** Waiting longer for a fence that has failed would let one dead service stop every command. */
-  private static final long FENCE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** A service that is only slow to answer may still be taking the old view's calls. */
-  private static final long SLOW_FENCE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   /** Recovered outcomes go in slices, so that the loop's other work is not held up. */
   private static final int RECOVERED_PER_SLICE = 2048;
 
@@ -40,7 +34,7 @@ public final class Outbox {
   private final List<Lane> lanes = new ArrayList<>();
 
   private final Map<String, Lane> lanesByName = new HashMap<>();
-  private final long startNanos;
+
   private final Horizon horizon;
   private boolean opened;
   private boolean recoveredSinceTick;
@@ -50,11 +44,11 @@ public final class Outbox {
     this.view = view;
     this.log = log;
     this.clock = clock;
-    this.startNanos = view.ports().nanos();
+
     this.horizon = new Horizon(view, log, clock, tip, this::horizonLimitSeconds);
   }
 
-  /** Makes the lanes, and starts to fence. The declarations must not conflict with the log. */
+  /** Makes the lanes, and starts to fence. */
   public void start(
       Collection<NodeShare> declared, List<DestinationFold> logged, OutcomeTaker taker) {
     outcomes = taker;
@@ -69,7 +63,7 @@ public final class Outbox {
           number == 0
               ? new DestinationFold(DestinationRecord.of(destination))
               : logged.get(number - 1);
-      Lane lane = new Lane(context, share, number == 0 ? ++lastNumber : number, inherited);
+      Lane lane = new Lane(context, share, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record =
           inherited
               .record()
@@ -80,10 +74,22 @@ public final class Outbox {
       lanes.add(lane);
       lanesByName.put(lane.name(), lane);
     }
+    for (int number = 1; number <= logged.size(); number++) {
+      DestinationFold inherited = logged.get(number - 1);
+      if (inherited.sequences().open() > 0 && !hasLane(number)) {
+        NodeShare standIn = new NodeShare(Reconciliation.standIn(inherited.record()));
+        lanes.add(new Lane(context, standIn, number, inherited, true));
+      }
+    }
     lanes.sort(Comparator.comparingInt(Lane::number));
     tick();
   }
 
+  private boolean hasLane(int number) {
+    return lanes.stream().anyMatch(lane -> lane.number() == number);
+  }
+
+  /** The lane for new effects to a destination, or null if this node does not declare it. */
   public @Nullable Lane lane(String destination) {
     return lanesByName.get(destination);
   }
@@ -92,19 +98,26 @@ public final class Outbox {
     return lanes;
   }
 
+  /** A destination has a second lane if its kind was changed while effects were open. */
+  List<Lane> lanesNamed(String destination) {
+    return lanes.stream().filter(lane -> lane.name().equals(destination)).toList();
+  }
+
+  @Nullable Lane laneOf(EffectId id) {
+    return lanes.stream()
+        .filter(lane -> lane.effectId(id.sequence()).equals(id))
+        .findFirst()
+        .orElse(null);
+  }
+
   /**
-   * Whether the view may show. By then every receiver that can be reached rejects the old one, so
-   * nobody who has seen this view can find the old one accepted.
+   * Whether the view may show. By then every receiver is fenced or has let the old view's lease run
+   * out, so nobody who has seen this view can find the old one accepted.
    */
   public boolean isOpened() {
     if (!opened) {
-      long waited = view.ports().nanos() - startNanos;
-      opened =
-          waited >= SLOW_FENCE_WAIT_NANOS
-              || lanes.stream()
-                  .allMatch(
-                      lane ->
-                          lane.isFenced() || (lane.hasFenceFailed() && waited >= FENCE_WAIT_NANOS));
+      long nowNanos = view.ports().nanos();
+      opened = lanes.stream().allMatch(lane -> lane.letsViewOpen(nowNanos));
     }
     return opened;
   }
@@ -120,7 +133,11 @@ public final class Outbox {
    */
   public void close(OpenEffect effect) {
     horizon.onClosed(effect.row);
-    if (effect.lane.close(effect)) {
+    afterClosing(effect, effect.lane.close(effect));
+  }
+
+  private void afterClosing(OpenEffect effect, boolean lastOfOrigin) {
+    if (lastOfOrigin) {
       requireNonNull(outcomes).onQuiet(effect.row.origin());
     }
     log.sealIfFull();
@@ -201,8 +218,10 @@ public final class Outbox {
   private void onOutcome(OpenEffect effect, Answer answer) {
     if (effect.row.intent().hasHandler()) {
       requireNonNull(outcomes).take(effect, answer);
-    } else {
+    } else if (answer.succeeded()) {
       close(effect);
+    } else {
+      afterClosing(effect, effect.lane.keepRefusal(effect, answer.status()));
     }
   }
 }

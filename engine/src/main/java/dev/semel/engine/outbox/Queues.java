@@ -2,6 +2,7 @@ package dev.semel.engine.outbox;
 
 import dev.semel.engine.outbox.OpenEffect.Stage;
 import dev.semel.engine.view.DecisionLog;
+import dev.semel.vsr.Invariant;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +59,15 @@ final class Queues {
     return retries.size();
   }
 
-  /** The next committed effect, or null. It stays until {@link #remove}. */
-  @Nullable OpenEffect peek() {
+  /**
+   * The next committed effect, or null. It stays until {@link #remove()}.
+   *
+   * @param anyEffect if false, only an effect that is already in doubt will do
+   */
+  @Nullable OpenEffect peek(boolean anyEffect) {
     for (int i = 0; i < all.size(); i++, turn = (turn + 1) % all.size()) {
       OpenEffect head = all.get(turn).peek();
-      if (head != null && log.isCommitted(head.op)) {
+      if (head != null && log.isCommitted(head.op) && (anyEffect || head.isInDoubt())) {
         return head;
       }
     }
@@ -72,6 +77,13 @@ final class Queues {
   void remove() {
     all.get(turn).remove();
     turn = (turn + 1) % all.size();
+  }
+
+  /** Takes an effect out of its turn. */
+  void withdraw(OpenEffect effect) {
+    Invariant.check(
+        fresh.remove(effect) || old.remove(effect) || retries.remove(effect),
+        "a queued effect is in one of the queues");
   }
 
   /** The oldest new effect, if more than {@code keep} wait and a checkpoint has stored it. */

@@ -20,7 +20,7 @@ final class Spill {
   /** An effect as it was read. */
   record Stored(long sequence, EffectRow row) {}
 
-  /** Every spilled effect from where a read began, through a sequence. */
+  /** Every effect that was spilled when a read began, from its start through a sequence. */
   record Window(List<Stored> effects, long through) {}
 
   private final Rows rows;
@@ -52,6 +52,23 @@ final class Spill {
 
   List<Range> ranges() {
     return List.copyOf(ranges);
+  }
+
+  boolean mayHold(long sequence) {
+    return ranges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last());
+  }
+
+  /** This one sequence is in memory again, or closed. */
+  void remove(long sequence) {
+    for (int count = ranges.size(); count > 0; count--) {
+      Range range = ranges.removeFirst();
+      if (range.first() < sequence) {
+        ranges.add(new Range(range.first(), Math.min(range.last(), sequence - 1)));
+      }
+      if (range.last() > sequence) {
+        ranges.add(new Range(Math.max(range.first(), sequence + 1), range.last()));
+      }
+    }
   }
 
   boolean mayHoldOrigin(long origin) {

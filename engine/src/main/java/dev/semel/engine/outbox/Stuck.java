@@ -192,7 +192,7 @@ final class Stuck {
       OpenEffect effect = new OpenEffect(lane, stored.sequence(), stored.row(), 0);
       Progress progress = stored.row().progress();
       effect.stage = progress instanceof Progress.Unknown ? Stage.PARKED : Stage.BACKING_OFF;
-      effect.inDoubt = progress instanceof Progress.Marked;
+      effect.addDoubt(lane.doubtOfStored(stored));
       effect.attempts = STUBBORN_ATTEMPTS;
       effect.detail = Shelf.WHY;
       backlog.add(effect);

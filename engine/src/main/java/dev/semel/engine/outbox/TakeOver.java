@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 final class TakeOver {
   private static final int PAGE = 4096;
   private static final int QUESTIONS_IN_FLIGHT = 16;
+  private static final int PAGE_SHRINKS_BY = 8;
 
   /** Effects to ask about, in order of sequence. */
   private record Question(List<OpenEffect> effects, int repeats, long dueNanos) {}
@@ -34,6 +35,9 @@ final class TakeOver {
   private final ArrayDeque<Recovered> recovered = new ArrayDeque<>();
   private int inFlight;
   private int unasked;
+
+  /** A page of long outcomes can be too large to receive, so each failure shrinks the next page. */
+  private int pageLimit = PAGE;
 
   TakeOver(PrimaryPorts ports, DecisionLog log, Standing standing, Consumer<OpenEffect> untaken) {
     this.ports = ports;
@@ -70,19 +74,18 @@ final class TakeOver {
         long upTo = question.effects().getLast().sequence;
         ports
             .sender()
-            .taken(standing.channel(), after, upTo, PAGE, result -> onReply(question, result));
+            .taken(standing.channel(), after, upTo, pageLimit, result -> onReply(question, result));
       }
     }
   }
 
-  /** Hands over up to {@code limit} of the outcomes that were found, and returns how many. */
-  int drain(int limit, BiConsumer<OpenEffect, Answer> then) {
-    int count = Math.min(limit, recovered.size());
-    for (int i = 0; i < count; i++) {
-      Recovered next = recovered.remove();
+  /** Hands over one of the outcomes that were found, and returns false if there is none. */
+  boolean deliverNext(BiConsumer<OpenEffect, Answer> then) {
+    Recovered next = recovered.poll();
+    if (next != null) {
       then.accept(next.effect(), next.answer());
     }
-    return count;
+    return next != null;
   }
 
   private void onReply(Question question, Result.OfTaken result) {
@@ -93,11 +96,13 @@ final class TakeOver {
     switch (result) {
       case Result.Page page -> {
         standing.onReply();
+        pageLimit = Math.min(PAGE, 2 * pageLimit);
         sort(question, page);
         log.requestFlush();
       }
       case Result.Setback setback -> {
         standing.onSetback(setback);
+        pageLimit = Math.ceilDiv(pageLimit, PAGE_SHRINKS_BY);
         askLater(question.effects(), question);
       }
     }
@@ -121,12 +126,15 @@ final class TakeOver {
       }
       boolean isTaken = next < taken.size() && taken.get(next).sequence() == effect.sequence;
       Answer answer = isTaken ? taken.get(next).answer() : null;
-      if (!isTaken) {
+      if (effect.stage != Stage.CHECKING) {
+        unasked--; // An operator has given it up.
+      } else if (!isTaken) {
         unasked--;
         untaken.accept(effect);
       } else if (answer != null) {
         unasked--;
-        recovered.add(new Recovered(effect, answer));
+        effect.stage = Stage.HANDLING;
+        recovered.add(new Recovered(effect, answer.bounded()));
       } else {
         effect.detail = "in progress at the receiver";
         inProgress.add(effect);

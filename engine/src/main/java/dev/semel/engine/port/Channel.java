@@ -10,6 +10,11 @@ package dev.semel.engine.port;
  */
 public record Channel(
     Destination destination, long cluster, int group, int number, long view, String store) {
+  /** Where this group's calls go. */
+  public String address() {
+    return destination.addresses().get(group % destination.addresses().size());
+  }
+
   public EffectId effectId(long sequence) {
     return new EffectId(cluster, group, number, sequence);
   }

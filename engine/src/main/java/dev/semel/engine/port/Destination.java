@@ -1,6 +1,7 @@
 package dev.semel.engine.port;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
  * An outside service, as this node's configuration declares it. Each group gives the name a number
@@ -11,6 +12,10 @@ import java.time.Duration;
  * @param concurrency the most calls that one group has in flight
  * @param callsPerSecond the limit for the whole cluster, or {@link #UNLIMITED}
  * @param backlogQuota the open effects in one group at which it refuses commands that lead here
+ * @param timeout how long one attempt may wait for its response
+ * @param addresses where a third party's keys are valid; group g uses the one at g modulo their
+ *     number
+ * @param replies what a third party's responses mean
  */
 public record Destination(
     String name,
@@ -18,7 +23,10 @@ public record Destination(
     Duration keyLifetime,
     int concurrency,
     double callsPerSecond,
-    long backlogQuota) {
+    long backlogQuota,
+    Duration timeout,
+    List<String> addresses,
+    ReplyRules replies) {
   public static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   /** The help that the service gives against repeats. The order is part of the stored format. */
@@ -48,7 +56,18 @@ public record Destination(
           // Every call in flight when a primary dies ends as unknown.
           case AT_MOST_ONCE -> 8;
         };
-    return new Destination(name, kind, keyLifetime, concurrency, UNLIMITED, 1_000_000);
+    // Giving up early costs a fenced destination one repeat, but can leave another kind in doubt.
+    Duration timeout = Duration.ofSeconds(kind == Kind.FENCED ? 5 : 30);
+    return new Destination(
+        name,
+        kind,
+        keyLifetime,
+        concurrency,
+        UNLIMITED,
+        1_000_000,
+        timeout,
+        List.of(name),
+        ReplyRules.DEFAULT);
   }
 
   public static Destination fenced(String name) {
@@ -56,15 +75,57 @@ public record Destination(
   }
 
   public Destination withConcurrency(int calls) {
-    return new Destination(name, kind, keyLifetime, calls, callsPerSecond, backlogQuota);
+    return new Destination(
+        name, kind, keyLifetime, calls, callsPerSecond, backlogQuota, timeout, addresses, replies);
   }
 
   public Destination withCallsPerSecond(double limit) {
-    return new Destination(name, kind, keyLifetime, concurrency, limit, backlogQuota);
+    return new Destination(
+        name, kind, keyLifetime, concurrency, limit, backlogQuota, timeout, addresses, replies);
   }
 
   public Destination withBacklogQuota(long effects) {
-    return new Destination(name, kind, keyLifetime, concurrency, callsPerSecond, effects);
+    return new Destination(
+        name, kind, keyLifetime, concurrency, callsPerSecond, effects, timeout, addresses, replies);
+  }
+
+  public Destination withTimeout(Duration limit) {
+    return new Destination(
+        name,
+        kind,
+        keyLifetime,
+        concurrency,
+        callsPerSecond,
+        backlogQuota,
+        limit,
+        addresses,
+        replies);
+  }
+
+  public Destination withAddresses(List<String> others) {
+    return new Destination(
+        name,
+        kind,
+        keyLifetime,
+        concurrency,
+        callsPerSecond,
+        backlogQuota,
+        timeout,
+        others,
+        replies);
+  }
+
+  public Destination withReplies(ReplyRules rules) {
+    return new Destination(
+        name,
+        kind,
+        keyLifetime,
+        concurrency,
+        callsPerSecond,
+        backlogQuota,
+        timeout,
+        addresses,
+        rules);
   }
 
   private static void require(String name, boolean holds, String rule) {

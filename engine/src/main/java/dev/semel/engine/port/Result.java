@@ -1,6 +1,7 @@
 package dev.semel.engine.port;
 
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** How one attempt by the {@link Sender} ended. No text in a result may hold a secret. */
@@ -17,7 +18,7 @@ public sealed interface Result {
   /** The ways in which any call can end without what it asked for. */
   sealed interface Setback extends OfSend, OfFence, OfTaken {}
 
-  /** A final answer. From a fenced receiver, only a reply that echoed the effect's ID. */
+  /** A fenced receiver's final answer, in a reply that echoed the effect's ID. */
   record Accepted(Answer answer, boolean duplicate) implements OfSend {}
 
   /** The service has taken the effect and has no answer yet. */
@@ -26,11 +27,38 @@ public sealed interface Result {
   /** A fenced receiver was told earlier that this effect is closed. */
   record Closed() implements OfSend {}
 
-  /** A third party says that it does not know what happened, and a repeat would not tell. */
-  record Unknown(String why) implements OfSend {}
+  /** A fenced receiver took nothing, because this view's lease has run out. */
+  record LeaseExpired() implements OfSend {}
 
-  /** The receiver holds this view. {@code highestSequence} is the highest that it took, or 0. */
-  record Fenced(String store, long highestSequence) implements OfFence {}
+  /**
+   * What came back from a third party's address, which need not be that party's own word.
+   *
+   * @param headers gives a header's value by its lower-case name, or null
+   * @param body with any content encoding undone
+   * @param truncated whether the body is incomplete, or could not be decoded
+   * @param retryAfterMillis what the reply asks for, or 0
+   */
+  record Response(
+      int status,
+      Function<String, @Nullable String> headers,
+      byte[] body,
+      boolean truncated,
+      long retryAfterMillis)
+      implements OfSend {
+    @Override
+    public String toString() {
+      return "HTTP " + status; // Services echo credentials in their errors.
+    }
+  }
+
+  /**
+   * The receiver holds this view.
+   *
+   * @param highestSequence the highest that it has taken, or 0
+   * @param time its clock's reading; null if it knows neither leases nor the checks for a restore
+   */
+  record Fenced(String store, long highestSequence, @Nullable ReceiverTime time)
+      implements OfFence {}
 
   /**
    * One page of taken effects, in rising order.
@@ -45,8 +73,7 @@ public sealed interface Result {
   /**
    * No outcome; the call may be tried again as far as its destination's kind allows.
    *
-   * @param maybeTaken false only if this attempt certainly did nothing: no connection was made, or
-   *     the reply is one that means "try again"
+   * @param maybeTaken false only if this attempt certainly did nothing, as when it was never sent
    * @param retryAfterMillis what the service asked for, or 0
    */
   record Failed(String why, boolean maybeTaken, long retryAfterMillis) implements Setback {}
@@ -54,6 +81,6 @@ public sealed interface Result {
   /** The receiver knows a later view of this group. */
   record StaleView(long knownView) implements Setback {}
 
-  /** The receiver holds another body under this ID, or is another store than the channel names. */
+  /** The receiver's store does not belong with this log: it is another, or has been restored. */
   record Alarm(String why) implements Setback {}
 }

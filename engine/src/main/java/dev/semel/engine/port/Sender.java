@@ -2,6 +2,7 @@ package dev.semel.engine.port;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes calls to outside services, each a single attempt with a time limit. Every callback runs
@@ -9,10 +10,12 @@ import java.util.function.Consumer;
  */
 public interface Sender {
   /** Sends one effect, to a destination of any kind. */
-  void send(Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then);
+  void send(Channel channel, EffectCall call, Consumer<Result.OfSend> then);
 
-  /** Raises a fenced receiver's view for this group. */
-  void fence(Channel channel, Consumer<Result.OfFence> then);
+  /**
+   * Raises a fenced receiver's view for this group, and renews that view's lease if one is given.
+   */
+  void fence(Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then);
 
   /**
    * Asks a fenced receiver for the effects with {@code after < sequence <= upTo} that it has taken
@@ -20,6 +23,10 @@ public interface Sender {
    */
   void taken(Channel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then);
 
-  /** Tells a fenced receiver that these effects have committed acknowledgements. */
-  void closed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> then);
+  /**
+   * Tells a fenced receiver that these effects have committed acknowledgements. It has accepted
+   * each of them that is above {@code acceptedAbove}, unless it has been restored since.
+   */
+  void closed(
+      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then);
 }

@@ -1,11 +1,15 @@
 package dev.semel.engine.report;
 
 import dev.semel.engine.port.EffectId;
+import java.util.Locale;
 
 /**
- * An open effect or a pending outcome. It leaves out the body, which may be personal.
+ * An open effect, a pending outcome or a kept refusal. It leaves out the body, which may be
+ * personal.
  *
  * @param attempts those made in this view
+ * @param repeats how often an operator has had it sent again while it was unknown
+ * @param mayHaveActed false only if the service has certainly not done what it asks
  * @param detail the last error, or why it waits; may be empty
  */
 public record EffectReport(
@@ -17,7 +21,14 @@ public record EffectReport(
     State state,
     long ageSeconds,
     int attempts,
+    int repeats,
+    boolean mayHaveActed,
     String detail) {
+  public EffectReport withMayHaveActed(boolean may) {
+    return new EffectReport(
+        id, destination, app, key, path, state, ageSeconds, attempts, repeats, may, detail);
+  }
+
   /** Where an effect stands. */
   public enum State {
     WAITING,
@@ -27,7 +38,14 @@ public record EffectReport(
     UNKNOWN,
     /** It is closed, but its outcome handler has not yet run without failing. */
     OUTCOME_PENDING,
+    /** The service refused it, and it has no outcome handler. It is kept only to be seen. */
+    REFUSED,
     /** The operation that this report answers has closed it. */
-    CLOSED
+    CLOSED;
+
+    /** The name that operators read and type. */
+    public String label() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
   }
 }

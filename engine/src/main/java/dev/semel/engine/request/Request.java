@@ -1,7 +1,9 @@
 package dev.semel.engine.request;
 
+import dev.semel.engine.report.EffectReport.State;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.report.EffectReport;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,8 @@ public sealed interface Request {
    * Open effects and pending outcomes, in order of destination number and sequence.
    *
    * @param destination null for all
-   * @param stuckOnly only those that are unknown, have failed, or have a pending outcome
+   * @param stuckOnly only those that are unknown, have failed, were refused or have a pending
+   *     outcome
    * @param after the last ID of the page before, or null
    */
   record ListEffects(
@@ -38,13 +41,44 @@ public sealed interface Request {
   record ShowEffect(EffectId id) implements Operation {}
 
   /**
-   * Ends an effect's back-off, reruns its pending outcome, or lets an unknown one be sent again.
+   * An operation that changes one effect. It fails unless the effect is as the operator expects.
    */
-  record RetryEffect(EffectId id) implements Operation {}
+  sealed interface EffectChange extends Operation {
+    EffectId id();
+  }
 
-  /** Closes an unknown effect as if the service had given this answer. */
-  record ResolveEffect(EffectId id, Answer answer) implements Operation {}
+  /** Ends an effect's back-off, or reruns its pending outcome. This can repeat no action. */
+  record RetryEffect(EffectId id) implements EffectChange {}
 
-  /** Stops or restarts this group's calls to a destination. Resuming also clears an alarm. */
+  /**
+   * Sends an unknown effect again, at the risk that it happens twice.
+   *
+   * @param repeats how often the operator knows it to have been repeated before
+   */
+  record RepeatEffect(EffectId id, int repeats) implements EffectChange {}
+
+  /**
+   * Closes an open effect as if the service had given this answer.
+   *
+   * @param expected its state as the operator saw it; if null, it must be unknown, or else be
+   *     resolved as refused when every attempt was turned away
+   * @param repeats how often the operator knows it to have been repeated
+   */
+  record ResolveEffect(
+      EffectId id, Answer answer, EffectReport.@Nullable State expected, int repeats)
+      implements EffectChange {}
+
+  /** Drops a pending outcome without running its handler, or forgets a kept refusal. */
+  record DiscardEffect(EffectId id, EffectReport.State expected) implements EffectChange {}
+
+  /** Stops or restarts this group's calls to a destination. An alarm stays as it is. */
   record SetPaused(String destination, boolean paused) implements Operation {}
+
+  /**
+   * Takes a halted destination's receiver as it is now, at the risk that actions are lost or
+   * repeated. A destination that is not halted is left alone.
+   *
+   * @param alarm the alarm that the operator saw, or its beginning
+   */
+  record ClearAlarm(String destination, String alarm) implements Operation {}
 }

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import java.util.HashSet;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's calls to outside services: unrouted, lost, late or costly. */
 final class FaultySender implements Sender {
@@ -34,21 +37,20 @@ final class FaultySender implements Sender {
   }
 
   @Override
-  public void send(
-      Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
+  public void send(Channel channel, EffectCall effect, Consumer<Result.OfSend> then) {
     payFor(saboteur.faults().callCostMicros);
-    route(channel, then, () -> real.send(channel, sequence, path, body, then));
+    route(channel, then, () -> real.send(channel, effect, then));
   }
 
   @Override
-  public void fence(Channel channel, Consumer<Result.OfFence> then) {
+  public void fence(Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
     if (saboteur.faults().losesFences
         && lost.add(new Fence(channel.group(), channel.number(), channel.view()))) {
       saboteur.count(Toll.LOST_FENCES, 1);
       Result.Failed timedOut = new Result.Failed("no reply in time", true, 0);
       loop.schedule(() -> then.accept(timedOut), LOST_TIMEOUT_MILLIS, MILLISECONDS);
     } else {
-      route(channel, then, () -> real.fence(channel, then));
+      route(channel, then, () -> real.fence(channel, lease, then));
     }
   }
 
@@ -59,8 +61,9 @@ final class FaultySender implements Sender {
   }
 
   @Override
-  public void closed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> then) {
-    route(channel, then, () -> real.closed(channel, ranges, then));
+  public void closed(
+      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
+    route(channel, then, () -> real.closed(channel, ranges, acceptedAbove, then));
   }
 
   private void route(Channel channel, Consumer<? super Result.Failed> then, Runnable call) {

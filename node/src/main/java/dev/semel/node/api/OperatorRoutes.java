@@ -40,7 +40,7 @@ final class OperatorRoutes {
         "POST",
         "/v1/effects/{id}/resolve",
         Access.OPERATOR,
-        onEffect((id, request) -> new Request.ResolveEffect(id, answer(request))));
+        onEffect((id, request) -> new Request.ResolveEffect(id, answer(request), null, 0)));
   }
 
   private void list(RouteRequest request, Responder responder) {

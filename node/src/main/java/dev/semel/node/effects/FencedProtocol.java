@@ -71,7 +71,7 @@ final class FencedProtocol {
       if (store == null || !STORE_IDENTITY.matcher(store).matches()) {
         throw new IOException("a bad store identity");
       }
-      return new Result.Fenced(store, number(reply.path("highest"), 0, Long.MAX_VALUE));
+      return new Result.Fenced(store, number(reply.path("highest"), 0, Long.MAX_VALUE), null);
     } catch (IOException e) {
       return malformed("fence or closed");
     }

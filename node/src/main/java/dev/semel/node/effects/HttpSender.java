@@ -1,7 +1,9 @@
 package dev.semel.node.effects;
 
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.http.HttpClient;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's sender. It has connections of its own to each destination, so a call never
@@ -29,13 +32,12 @@ final class HttpSender implements Sender {
   }
 
   @Override
-  public void send(
-      Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
-    line(channel).send(sequence, path, body, then);
+  public void send(Channel channel, EffectCall effect, Consumer<Result.OfSend> then) {
+    line(channel).send(effect, then);
   }
 
   @Override
-  public void fence(Channel channel, Consumer<Result.OfFence> then) {
+  public void fence(Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
     line(channel).fence(then);
   }
 
@@ -46,7 +48,8 @@ final class HttpSender implements Sender {
   }
 
   @Override
-  public void closed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> then) {
+  public void closed(
+      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
     line(channel).closed(ranges, then);
   }
 

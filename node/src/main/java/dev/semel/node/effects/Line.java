@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.Result;
@@ -53,15 +54,17 @@ final class Line {
     store = new AsciiString(channel.store());
   }
 
-  void send(long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
+  void send(EffectCall call, Consumer<Result.OfSend> then) {
+    long sequence = call.sequence();
     String id = idPrefix + sequence;
     Headers headers = headers(settings.contentType).add(FencedProtocol.EFFECT, id);
     if (settings.fenced()) {
       headers.add(FencedProtocol.VIEW, view).add(FencedProtocol.STORE, store);
-    } else if (settings.keyHeader != null) {
-      headers.add(settings.keyHeader, id);
+    } else if (settings.keyHeader != null && call instanceof EffectCall.ThirdParty keyed) {
+      headers.add(settings.keyHeader, keyed.idempotencyKey());
     }
-    HttpRequest request = new HttpRequest(settings.method, target(path), headers, body);
+    HttpRequest request =
+        new HttpRequest(settings.method, target(call.path()), headers, call.body());
     effectClient.send(request, settings.timeoutMillis, new Attempt(sequence, then));
   }
 
@@ -126,7 +129,12 @@ final class Line {
       then.accept(
           settings.fenced()
               ? FencedProtocol.effectReply(response, idPrefix + sequence)
-              : settings.replies.classify(response));
+              : new Result.Response(
+                  response.status(),
+                  response.headers()::get,
+                  response.body(),
+                  false,
+                  Setbacks.of(response, true).retryAfterMillis()));
     }
 
     @Override

@@ -55,7 +55,7 @@ final class ReplyClasses {
       case REFUSED -> accepted(false, response);
       case RETRY -> Setbacks.of(response, false);
       case DOUBT -> Setbacks.of(response, true);
-      case UNKNOWN -> new Result.Unknown("HTTP " + status);
+      case UNKNOWN -> Setbacks.of(response, true);
     };
   }
 

@@ -27,8 +27,10 @@ class DestinationSettingsTest {
 
     assertThat(destinations.declared())
         .containsExactly(
-            new Destination(
-                "service", Destination.Kind.IDEMPOTENCY_KEY, Duration.ofHours(1), 3, 25, 900));
+            Destination.of("service", Destination.Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+                .withConcurrency(3)
+                .withCallsPerSecond(25)
+                .withBacklogQuota(900));
   }
 
   @ParameterizedTest

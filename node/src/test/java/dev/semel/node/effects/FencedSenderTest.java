@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
@@ -83,7 +84,7 @@ class FencedSenderTest {
   void aFenceShutsOutTheOldView() {
     rig.send(channel, 1, "/charge", "{}");
 
-    assertThat(fence(rig.channel(7, 4, ""))).isEqualTo(new Result.Fenced(service.store(), 1));
+    assertThat(fence(rig.channel(7, 4, ""))).isEqualTo(new Result.Fenced(service.store(), 1, null));
 
     assertThat(rig.send(channel, 2, "/charge", "{}")).isEqualTo(new Result.StaleView(4));
     assertThat(fence(channel)).isEqualTo(new Result.StaleView(4));
@@ -106,12 +107,15 @@ class FencedSenderTest {
         rig.call(
             (sender, then) -> {
               for (int sequence = 1; sequence <= MORE_THAN_THE_CONNECTIONS; sequence++) {
-                sender.send(old, sequence, "/unanswered", new byte[0], _ -> {});
+                sender.send(
+                    old,
+                    new EffectCall.Fenced(sequence, "/unanswered", new byte[0], null, 0),
+                    _ -> {});
               }
-              sender.fence(rig.channel(7, 4, ""), then);
+              sender.fence(rig.channel(7, null, 4, ""), then);
             });
 
-    assertThat(reply).isEqualTo(new Result.Fenced(service.store(), 0));
+    assertThat(reply).isEqualTo(new Result.Fenced(service.store(), 0, null));
   }
 
   @Test
@@ -138,9 +142,9 @@ class FencedSenderTest {
     rig.send(channel, 1, "/charge", "{}");
 
     Result.OfFence reply =
-        rig.call((it, then) -> it.closed(channel, List.of(new Range(1, 1)), then));
+        rig.call((it, then) -> it.closed(channel, List.of(new Range(1, 1)), 0, then));
 
-    assertThat(reply).isEqualTo(new Result.Fenced(service.store(), 1));
+    assertThat(reply).isEqualTo(new Result.Fenced(service.store(), 1, null));
     assertThat(rig.send(channel, 1, "/charge", "{}")).isEqualTo(new Result.Closed());
   }
 
@@ -214,7 +218,7 @@ class FencedSenderTest {
   }
 
   private Result.OfFence fence(Channel from) {
-    return rig.call((sender, then) -> sender.fence(from, then));
+    return rig.call((sender, then) -> sender.fence(from, null, then));
   }
 
   private Result.OfTaken taken(long after, long upTo, int limit) {

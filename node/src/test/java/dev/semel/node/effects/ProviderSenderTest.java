@@ -168,7 +168,7 @@ class ProviderSenderTest {
     return switch (result) {
       case Result.Accepted accepted -> accepted.answer().succeeded() ? "done" : "refused";
       case Result.Failed failed -> failed.maybeTaken() ? "in doubt" : "did nothing";
-      case Result.Unknown _ -> "unknown";
+      case Result.Response _ -> "unknown";
       default -> result.toString();
     };
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.http.HttpHandler;
@@ -92,7 +93,17 @@ final class Rig implements AutoCloseable {
   }
 
   Result.OfSend send(Channel channel, long sequence, String path, String body) {
-    return call((it, then) -> it.send(channel, sequence, path, body.getBytes(UTF_8), then));
+    return call(
+        (it, then) ->
+            it.send(
+                channel,
+                new EffectCall.ThirdParty(
+                    sequence,
+                    path,
+                    body.getBytes(UTF_8),
+                    channel.effectId(sequence).toString(),
+                    () -> false),
+                then));
   }
 
   Result.OfSend send(String path) {

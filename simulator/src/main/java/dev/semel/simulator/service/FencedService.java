@@ -141,7 +141,7 @@ final class FencedService implements Service {
           counted(Rare.DUPLICATE_CALL, new Result.Accepted(Service.answer(outcome.status()), true));
       case Answer.StaleView(long fence) ->
           counted(Rare.STALE_VIEW_REJECTED, new Result.StaleView(fence));
-      case Answer.Position(String store, long highest) -> new Result.Fenced(store, highest);
+      case Answer.Position(String store, long highest) -> new Result.Fenced(store, highest, null);
       case Answer.Page(List<Answer.Page.Item> items, long through) ->
           new Result.Page(
               items.stream().map(FencedService::taken).toList(),

@@ -2,6 +2,7 @@ package dev.semel.simulator.service;
 
 import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.simulator.history.EffectCall;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The outside services, and the unreliable way from the nodes to them. */
 public final class Services {
@@ -118,7 +120,9 @@ public final class Services {
 
     @Override
     public void send(
-        Channel channel, long sequence, String path, byte[] body, Consumer<Result.OfSend> then) {
+        Channel channel, dev.semel.engine.port.EffectCall effect, Consumer<Result.OfSend> then) {
+      long sequence = effect.sequence();
+      byte[] body = effect.body();
       Provider provider = providerOf(channel);
       int intent = marks.intents().named(body).number();
       EffectCall call =
@@ -135,7 +139,8 @@ public final class Services {
     }
 
     @Override
-    public void fence(Channel channel, Consumer<Result.OfFence> then) {
+    public void fence(
+        Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
       boolean lost = befalls(providerOf(channel), Mishap.LOST_FENCE);
       call(
           providerOf(channel),
@@ -159,7 +164,8 @@ public final class Services {
     }
 
     @Override
-    public void closed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> then) {
+    public void closed(
+        Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
       List<Range> sent = List.copyOf(ranges);
       call(
           providerOf(channel),

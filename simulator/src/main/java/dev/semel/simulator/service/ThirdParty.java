@@ -39,8 +39,8 @@ final class ThirdParty implements Service {
       history.record(new Event.Acted(call, status));
       Result.OfSend result =
           world.dice().chance(0.02)
-              ? new Result.Unknown("500")
-              : new Result.Accepted(Service.answer(status), false);
+              ? new Result.Response(500, _ -> null, new byte[0], false, 0)
+              : new Result.Response(status, _ -> null, new byte[0], false, 0);
       long untilNanos = world.now() + channel.destination().keyLifetime().toNanos();
       memories.put(call.id(), new Memory(untilNanos, result));
       reply.accept(result);

@@ -83,7 +83,7 @@ public final class Operator {
       Answer answer = new Answer(false, RESOLVED_STATUS, new byte[0]);
       front.send(
           group,
-          new Request.ResolveEffect(effect.id(), answer),
+          new Request.ResolveEffect(effect.id(), answer, null, 0),
           null,
           TRIES,
           _ -> world.reached(Rare.UNKNOWN_EFFECT_RESOLVED));

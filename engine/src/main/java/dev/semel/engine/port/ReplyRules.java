@@ -1,0 +1,157 @@
+package dev.semel.engine.port;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the responses from one third party's address mean. A wrong "refused" makes an application
+ * undo something that happened, and a wrong "retry" repeats it, so all that is unclear is in doubt.
+ *
+ * @param rules those that test a header or a field come before those that list only statuses
+ * @param replays the responses that repeat the verdict on an earlier call with the same key
+ */
+public record ReplyRules(List<Rule> rules, List<Match> replays) {
+  public static final ReplyRules DEFAULT =
+      new ReplyRules(List.of(), List.of(Match.header("idempotent-replayed", "true")));
+
+  private static final int PAYMENT_REQUIRED = 402;
+  private static final ObjectReader JSON =
+      new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  /** What a response says of the attempt that it answers. */
+  public enum Meaning {
+    DONE,
+    /** A final no. */
+    REFUSED,
+    /** The service has done an action with this identity before. */
+    DUPLICATE,
+    /** The service certainly did nothing, and may later. */
+    RETRY,
+    /** It may have acted, and a repeat under the same key would tell. */
+    DOUBT,
+    /** It may have acted, and a repeat would not tell. */
+    UNKNOWN
+  }
+
+  /** The responses that {@code match} picks out have this meaning. */
+  public record Rule(Match match, Meaning meaning) {}
+
+  /**
+   * Picks out responses by status, and by one header or one field of a JSON body.
+   *
+   * @param statuses empty for any
+   * @param header a lower-case name, or null
+   * @param field a JSON pointer, or null
+   * @param values the header or field must be one of these; if there are none, it need only exist
+   */
+  public record Match(
+      Set<Integer> statuses, @Nullable String header, @Nullable String field, Set<String> values) {
+    public static Match status(Integer... statuses) {
+      return new Match(Set.of(statuses), null, null, Set.of());
+    }
+
+    public static Match header(String name, String... values) {
+      return new Match(Set.of(), name, null, Set.of(values));
+    }
+
+    /** Whether it looks at more than the status, and so can tell the service from a gateway. */
+    boolean isSpecific() {
+      return header != null || field != null;
+    }
+
+    boolean covers(int status) {
+      return statuses.isEmpty() || statuses.contains(status);
+    }
+
+    boolean test(Result.Response response, JsonNode json) {
+      if (!covers(response.status())) {
+        return false;
+      } else if (header != null) {
+        String value = response.headers().apply(header);
+        return value != null
+            && (values.isEmpty() || values.stream().anyMatch(value.strip()::equalsIgnoreCase));
+      } else if (field != null) {
+        JsonNode value = json.at(field);
+        return !value.isMissingNode()
+            && (values.isEmpty() ? !value.isNull() : values.contains(value.asText()));
+      }
+      return true;
+    }
+  }
+
+  /**
+   * What one response was found to mean.
+   *
+   * @param fromService whether something in it shows that the service wrote it, and no gateway
+   * @param replay whether it repeats the verdict on an earlier call
+   */
+  public record Reading(Meaning meaning, boolean fromService, boolean replay) {}
+
+  public Reading read(Result.Response response) {
+    JsonNode json = parse(response);
+    boolean replay = replays.stream().anyMatch(match -> match.test(response, json));
+    Meaning specific = configured(true, response, json);
+    if (specific != null) {
+      return new Reading(specific, true, replay);
+    }
+    Meaning listed = configured(false, response, json);
+    Meaning meaning = listed == null ? byDefault(response.status(), json) : listed;
+    boolean isVerdict =
+        meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
+    if (isVerdict && (isWebPage(response) || (json.isMissingNode() && needsField(response)))) {
+      meaning = Meaning.DOUBT;
+    }
+    return new Reading(meaning, replay || response.status() == PAYMENT_REQUIRED, replay);
+  }
+
+  /** Null if no such rule matches. Rules that disagree leave a doubt. */
+  private @Nullable Meaning configured(boolean specific, Result.Response response, JsonNode json) {
+    return rules.stream()
+        .filter(rule -> rule.match().isSpecific() == specific && rule.match().test(response, json))
+        .map(Rule::meaning)
+        .reduce((one, other) -> one == other ? one : Meaning.DOUBT)
+        .orElse(null);
+  }
+
+  private boolean needsField(Result.Response response) {
+    return rules.stream()
+        .anyMatch(rule -> rule.match().field() != null && rule.match().covers(response.status()));
+  }
+
+  private static Meaning byDefault(int status, JsonNode json) {
+    return switch (status) {
+      case PAYMENT_REQUIRED -> Meaning.REFUSED;
+      // Gateways send these too, but as a page, as plain text or with no body.
+      case 400, 410, 422 -> json.isContainerNode() ? Meaning.REFUSED : Meaning.DOUBT;
+      // These turn a request away before it is applied. A firewall can send 403 afterwards.
+      case 401, 425, 429 -> Meaning.RETRY;
+      default -> status / 100 == 2 ? Meaning.DONE : Meaning.DOUBT;
+    };
+  }
+
+  /** Some services label every body as HTML, so the body must also begin like markup. */
+  private static boolean isWebPage(Result.Response response) {
+    String type = response.headers().apply("content-type");
+    return type != null
+        && type.toLowerCase(Locale.ROOT).contains("html")
+        && new String(response.body(), UTF_8).stripLeading().startsWith("<");
+  }
+
+  private static JsonNode parse(Result.Response response) {
+    try {
+      return JSON.readTree(response.body());
+    } catch (IOException notJson) {
+      return MissingNode.getInstance();
+    }
+  }
+}

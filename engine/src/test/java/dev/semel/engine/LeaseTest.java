@@ -1,0 +1,84 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.request.Reply;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The fence has no gap: a view opens only when no receiver can take an earlier view's effects. */
+class LeaseTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+
+  private long lastLeaseMillis() {
+    return ((EffectCall.Fenced) pay.sent.getLast()).lease().millis();
+  }
+
+  /** Starts a view, and returns the time at which it answers its first request. */
+  private long openNextView() {
+    group.newView(0);
+    CompletableFuture<Reply> reply = group.submit(TestGroup.get("sum"));
+    group.drain();
+    for (int ticks = 0; !reply.isDone() && ticks < 10_000; ticks++) {
+      assertThat(group.primary.report().opened()).isFalse();
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(reply).isDone();
+    return group.runningMillis();
+  }
+
+  @Test
+  void aViewOpensAtOnceWhenEveryReceiverIsFenced() {
+    group.newView().order("a");
+    assertThat(group.runningMillis()).isEqualTo(openNextView());
+  }
+
+  @Test
+  void aViewThatCannotFenceAReceiverOpensOnlyAfterItsLease() {
+    group.newView().order("a");
+    pay.down = true;
+    long leaseMillis = lastLeaseMillis();
+    assertThat(openNextView()).isBetween(leaseMillis + 100, leaseMillis + 300);
+    assertThat(group.report("pay").fencedView()).isEqualTo(-1);
+  }
+
+  @Test
+  void aReceiverThatHasLongBeenDownDelaysNoView() {
+    group.newView().order("a");
+    pay.down = true;
+    group.order("b");
+    group.runSeconds(3);
+    assertThat(group.runningMillis()).isEqualTo(openNextView());
+  }
+
+  @Test
+  void noLeaseIsGrantedUntilAMajorityHasConfirmedTheView() {
+    pay.instead = _ -> FakeServices.REFUSED;
+    group.newView().order("a");
+    group.backupsAnswer = false;
+    long deposedMillis = group.runningMillis();
+    group.runSeconds(10);
+    assertThat(pay.sent).hasSizeGreaterThan(1);
+    assertThat(lastLeaseMillis()).isLessThanOrEqualTo(deposedMillis + 1000);
+  }
+
+  @Test
+  void aLeaseGrowsUntilSlowRenewalsFitInItAndTheNextViewWaitsThatLong() {
+    group.newView().backupsAnswer = false;
+    group.order("a");
+    for (int round = 0; round < 6 && pay.actions.isEmpty(); round++) {
+      group.run(Duration.ofMillis(1500));
+      group.replicate(group.log.size());
+      group.drain();
+    }
+    assertThat(pay.actions).containsExactly("a");
+    pay.down = true;
+    long leaseMillis = lastLeaseMillis();
+    assertThat(leaseMillis).isGreaterThan(group.runningMillis() + 2000);
+    assertThat(openNextView()).isGreaterThan(leaseMillis);
+  }
+}

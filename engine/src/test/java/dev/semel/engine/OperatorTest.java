@@ -1,0 +1,181 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.CommandsTest.problem;
+import static dev.semel.engine.FakeServices.OK;
+import static dev.semel.engine.FakeServices.response;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Answer;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.report.EffectReport;
+import dev.semel.engine.report.EffectReport.State;
+import dev.semel.engine.request.Reply;
+import dev.semel.engine.request.Reply.Problem;
+import dev.semel.engine.request.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An operator can end any effect, and changes nothing that is not as they saw it. */
+class OperatorTest {
+  private static final EffectId CHARGE = EffectId.parse("000000c0ffee-0-1-1");
+  private static final Answer NO = new Answer(false, 400, new byte[0]);
+
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+  private final Service ship = group.services.get("ship");
+
+  private void start(Kind kind) {
+    Duration lifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
+    group.destinations = List.of(Destination.of("pay", kind, lifetime), Destination.fenced("ship"));
+    group.newView();
+  }
+
+  private List<EffectReport> ask(Request request) {
+    return ((Reply.Effects) group.ask(request)).effects();
+  }
+
+  private void assertConflict(Request request) {
+    assertThat(problem(group.ask(request))).isEqualTo(Problem.CONFLICT);
+  }
+
+  @Test
+  void neitherARetryNorASecondCopyOfARepeatSendsAnUnknownEffect() {
+    start(Kind.AT_MOST_ONCE);
+    pay.losesReply = _ -> true;
+    group.order("o");
+    assertConflict(new Request.RetryEffect(CHARGE));
+    assertThat(pay.calls).hasSize(1);
+
+    ask(new Request.RepeatEffect(CHARGE, 0));
+    group.checkpoint();
+    group.newView().runSeconds(40);
+    assertConflict(new Request.RepeatEffect(CHARGE, 0));
+    assertConflict(new Request.ResolveEffect(CHARGE, NO, null, 0));
+    assertThat(pay.calls).hasSize(2);
+    assertThat(group.warnings)
+        .filteredOn(line -> line.startsWith("an operator repeated"))
+        .hasSize(1);
+
+    ask(new Request.ResolveEffect(CHARGE, OK, null, 1));
+    assertThat(group.read("o")).isEqualTo("\"paid\"");
+  }
+
+  @Test
+  void anInheritedCallIsLeftAloneUntilItsDeadlineAndTimeoutHavePassed() {
+    start(Kind.AT_MOST_ONCE);
+    pay.withholdsAnswers = true;
+    group.order("o");
+    group.newView().runSeconds(32);
+    assertConflict(new Request.RepeatEffect(CHARGE, 0));
+    assertConflict(new Request.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
+    group.runSeconds(4);
+    assertThat(ask(new Request.ResolveEffect(CHARGE, NO, null, 0)))
+        .extracting(EffectReport::state)
+        .containsExactly(State.CLOSED);
+  }
+
+  @Test
+  void anEffectThatIsAlwaysTurnedAwayCanBeGivenUp() {
+    start(Kind.IDEMPOTENCY_KEY);
+    pay.instead = _ -> response(403, "{}");
+    group.order("o");
+    assertConflict(new Request.ResolveEffect(CHARGE, OK, null, 0));
+    assertThat(ask(new Request.ResolveEffect(CHARGE, NO, null, 0)).getFirst().mayHaveActed())
+        .isTrue();
+    assertThat(group.read("o")).isEqualTo("\"declined\"");
+  }
+
+  @Test
+  void anEffectWithALostAnswerIsGivenUpOnlyByNamingItsState() {
+    start(Kind.IDEMPOTENCY_KEY);
+    pay.losesReply = _ -> true;
+    group.order("o");
+    assertConflict(new Request.ResolveEffect(CHARGE, NO, null, 0));
+    assertConflict(new Request.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
+    ask(new Request.ResolveEffect(CHARGE, NO, State.BACKING_OFF, 0));
+    group.runSeconds(10);
+    assertThat(pay.calls).hasSize(1);
+  }
+
+  @Test
+  void effectsInQueuesAndInTheSpillCanBeGivenUpAndTheRestAreStillSent() {
+    group.limits = Limits.DEFAULT.withLittleMemory(3);
+    start(Kind.AT_MOST_ONCE);
+    group.ask(new Request.SetPaused("pay", true));
+    IntStream.rangeClosed(1, 20).forEach(i -> group.order("o" + i));
+    group.checkpoint();
+    for (int sequence = 2; sequence <= 20; sequence += 2) {
+      EffectId id = new EffectId(CHARGE.cluster(), 0, 1, sequence);
+      assertThat(ask(new Request.ResolveEffect(id, NO, null, 0)).getFirst().mayHaveActed())
+          .isFalse();
+    }
+    group.ask(new Request.SetPaused("pay", false));
+    group.runSeconds(5);
+    assertThat(pay.calls)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 10).mapToObj(i -> "o" + (2 * i + 1)).toList());
+    assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  void givingUpAnInheritedFencedEffectRaisesNoAlarm() {
+    start(Kind.FENCED);
+    pay.down = true;
+    group.order("o");
+    group.newView().runSeconds(2);
+    assertThat(
+            ask(new Request.ResolveEffect(CHARGE, NO, State.WAITING, 0)).getFirst().mayHaveActed())
+        .isTrue();
+    pay.down = false;
+    group.order("next");
+    group.runSeconds(5);
+    assertThat(group.report("pay").alarm()).isNull();
+    assertThat(pay.actions).containsExactly("next");
+  }
+
+  @Test
+  void aPendingOutcomeCanBeDiscardedButNotOverruled() {
+    group.shop.outcomeHandlerIsBroken = true;
+    start(Kind.FENCED);
+    group.order("o");
+    assertConflict(new Request.ResolveEffect(CHARGE, NO, State.OUTCOME_PENDING, 0));
+    assertConflict(new Request.DiscardEffect(CHARGE, State.REFUSED));
+    ask(new Request.DiscardEffect(CHARGE, State.OUTCOME_PENDING));
+    group.shop.outcomeHandlerIsBroken = false;
+    group.newView().runSeconds(5);
+    assertThat(group.primary.report().pendingOutcomes()).isZero();
+    assertThat(ship.calls).isEmpty();
+  }
+
+  @Test
+  void refusalsWithNoHandlerAreCountedLoggedAndKeptWithoutHoldingAnythingUp() {
+    group.destinations =
+        List.of(
+            Destination.fenced("pay"),
+            Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO).withBacklogQuota(100));
+    ship.instead = _ -> response(402, "{}");
+    group.newView();
+    IntStream.range(0, 21).forEach(_ -> group.ask(group.command("flood", "50")));
+    assertThat(((Reply.Done) group.ask(TestGroup.command("last", "flood", "1", 1000))).unsettled())
+        .isFalse();
+    assertThat(group.engine.counters().get(Event.UNHANDLED_REFUSAL)).isEqualTo(1051);
+    assertThat(group.warnings).singleElement().asString().contains("HTTP 402");
+
+    group.checkpoint();
+    group.newView();
+    List<EffectReport> kept = ask(new Request.ListEffects("ship", true, null, 2000));
+    assertThat(kept).hasSize(1024).allMatch(effect -> effect.state() == State.REFUSED);
+    assertThat(kept.getLast().id().sequence()).isEqualTo(1051);
+    assertThat(group.report("ship").open()).isZero();
+
+    ask(new Request.DiscardEffect(kept.getLast().id(), State.REFUSED));
+    assertThat(group.newView().report("ship").refused()).isEqualTo(1023);
+  }
+}
