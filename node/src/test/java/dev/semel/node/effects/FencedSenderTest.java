@@ -112,7 +112,7 @@ class FencedSenderTest {
                     new EffectCall.Fenced(sequence, "/unanswered", new byte[0], null, 0),
                     _ -> {});
               }
-              sender.fence(rig.channel(7, null, 4, ""), then);
+              sender.fence(rig.channel(7, 4, ""), null, then);
             });
 
     assertThat(reply).isEqualTo(new Result.Fenced(service.store(), 0, null));
