@@ -17,7 +17,7 @@ public final class Nonce {
   private Nonce() {}
 
   public static long draw(long wallMillis, RandomGenerator random) {
-    return wallMillis / 1000 << Integer.SIZE | random.nextLong(1, 1L << Integer.SIZE);
+    return (wallMillis / 1000) << Integer.SIZE | random.nextLong(1, 1L << Integer.SIZE);
   }
 
   /** No call for the effect was made before this wall time. */
