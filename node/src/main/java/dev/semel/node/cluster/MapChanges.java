@@ -68,6 +68,32 @@ public final class MapChanges {
     return staying.equals(map.nodes()) ? map : map.next(staying, map.placement());
   }
 
+  /** Says, for the log, which nodes differ between two maps and how. */
+  public static String describe(ClusterMap before, ClusterMap after) {
+    List<String> changes = new ArrayList<>();
+    for (NodeEntry node : after.nodes()) {
+      NodeEntry old = before.node(node.id()).orElse(null);
+      String where =
+          "at %s and %s%s"
+              .formatted(
+                  node.http(), node.peer(), node.zone().isEmpty() ? "" : " in zone " + node.zone());
+      if (old == null) {
+        changes.add("node " + node.id() + " is added " + where);
+        continue;
+      }
+      if (old.state() != node.state()) {
+        changes.add("node " + node.id() + " becomes " + node.state());
+      }
+      if (!old.in(node.state()).equals(node)) {
+        changes.add("node " + node.id() + " is now " + where);
+      }
+    }
+    before.nodes().stream()
+        .filter(node -> after.node(node.id()).isEmpty())
+        .forEach(node -> changes.add("node " + node.id() + " is forgotten"));
+    return changes.isEmpty() ? "no node changes" : String.join("; ", changes);
+  }
+
   private static ClusterMap placed(
       ClusterMap map, List<NodeEntry> nodes, List<List<Integer>> from) {
     if (nodes.equals(map.nodes())) {
