@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * connection. Other values are spelled out when they vary, which suits IDs.
  */
 public final class Headers {
-  private CharSequence[] fields = new CharSequence[12];
+  private CharSequence[] fields = new CharSequence[16];
   private int size;
 
   /** Makes a list from alternating names and values. */

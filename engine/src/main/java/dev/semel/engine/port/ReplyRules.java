@@ -65,11 +65,11 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
     }
 
     /** Whether it looks at more than the status, and so can tell the service from a gateway. */
-    boolean isSpecific() {
+    public boolean isSpecific() {
       return header != null || field != null;
     }
 
-    boolean covers(int status) {
+    public boolean covers(int status) {
       return statuses.isEmpty() || statuses.contains(status);
     }
 

@@ -2,6 +2,7 @@ package dev.semel.node.effects;
 
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.ReplyRules;
 import dev.semel.http.Tls;
 import dev.semel.node.settings.Table;
 import io.netty.util.AsciiString;
@@ -32,14 +33,13 @@ public final class DestinationSettings {
   final String method;
   final AsciiString contentType;
 
-  /** The header that carries the effect's ID as an idempotency key, for that kind alone. */
+  /** The header that carries the idempotency key, for that kind alone. */
   final @Nullable AsciiString keyHeader;
 
   /** Values as written, with their references to secrets. */
   final Map<AsciiString, String> headers;
 
   final long timeoutMillis;
-  final ReplyClasses replies;
   final Tls tls;
 
   /** Reads the table {@code destinations}. */
@@ -56,9 +56,10 @@ public final class DestinationSettings {
 
   /** A setting that does not apply to the kind is not read, so the table refuses it. */
   private DestinationSettings(String name, Table table) {
-    destination = declare(name, table);
+    Destination declared = declare(name, table);
+    boolean fenced = declared.kind() == Kind.FENCED;
     urls = urls(table);
-    String http = table.has("http") ? table.scalar("http") : fenced() ? "2" : "1.1";
+    String http = table.has("http") ? table.scalar("http") : fenced ? "2" : "1.1";
     if (!http.equals("2") && !http.equals("1.1")) {
       throw table.bad("http", "must be \"1.1\" or \"2\"");
     }
@@ -71,19 +72,21 @@ public final class DestinationSettings {
         table.has("content-type")
             ? table.parsed("content-type", HeaderText::value)
             : AsciiString.cached("application/json");
-    keyHeader = destination.kind() == Kind.IDEMPOTENCY_KEY ? keyHeader(table) : null;
+    keyHeader = declared.kind() == Kind.IDEMPOTENCY_KEY ? keyHeader(table) : null;
     headers = headers(table.table("headers"), keyHeader);
-    // Giving up early costs a fenced destination one repeat, but can leave another kind in doubt.
-    timeoutMillis = table.duration("timeout", Duration.ofSeconds(fenced() ? 5 : 30)).toMillis();
+    timeoutMillis = declared.timeout().toMillis();
     // A repeat may start a tenth before the key is forgotten. Half of that is left for clocks.
-    if (keyHeader != null && timeoutMillis > destination.keyLifetime().toMillis() / 20) {
+    if (keyHeader != null && timeoutMillis > declared.keyLifetime().toMillis() / 20) {
       throw table.bad(
           "timeout",
           "must be at most a twentieth of key-lifetime, or a repeat could arrive after its key is forgotten; it is "
               + timeoutMillis
               + "ms");
     }
-    replies = fenced() ? ReplyClasses.USUAL : ReplyClasses.read(table.table("replies"));
+    destination =
+        declared
+            .withAddresses(urls.stream().map(this::address).toList())
+            .withReplies(fenced ? ReplyRules.DEFAULT : ReplySettings.read(table.table("replies")));
     tls = tls(table, urls);
   }
 
@@ -113,6 +116,10 @@ public final class DestinationSettings {
     return null;
   }
 
+  private String address(URI url) {
+    return keyHeader == null ? KeyScope.of(url) : KeyScope.of(url, method, keyHeader, headers);
+  }
+
   private static Destination declare(String name, Table table) {
     Kind kind =
         switch (table.text("kind", "")) {
@@ -133,6 +140,7 @@ public final class DestinationSettings {
     Destination usual = Destination.of(name, kind, keyLifetime);
     int most = Integer.MAX_VALUE;
     return usual
+        .withTimeout(table.duration("timeout", usual.timeout()))
         .withConcurrency(table.number("concurrency", 1, most, usual.concurrency()))
         .withBacklogQuota(table.number("backlog-quota", 1, most, (int) usual.backlogQuota()))
         .withCallsPerSecond(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The sender's half of docs/fenced-protocol.md: what its requests say and its replies mean. */
@@ -23,11 +25,16 @@ final class FencedProtocol {
   static final AsciiString SOURCE = AsciiString.cached("semel-source");
   static final AsciiString STORE = AsciiString.cached("semel-store");
   static final AsciiString VIEW = AsciiString.cached("semel-view");
+  static final AsciiString LEASE = AsciiString.cached("semel-lease");
+  static final AsciiString ACKNOWLEDGED = AsciiString.cached("semel-acknowledged");
   static final String FENCE_PATH = "/semel/v1/fence";
   static final String TAKEN_PATH = "/semel/v1/taken";
   static final String CLOSED_PATH = "/semel/v1/closed";
 
   private static final AsciiString RESULT = AsciiString.cached("semel-result");
+  private static final AsciiString CLOCK = AsciiString.cached("semel-clock");
+  private static final Pattern TIME = Pattern.compile("([A-Za-z0-9_-]{1,32})\\.([0-9]{1,19})");
+  private static final long TIME_LIMIT_MILLIS = 1L << 62;
   private static final Pattern STORE_IDENTITY = Pattern.compile("[A-Za-z0-9_-]{1,64}");
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -38,8 +45,13 @@ final class FencedProtocol {
         .getBytes(US_ASCII);
   }
 
-  static byte[] closedRequest(List<Range> ranges) {
-    StringJoiner json = new StringJoiner(",", "{\"closed\":[", "]}");
+  static String lease(ReceiverTime until) {
+    return until.clock() + "." + until.millis();
+  }
+
+  static byte[] closedRequest(List<Range> ranges, long acceptedAbove) {
+    StringJoiner json =
+        new StringJoiner(",", "{\"closed\":[", "],\"acceptedAbove\":" + acceptedAbove + "}");
     for (Range range : ranges) {
       json.add("[" + range.first() + "," + range.last() + "]");
     }
@@ -53,6 +65,7 @@ final class FencedProtocol {
       case "duplicate" -> new Result.Accepted(answer(response.status(), response.body()), true);
       case "in-progress" -> new Result.InProgress();
       case "closed" -> new Result.Closed();
+      case "lease-expired" -> new Result.LeaseExpired();
       case "different-body" ->
           new Result.Alarm("the receiver holds another body for effect " + effectId);
       default -> setback(result, response);
@@ -71,7 +84,9 @@ final class FencedProtocol {
       if (store == null || !STORE_IDENTITY.matcher(store).matches()) {
         throw new IOException("a bad store identity");
       }
-      return new Result.Fenced(store, number(reply.path("highest"), 0, Long.MAX_VALUE), null);
+      long highest = number(reply.path("highest"), 0, Long.MAX_VALUE);
+      String clock = response.headers().get(CLOCK);
+      return new Result.Fenced(store, highest, clock == null ? null : time(clock));
     } catch (IOException e) {
       return malformed("fence or closed");
     }
@@ -87,6 +102,16 @@ final class FencedProtocol {
     } catch (IOException | IllegalArgumentException e) {
       return malformed("taken");
     }
+  }
+
+  /** A clock that cannot be read is an error, since to ignore it would switch the lease off. */
+  private static ReceiverTime time(String clock) throws IOException {
+    Matcher parts = TIME.matcher(clock);
+    long millis = parts.matches() ? Long.parseUnsignedLong(parts.group(2)) : -1;
+    if (millis < 0 || millis >= TIME_LIMIT_MILLIS) {
+      throw new IOException("a bad clock");
+    }
+    return new ReceiverTime(parts.group(1), millis);
   }
 
   private static Result.Page page(JsonNode reply, long after, long through) throws IOException {
@@ -115,7 +140,7 @@ final class FencedProtocol {
   }
 
   private static Answer answer(int status, byte[] body) {
-    return new Answer(status / 100 == 2, status, body);
+    return new Answer(status / 100 == 2, status, body).bounded();
   }
 
   private static long number(JsonNode node, long least, long most) throws IOException {
@@ -141,6 +166,10 @@ final class FencedProtocol {
     }
     if (result.equals("wrong-store")) {
       return new Result.Alarm("the receiver's store is not the one that this group first met");
+    }
+    if (result.equals("restored")) {
+      return new Result.Alarm(
+          "the receiver has lost effects that it accepted, as if it was restored from a backup");
     }
     if (response.status() / 100 == 2) {
       return new Result.Failed(

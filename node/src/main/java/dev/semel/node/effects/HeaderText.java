@@ -15,11 +15,18 @@ final class HeaderText {
 
   private HeaderText() {}
 
-  static AsciiString name(String text) {
+  /** The name of any header, in lower case. */
+  static String anyName(String text) {
     String name = text.toLowerCase(Locale.ROOT);
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException("no header can have that name");
     }
+    return name;
+  }
+
+  /** The name of a header that a request may be given. */
+  static AsciiString name(String text) {
+    String name = anyName(text);
     if (RESERVED.contains(name) || name.startsWith("semel-")) {
       throw new IllegalArgumentException("Semel sets that header itself");
     }

@@ -38,7 +38,7 @@ final class HttpSender implements Sender {
 
   @Override
   public void fence(Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
-    line(channel).fence(then);
+    line(channel).fence(lease, then);
   }
 
   @Override
@@ -50,7 +50,7 @@ final class HttpSender implements Sender {
   @Override
   public void closed(
       Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
-    line(channel).closed(ranges, then);
+    line(channel).closed(ranges, acceptedAbove, then);
   }
 
   void close() {

@@ -7,6 +7,7 @@ import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpClient;
@@ -18,6 +19,7 @@ import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one {@link Channel}'s calls, with everything that they share worked out once. */
 final class Line {
@@ -35,6 +37,10 @@ final class Line {
   private final AsciiString view;
   private final AsciiString store;
   private boolean triedToFence;
+  private @Nullable ReceiverTime lease;
+
+  /** Not an AsciiString, which would take a place in HTTP/2's table of headers for good. */
+  private String leaseText = "";
 
   Line(
       Channel channel,
@@ -58,8 +64,12 @@ final class Line {
     long sequence = call.sequence();
     String id = idPrefix + sequence;
     Headers headers = headers(settings.contentType).add(FencedProtocol.EFFECT, id);
-    if (settings.fenced()) {
+    if (call instanceof EffectCall.Fenced fenced) {
       headers.add(FencedProtocol.VIEW, view).add(FencedProtocol.STORE, store);
+      addLease(headers, fenced.lease());
+      if (fenced.acknowledged() > 0) {
+        headers.add(FencedProtocol.ACKNOWLEDGED, Long.toString(fenced.acknowledged()));
+      }
     } else if (settings.keyHeader != null && call instanceof EffectCall.ThirdParty keyed) {
       headers.add(settings.keyHeader, keyed.idempotencyKey());
     }
@@ -68,11 +78,13 @@ final class Line {
     effectClient.send(request, settings.timeoutMillis, new Attempt(sequence, then));
   }
 
-  void fence(Consumer<Result.OfFence> then) {
+  void fence(@Nullable ReceiverTime until, Consumer<Result.OfFence> then) {
     long timeoutMillis = triedToFence ? settings.timeoutMillis : FIRST_FENCE_TIMEOUT_MILLIS;
     triedToFence = true;
+    Headers headers = controlHeaders();
+    addLease(headers, until);
     controlClient.send(
-        HttpRequest.post(target(FencedProtocol.FENCE_PATH), controlHeaders(), new byte[0]),
+        HttpRequest.post(target(FencedProtocol.FENCE_PATH), headers, new byte[0]),
         timeoutMillis,
         new Control<>(reply -> FencedProtocol.fenceReply(reply, source), then, then::accept));
   }
@@ -85,10 +97,10 @@ final class Line {
             reply -> FencedProtocol.takenReply(reply, source, after, through), then, then::accept));
   }
 
-  void closed(List<Range> ranges, Consumer<Result.OfFence> then) {
+  void closed(List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
     control(
         FencedProtocol.CLOSED_PATH,
-        FencedProtocol.closedRequest(ranges),
+        FencedProtocol.closedRequest(ranges, acceptedAbove),
         new Control<>(reply -> FencedProtocol.fenceReply(reply, source), then, then::accept));
   }
 
@@ -96,6 +108,17 @@ final class Line {
     Headers headers = controlHeaders().add(FencedProtocol.STORE, store);
     controlClient.send(
         HttpRequest.post(target(path), headers, body), settings.timeoutMillis, handler);
+  }
+
+  private void addLease(Headers headers, @Nullable ReceiverTime until) {
+    if (until == null) {
+      return;
+    }
+    if (!until.equals(lease)) {
+      lease = until;
+      leaseText = FencedProtocol.lease(until);
+    }
+    headers.add(FencedProtocol.LEASE, leaseText);
   }
 
   private Headers controlHeaders() {

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One table of the cluster file. It remembers which settings were asked for, so that a misspelt one
@@ -19,6 +21,8 @@ import java.util.function.Predicate;
  * name.
  */
 public final class Table {
+  private static final String SCALAR = "text, a number, true or false";
+
   private final JsonNode settings;
   private final String prefix;
   private final Path folder;
@@ -56,8 +60,7 @@ public final class Table {
 
   /** Text, a number or a boolean, as text. A number keeps its decimal places. */
   public String scalar(String name) {
-    JsonNode value = value(name, JsonNode::isValueNode, "text, a number, true or false");
-    return value.isBigDecimal() ? value.decimalValue().toPlainString() : value.asText();
+    return asText(value(name, JsonNode::isValueNode, SCALAR));
   }
 
   /** Text, as read by a parser that throws {@link IllegalArgumentException} with its reason. */
@@ -120,6 +123,31 @@ public final class Table {
         .toList();
   }
 
+  /** One whole number or a list of at least one; empty if the setting is absent. */
+  public List<Integer> someNumbers(String name, int least, int most) {
+    String wanted = "a whole number from " + least + " to " + most;
+    return some(name, it -> isBetween(it, least, most), wanted).map(JsonNode::asInt).toList();
+  }
+
+  /** One {@link #scalar} or a list of at least one; empty if the setting is absent. */
+  public List<String> someScalars(String name) {
+    return some(name, JsonNode::isValueNode, SCALAR).map(Table::asText).toList();
+  }
+
+  /** A list of whole numbers and inline tables, empty if absent. Messages count from 1. */
+  public <T> List<T> numbersOrTables(
+      String name, int least, int most, IntFunction<T> ofNumber, Function<Table, T> ofTable) {
+    String wanted = "a list of whole numbers from " + least + " to " + most + " and inline tables";
+    List<T> all = new ArrayList<>();
+    for (JsonNode item : items(name, it -> it.isObject() || isBetween(it, least, most), wanted)) {
+      all.add(
+          item.isObject()
+              ? ofTable.apply(child(item, name + "[" + (all.size() + 1) + "]"))
+              : ofNumber.apply(item.asInt()));
+    }
+    return List.copyOf(all);
+  }
+
   /** A table within this one, empty if it is absent. */
   public Table table(String name) {
     JsonNode inner =
@@ -166,6 +194,20 @@ public final class Table {
     return value(name, it -> it.isArray() && it.valueStream().allMatch(fits), wanted)
         .valueStream()
         .toList();
+  }
+
+  private Stream<JsonNode> some(String name, Predicate<JsonNode> fits, String wanted) {
+    if (!has(name)) {
+      return Stream.empty();
+    }
+    Predicate<JsonNode> fitsAll =
+        it -> it.isArray() && !it.isEmpty() && it.valueStream().allMatch(fits);
+    JsonNode value = value(name, fits.or(fitsAll), wanted + ", or a list of at least one such");
+    return value.isArray() ? value.valueStream() : Stream.of(value);
+  }
+
+  private static String asText(JsonNode value) {
+    return value.isBigDecimal() ? value.decimalValue().toPlainString() : value.asText();
   }
 
   /** The value stays out of the message, since it may be a secret in the wrong place. */
