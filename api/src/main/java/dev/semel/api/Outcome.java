@@ -13,6 +13,14 @@ public interface Outcome {
   /** The answer's body, bound leniently as in {@link Records#get}. */
   <T> T body(Class<T> type);
 
+  /**
+   * Whether the body is not the whole answer: it was cut at 64 KiB, or its encoding could not be
+   * undone. It is then unlikely to bind, so read it as a {@code byte[]}.
+   */
+  default boolean truncated() {
+    return false;
+  }
+
   /** What was given to {@link Effect#then}. */
   String context();
 }

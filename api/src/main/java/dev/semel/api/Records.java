@@ -9,8 +9,10 @@ public interface Records {
 
   /**
    * Reads a record, seeing this handler's own writes. Stored fields that {@code type} lacks are
-   * ignored, so that old and new code can run side by side. {@code byte[].class} gives the stored
-   * bytes.
+   * ignored, so that old and new code can run side by side. {@code byte[].class} gives a copy of
+   * the stored bytes.
+   *
+   * @throws IllegalArgumentException if the name has half of a surrogate pair, as for a write
    */
   <T> Optional<T> get(String name, Class<T> type);
 }

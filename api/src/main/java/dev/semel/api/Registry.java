@@ -11,7 +11,8 @@ public interface Registry {
    *     {@code @Nullable}. A body that does not fit, or that the type's constructor rejects with an
    *     {@link IllegalArgumentException}, is answered with 400.
    * @param destinations all that the command can lead to, through outcome handlers too. A backlog
-   *     at one of these holds the command back; a backlog elsewhere does not.
+   *     at one of these holds the command back; a backlog elsewhere does not. The command itself
+   *     may call no other destination.
    */
   <I> void command(
       String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler);

@@ -21,7 +21,8 @@ public interface Transaction extends Records {
 
   /**
    * The command's body as it was submitted (UTF-8, less any byte-order mark), for keeping it
-   * without writing it out again. Empty in an outcome handler.
+   * without writing it out again. Empty in an outcome handler. It is this run's own copy, and the
+   * same array at each call.
    */
   byte[] rawInput();
 

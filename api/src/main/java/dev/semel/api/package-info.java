@@ -3,7 +3,8 @@
  *
  * <p>Values cross this interface as JSON: inputs, replies, records and effect bodies are Java
  * records (or strings, numbers, lists and maps) that Semel binds. Wherever a value is expected, a
- * {@code byte[]} passes through untouched and uncopied, so it must not be changed afterwards.
+ * {@code byte[]} passes through unbound. Semel copies it, so a handler may change or reuse any
+ * array that it gives or is given.
  *
  * <p>Depends on nothing.
  */

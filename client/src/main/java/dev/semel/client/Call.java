@@ -30,8 +30,9 @@ public record Call(
 
   /** Refuses text that would change on its way, since two keys could then become one. */
   public Call {
-    if (key.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-      throw new IllegalArgumentException("the key has half of a surrogate pair");
+    checkWellFormed("the key", key);
+    for (String parameter : parameters) {
+      checkWellFormed("a parameter", parameter);
     }
     if (idempotencyKey != null && !Keys.isIdempotencyKey(idempotencyKey)) {
       throw new IllegalArgumentException(Keys.IDEMPOTENCY_KEY_RULE);
@@ -71,5 +72,27 @@ public record Call(
 
   public boolean isCommand() {
     return idempotencyKey != null;
+  }
+
+  /**
+   * The call as it is now. It is sent later, and maybe again, while the caller reuses its arrays.
+   */
+  Call snapshot() {
+    return new Call(
+        app,
+        key,
+        name,
+        idempotencyKey,
+        body.clone(),
+        parameters.clone(),
+        settleWithin,
+        deadline,
+        node);
+  }
+
+  private static void checkWellFormed(String what, String text) {
+    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw new IllegalArgumentException(what + " has half of a surrogate pair");
+    }
   }
 }

@@ -2,12 +2,16 @@ package dev.semel.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /** The rules for keys, which clients and nodes share. */
 public final class Keys {
   public static final String IDEMPOTENCY_KEY_RULE =
       "an idempotency key is 1 to 255 printable ASCII characters with no space, such as a UUID";
+
+  /** A key may also be written as a quoted string. Its quotes and escapes then do not count. */
+  private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]|\\\\[\"\\\\]){1,255}\"");
 
   private Keys() {}
 
@@ -17,7 +21,7 @@ public final class Keys {
         return false;
       }
     }
-    return !text.isEmpty() && text.length() <= 255;
+    return !text.isEmpty() && (text.length() <= 255 || QUOTED.matcher(text).matches());
   }
 
   /**

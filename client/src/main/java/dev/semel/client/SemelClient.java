@@ -69,7 +69,7 @@ public final class SemelClient implements AutoCloseable {
     if (limit == null) {
       limit = call.settleWithin() == null ? deadline : deadline.plus(call.settleWithin());
     }
-    Job job = new Job(call, System.nanoTime() + limit.toNanos(), callback);
+    Job job = new Job(call.snapshot(), System.nanoTime() + limit.toNanos(), callback);
     for (LoopClient part : parts) {
       if (part.loop.inEventLoop()) {
         part.send(job);

@@ -31,5 +31,13 @@ class KeysTest {
     assertThatIllegalArgumentException().isThrownBy(() -> Call.command("a", "k", "c", "é", body));
     assertThatIllegalArgumentException().isThrownBy(() -> Call.command("a", "k", "c", "", body));
     assertThatIllegalArgumentException().isThrownBy(() -> Call.query("a", "\ud83d", "q"));
+    assertThatIllegalArgumentException().isThrownBy(() -> Call.query("a", "k", "q", "n", "\ud83d"));
+  }
+
+  @Test
+  void quotesAndEscapesDoNotCountTowardAnIdempotencyKeysLength() {
+    assertThat(Keys.isIdempotencyKey('"' + "\\\"".repeat(255) + '"')).isTrue();
+    assertThat(Keys.isIdempotencyKey('"' + "k".repeat(256) + '"')).isFalse();
+    assertThat(Keys.isIdempotencyKey("k".repeat(256))).isFalse();
   }
 }

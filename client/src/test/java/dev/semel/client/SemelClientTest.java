@@ -58,6 +58,19 @@ class SemelClientTest {
   }
 
   @Test
+  void sendsTheBodyAsItWasWhenTheCallerReusesItsArray() throws Exception {
+    node(0).silent = true;
+    Call call = command("111");
+    var answer = client.send(call);
+    node(0).calls.take();
+
+    call.body()[0] = '9';
+    cluster.primary = 1;
+
+    assertThat(new String(answer.join().body(), UTF_8)).isEqualTo("111");
+  }
+
+  @Test
   void followsAHandOverAndThenGoesStraightThere() {
     cluster.primary = 2;
 

@@ -2,37 +2,28 @@ package dev.semel.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.api.Outcome;
 import dev.semel.engine.app.Draft;
 import dev.semel.engine.app.Json;
+import dev.semel.engine.port.Answer;
 import java.time.Duration;
-import java.util.Set;
 
-/** An effect that was emitted. Answering it runs its outcome handler, and closes it. */
+/**
+ * An effect that was emitted. Answering it runs its outcome handler, and closes it. A body over 64
+ * KiB is cut, as on a node.
+ */
 public final class Call {
-  private record Given(boolean succeeded, int status, byte[] bytes, String context)
-      implements Outcome {
-    @Override
-    public <T> T body(Class<T> type) {
-      return Json.read(bytes, type);
-    }
-  }
-
   final Draft.Emitted effect;
 
-  /** What the command that led to it declared, and when it ran. */
-  final Set<String> allowedDestinations;
-
+  /** When the command that led to it ran. */
   final Duration origin;
 
   private final Sandbox sandbox;
   private final String key;
 
-  Call(Sandbox sandbox, String key, Draft.Emitted effect, Set<String> allowed, Duration origin) {
+  Call(Sandbox sandbox, String key, Draft.Emitted effect, Duration origin) {
     this.sandbox = sandbox;
     this.key = key;
     this.effect = effect;
-    this.allowedDestinations = allowed;
     this.origin = origin;
   }
 
@@ -64,7 +55,12 @@ public final class Call {
   }
 
   public void succeed(int status, Object body) {
-    sandbox.answer(this, new Given(true, status, Sandbox.toJson(body), effect.intent().context()));
+    answer(true, status, body, false);
+  }
+
+  /** Succeeds with a body that was cut short or could not be decoded. */
+  public void succeedTruncated(int status, Object body) {
+    answer(true, status, body, true);
   }
 
   /** Answers with a final no, such as 402, and an empty object. */
@@ -73,7 +69,16 @@ public final class Call {
   }
 
   public void refuse(int status, Object body) {
-    sandbox.answer(this, new Given(false, status, Sandbox.toJson(body), effect.intent().context()));
+    answer(false, status, body, false);
+  }
+
+  /** Refuses with a body that was cut short or could not be decoded. */
+  public void refuseTruncated(int status, Object body) {
+    answer(false, status, body, true);
+  }
+
+  private void answer(boolean succeeded, int status, Object body, boolean truncated) {
+    sandbox.answer(this, new Answer(succeeded, status, Sandbox.toJson(body), truncated).bounded());
   }
 
   @Override

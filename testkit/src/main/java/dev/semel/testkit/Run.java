@@ -3,6 +3,7 @@ package dev.semel.testkit;
 import dev.semel.engine.app.Draft;
 import dev.semel.engine.log.Subject;
 import dev.semel.engine.port.Limits;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,18 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class Run extends Draft<Store.Name> {
   private final Store store;
   private final Set<String> destinations;
-  private final Set<String> allowedDestinations;
 
   Run(
       Store store,
       Set<String> destinations,
       Subject subject,
       byte[] input,
-      Set<String> allowedDestinations) {
+      @Nullable List<String> allowedDestinations) {
     super(Limits.DEFAULT, subject, input, allowedDestinations);
     this.store = store;
     this.destinations = destinations;
-    this.allowedDestinations = allowedDestinations;
   }
 
   @Override
@@ -37,10 +36,6 @@ final class Run extends Draft<Store.Name> {
   @Override
   protected boolean hasDestination(String name) {
     return destinations.contains(name);
-  }
-
-  Set<String> allowedDestinations() {
-    return allowedDestinations;
   }
 
   void commit() {

@@ -3,14 +3,16 @@ package dev.semel.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
-import dev.semel.api.Outcome;
 import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
 import dev.semel.engine.app.Draft;
+import dev.semel.engine.app.Handlers;
 import dev.semel.engine.app.Json;
 import dev.semel.engine.app.MalformedInput;
 import dev.semel.engine.log.Intent;
-import dev.semel.engine.log.Subject;
+import dev.semel.engine.port.Answer;
+import dev.semel.engine.port.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One application with its records in memory. Each effect waits as an open {@link Call} until the
@@ -30,8 +34,8 @@ import java.util.stream.Collectors;
 public final class Sandbox {
   private static final byte[] NOTHING = new byte[0];
 
-  private final String app;
-  private final Declarations declared;
+  private final Set<String> destinations;
+  private final Handlers handlers;
   private final Store store = new Store();
   private final List<Call> open = new ArrayList<>();
 
@@ -41,10 +45,9 @@ public final class Sandbox {
   }
 
   public Sandbox(Application application, Map<String, String> settings, String... destinations) {
-    app = application.name();
-    declared = new Declarations(Set.of(destinations));
+    this.destinations = Set.of(destinations);
     Settings given = new Settings(settings);
-    application.register(declared, given);
+    handlers = new Handlers(application, given, this.destinations);
     if (!given.unread().isEmpty()) {
       throw new IllegalArgumentException("the application has no settings " + given.unread());
     }
@@ -53,14 +56,15 @@ public final class Sandbox {
   /**
    * Runs a command.
    *
-   * @throws Refusal if the handler refuses, or with status 400 if the input does not fit
+   * @throws Refusal if the handler refuses, or with status 400 if the key or the input does not fit
    */
   public Reply command(String key, String name, Object input) {
-    Declarations.Command<?> command = declared.command(name);
-    byte[] body = Json.normalize(toJson(input));
-    Run run = start(key, body, command.destinations());
+    byte[] body = toJson(input);
+    check(key, body);
+    Handlers.Command<?> command = found(handlers.command(name), "command", name);
+    Run run = start(key, Json.normalize(body), command.destinations());
     try {
-      Reply reply = new Reply(run.decide(transaction -> command.run(transaction, body)));
+      Reply reply = new Reply(decide(run, command::run));
       commit(run, store.now());
       return reply;
     } catch (MalformedInput e) {
@@ -73,8 +77,9 @@ public final class Sandbox {
   }
 
   public Reply query(String key, String name, Map<String, String> parameters) {
-    Run run = start(key, NOTHING, Set.of());
-    return new Reply(run.decide(records -> declared.query(name).handle(records, parameters)));
+    check(key, NOTHING);
+    Run run = start(key, NOTHING, List.of());
+    return new Reply(decide(run, found(handlers.query(name, parameters), "query", name)));
   }
 
   /** The open calls, oldest first. */
@@ -123,18 +128,14 @@ public final class Sandbox {
     expire();
   }
 
-  void answer(Call call, Outcome outcome) {
+  void answer(Call call, Answer answer) {
     if (!open.contains(call)) {
       throw new IllegalStateException(call + " has been answered already");
     }
     Intent intent = call.effect.intent();
     if (intent.hasHandler()) {
-      Run run = start(call.key(), NOTHING, call.allowedDestinations);
-      run.decide(
-          transaction -> {
-            declared.outcome(intent.handler()).handle(transaction, outcome);
-            return NOTHING;
-          });
+      Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
+      decide(run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler()));
       commit(run, call.origin);
     }
     open.remove(call);
@@ -145,21 +146,37 @@ public final class Sandbox {
     return value instanceof String text ? text.getBytes(UTF_8) : Json.write(value);
   }
 
-  private Run start(String key, byte[] input, Set<String> allowedDestinations) {
-    return new Run(
-        store, declared.destinations(), Subject.of(app, key), input, allowedDestinations);
+  private static void check(String key, byte[] body) {
+    var failure = Handlers.check(key, body.length, Limits.DEFAULT);
+    if (failure != null) {
+      throw Refusal.invalid(failure.detail());
+    }
+  }
+
+  private <H> H found(@Nullable H handler, String kind, String name) {
+    if (handler == null) {
+      throw new IllegalArgumentException(handlers.lacks(kind, name));
+    }
+    return handler;
+  }
+
+  private Run start(String key, byte[] input, @Nullable List<String> allowedDestinations) {
+    return new Run(store, destinations, handlers.subject(key), input, allowedDestinations);
+  }
+
+  private static byte[] decide(Run run, Function<Transaction, Object> handler) {
+    try {
+      return run.decide(handler);
+    } catch (Refusal refusal) {
+      var _ = run.replyTo(refusal); // It throws if the refusal is too long for a node to keep.
+      throw refusal;
+    }
   }
 
   private void commit(Run run, Duration origin) {
-    for (Draft.Emitted effect : run.emitted()) {
-      if (effect.intent().hasHandler()) {
-        // A node would notice only when the outcome arrives, and leave it pending.
-        var _ = declared.outcome(effect.intent().handler());
-      }
-    }
     run.commit();
     for (Draft.Emitted effect : run.emitted()) {
-      open.add(new Call(this, run.key(), effect, run.allowedDestinations(), origin));
+      open.add(new Call(this, run.key(), effect, origin));
     }
   }
 

@@ -2,7 +2,7 @@
  * Runs an application's handlers in a plain unit test, with no cluster, threads or sockets. Start
  * at {@link dev.semel.testkit.Sandbox}.
  *
- * <p>Depends on the application API, and on the engine for its JSON binding and limits.
+ * <p>Depends on the application API, and on the engine for its registry, JSON binding and limits.
  */
 @NullMarked
 package dev.semel.testkit;

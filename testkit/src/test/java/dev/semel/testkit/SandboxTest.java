@@ -75,8 +75,6 @@ class SandboxTest {
         .isInstanceOf(Refusal.class);
     assertThatThrownBy(() -> semel.command("a", "write", "{\"text\":1}"))
         .isInstanceOf(Refusal.class);
-    assertThatThrownBy(() -> semel.command("a", "write", new Note("hi", "misspelt")))
-        .hasMessageContaining("no outcome handler is named misspelt");
     assertThatThrownBy(() -> semel.command("a", "write", new Note("x".repeat(300_000), "forward")))
         .hasMessageContaining("at most");
 
@@ -89,13 +87,36 @@ class SandboxTest {
     semel.command("a", "write", new Note("hi", "forward"));
     Call call = semel.call("bank", "/notes");
 
-    assertThatThrownBy(() -> call.succeed(200, new Answer("mail")))
-        .hasMessageContaining("does not declare the destination mail");
+    assertThatThrownBy(() -> call.succeed(200, new Answer("fax")))
+        .hasMessageContaining("no destination named fax");
     assertThat(read("a")).isEqualTo("hi");
 
     call.succeed(200, new Answer("bank"));
     assertThat(semel.calls()).hasToString("[bank /next]");
     assertThatThrownBy(call::succeed).hasMessageContaining("answered already");
+  }
+
+  @Test
+  void anOutcomeHandlerMayCallADestinationThatItsCommandDidNotDeclare() {
+    semel.command("a", "write", new Note("hi", "forward"));
+    semel.call("bank", "/notes").succeed(200, new Answer("mail"));
+    assertThat(semel.calls()).hasToString("[mail /next]");
+  }
+
+  @Test
+  void anOutcomeWithoutItsHandlerWaits() {
+    semel.command("a", "write", new Note("hi", "misspelt"));
+    assertThatThrownBy(() -> semel.call("bank", "/notes").succeed())
+        .hasMessage("notes has no outcome handler named misspelt");
+    assertThat(semel.calls()).hasToString("[bank /notes]");
+  }
+
+  @Test
+  void aRequestIsHeldToANodesLimits() {
+    assertThatThrownBy(() -> read("")).hasMessage("a key has 1 to 1024 characters");
+    assertThatThrownBy(() -> read("a\ud83d")).hasMessageContaining("surrogate");
+    assertThatThrownBy(() -> semel.command("a", "write", new Note("x".repeat(300_000), "ignore")))
+        .hasMessage("a command's body has at most 262144 bytes");
   }
 
   @Test
@@ -128,7 +149,9 @@ class SandboxTest {
     semel.command("a", "write", new Note("hi", "forward"));
     assertThatThrownBy(() -> semel.call("mail", "/")).hasMessageContaining("[bank /notes]");
     assertThatThrownBy(() -> semel.settle(call -> {})).hasMessageContaining("did not answer");
-    assertThatThrownBy(() -> new Sandbox(new Notes())).hasMessageContaining("needs [bank]");
+    assertThatThrownBy(
+            () -> new Sandbox(new Notes()).command("a", "write", new Note("hi", "ignore")))
+        .hasMessageContaining("no destination named bank");
     assertThatThrownBy(() -> new Sandbox(new Notes(), Map.of("colour", "red"), "bank"))
         .hasMessageContaining("colour");
   }

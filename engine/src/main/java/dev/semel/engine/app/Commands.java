@@ -17,8 +17,10 @@ import dev.semel.engine.view.Waiter;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each command once: its receipt commits with its decisions, and answers every repeat. */
@@ -53,13 +55,7 @@ final class Commands {
   void submit(Request.Command request, Handlers app, Consumer<Reply> then) {
     Handlers.Command<?> declared = app.command(request.name());
     if (declared == null) {
-      then.accept(
-          new Reply.Failure(
-              Problem.NOT_FOUND, request.app() + " has no command named " + request.name()));
-    } else if (request.body().length > limits.bodyBytes()) {
-      then.accept(
-          new Reply.Failure(
-              Problem.TOO_LARGE, "a command's body has at most " + limits.bodyBytes() + " bytes"));
+      then.accept(new Reply.Failure(Problem.NOT_FOUND, app.lacks("command", request.name())));
     } else {
       new Attempt(request, app.subject(request.key()), declared, then).run();
     }
@@ -72,6 +68,10 @@ final class Commands {
     private final Consumer<Reply> then;
     private final Subject subject;
     private final byte[] body;
+    private final List<String> receiptNames;
+
+    /** The rows that earlier runs were given. */
+    private List<Slot> kept = List.of();
 
     Attempt(
         Request.Command request,
@@ -83,6 +83,7 @@ final class Commands {
       this.then = then;
       this.subject = subject;
       this.body = Json.normalize(request.body());
+      this.receiptNames = IdempotencyKeys.spellings(request.idempotencyKey());
     }
 
     @Override
@@ -92,22 +93,39 @@ final class Commands {
         refuse("too many clients of this group wait for effects");
         return;
       }
-      Slot slot = context.tip().find(subject.receipt(request.idempotencyKey()));
-      if (!slot.isLoaded()) {
-        fetches.await(slot, this, then);
-        return;
+      List<Slot> receiptSlots = new ArrayList<>(receiptNames.size());
+      for (String name : receiptNames) {
+        receiptSlots.add(context.tip().find(subject.receipt(name)));
       }
-      byte[] receipt = context.tip().read(slot);
+      for (Slot slot : receiptSlots) {
+        if (!slot.isLoaded()) {
+          await(slot, receiptSlots);
+          return;
+        }
+      }
+      byte[] receipt = receiptIn(receiptSlots);
       if (receipt != null) {
         repeat(Receipt.decode(receipt, view.group()));
         return;
       }
       String overload = overload(declared);
       if (overload == null) {
-        execute(slot);
+        execute(receiptSlots);
       } else {
         refuse(overload);
       }
+    }
+
+    /** Release 1.0.0 may have run a command under each spelling. Each then keeps its answer. */
+    private byte @Nullable [] receiptIn(List<Slot> slots) {
+      int asSent = receiptNames.indexOf(request.idempotencyKey());
+      byte[] receipt = context.tip().read(slots.get(asSent));
+      return receipt != null ? receipt : context.tip().read(slots.get(slots.size() - 1 - asSent));
+    }
+
+    private void await(Slot missing, List<Slot> found) {
+      kept = Stream.concat(kept.stream(), found.stream()).distinct().toList();
+      fetches.await(missing, kept, this, then);
     }
 
     private void refuse(String overload) {
@@ -127,10 +145,11 @@ final class Commands {
       }
     }
 
-    private void execute(Slot receiptSlot) {
+    private void execute(List<Slot> receiptSlots) {
+      Slot receiptSlot = receiptSlots.getFirst();
       HandlerRun run = new HandlerRun(context, subject, body, declared.destinations());
       switch (run.run(declared::run)) {
-        case HandlerRun.NeedsRow(Slot slot) -> fetches.await(slot, this, then);
+        case HandlerRun.NeedsRow(Slot slot) -> await(slot, run.rowsWith(receiptSlots));
         case HandlerRun.Threw(MalformedInput malformed) ->
             then.accept(
                 new Reply.Failure(Problem.MALFORMED, String.valueOf(malformed.getMessage())));
@@ -138,8 +157,8 @@ final class Commands {
             context
                 .log()
                 .await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
-        case HandlerRun.Refused(var refusal) ->
-            decide(receiptSlot, Origin.NONE, refusal.status(), List.of(), Failures.body(refusal));
+        case HandlerRun.Refused(var refusal, byte[] reply) ->
+            decide(receiptSlot, Origin.NONE, refusal.status(), List.of(), reply);
         case HandlerRun.Returned(byte[] reply) -> {
           long origin = run.hasEffects() ? context.clock().nextOrigin() : Origin.NONE;
           decide(receiptSlot, origin, OK, run.commit(origin), reply);

@@ -1,6 +1,9 @@
 package dev.semel.engine.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.engine.log.Intent;
 import dev.semel.engine.log.Subject;
@@ -74,6 +77,9 @@ public abstract class Draft<R> implements Transaction {
   private long decidedBytes;
   private boolean ended;
 
+  /** The handler's own copy of the input, which it may change. */
+  private byte @Nullable [] rawInput;
+
   /** A null {@code allowedDestinations} allows all. */
   protected Draft(
       Limits limits,
@@ -103,6 +109,13 @@ public abstract class Draft<R> implements Transaction {
     } finally {
       ended = true;
     }
+  }
+
+  /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
+  public final byte[] replyTo(Refusal refusal) {
+    byte[] reply = Json.write(Map.of("detail", refusal.detail()));
+    checkWithinLimit(reply.length);
+    return reply;
   }
 
   public final List<Touched<R>> records() {
@@ -161,8 +174,8 @@ public abstract class Draft<R> implements Transaction {
     String handler = Objects.requireNonNullElse(effect.handler(), "");
     Intent intent = new Intent(handler, effect.context(), effect.path(), Json.write(effect.body()));
     spend(
-        handler.length()
-            + intent.context().length()
+        utf8Length("an outcome handler's name", handler)
+            + utf8Length("an effect's context", intent.context())
             + intent.path().length()
             + intent.body().length);
     emitted.add(new Emitted(destination, intent));
@@ -170,7 +183,10 @@ public abstract class Draft<R> implements Transaction {
 
   @Override
   public final byte[] rawInput() {
-    return input;
+    if (rawInput == null) {
+      rawInput = input.clone();
+    }
+    return rawInput;
   }
 
   @Override
@@ -190,7 +206,7 @@ public abstract class Draft<R> implements Transaction {
     checkRunning();
     Touched<R> record = touched(name);
     if (record == null) {
-      spend(subject.prefix().length + name.length());
+      spend(subject.prefix().length + utf8Length("a record's name", name));
       record = new Touched<>(name, find(name));
       records.add(record);
       if (recordsByName != null) {
@@ -217,10 +233,22 @@ public abstract class Draft<R> implements Transaction {
     return null;
   }
 
-  private void spend(int bytes) {
+  /** Refuses text that UTF-8 cannot hold. It would be stored with a '?', as some other text is. */
+  private static long utf8Length(String what, String text) {
+    if (!Unicode.isWellFormed(text)) {
+      throw new IllegalArgumentException(what + " has half of a surrogate pair");
+    }
+    return text.getBytes(UTF_8).length;
+  }
+
+  private void spend(long bytes) {
     decidedBytes += bytes;
+    checkWithinLimit(decidedBytes);
+  }
+
+  private void checkWithinLimit(long bytes) {
     int most = limits.decisionBytes();
-    if (decidedBytes > most) {
+    if (bytes > most) {
       throw new OverLimit("a handler may write, emit and reply at most " + most + " bytes");
     }
   }

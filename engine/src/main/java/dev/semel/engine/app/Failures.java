@@ -1,16 +1,12 @@
 package dev.semel.engine.app;
 
-import dev.semel.api.Refusal;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Reply.Problem;
 import dev.semel.engine.view.ViewContext;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Tells of handlers that refuse or fail. What one threw goes to the node's log, not to a client.
- */
+/** Tells of handlers that fail. What one threw goes to the node's log, not to a client. */
 final class Failures {
   /** Broken code fails on every request; one stack trace a second says enough. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -21,10 +17,6 @@ final class Failures {
   Failures(ViewContext view) {
     this.view = view;
     this.quietUntilNanos = view.ports().nanos();
-  }
-
-  static byte[] body(Refusal refusal) {
-    return Json.write(Map.of("detail", refusal.detail()));
   }
 
   /** Takes note, and returns what a client is told. */

@@ -4,6 +4,7 @@ import dev.semel.engine.request.Reply;
 import dev.semel.engine.view.Refusals;
 import dev.semel.engine.view.Slot;
 import dev.semel.engine.view.Tip;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The clients' requests that wait for a row from the disk. They have changed nothing so far. */
@@ -19,10 +20,12 @@ final class Fetches {
     return waiting;
   }
 
-  void await(Slot slot, Runnable again, Consumer<Reply> then) {
+  /** The rows in {@code keep} are still in memory when the request runs again. */
+  void await(Slot slot, List<Slot> keep, Runnable again, Consumer<Reply> then) {
     waiting++;
     tip.whenLoaded(
         slot,
+        keep,
         new Tip.Retry() {
           @Override
           public void run() {

@@ -12,8 +12,10 @@ import dev.semel.engine.store.Row;
 import dev.semel.engine.view.Slot;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +26,14 @@ final class HandlerRun extends Draft<Slot> {
 
   record Returned(byte[] reply) implements End {}
 
-  record Refused(Refusal refusal) implements End {}
+  record Refused(Refusal refusal, byte[] reply) implements End {}
 
   record Threw(Throwable cause) implements End {}
 
   /** The run counts for nothing, and must be repeated when this row has been fetched. */
   record NeedsRow(Slot slot) implements End {}
+
+  private record Overdue(Slot slot, byte[] value) {}
 
   /** Unwinds the handler. It may catch this, so the run does not rely on it. */
   private static final class Abandoned extends Error {
@@ -60,7 +64,7 @@ final class HandlerRun extends Draft<Slot> {
     try {
       end = new Returned(decide(handler));
     } catch (Refusal refusal) {
-      end = new Refused(refusal);
+      end = refused(refusal);
     } catch (Throwable cause) { // Whatever an application does, it fails only this request.
       end = new Threw(cause);
     }
@@ -75,26 +79,38 @@ final class HandlerRun extends Draft<Slot> {
     return end;
   }
 
+  /** The rows that this run has touched, with those that earlier runs for the same work kept. */
+  List<Slot> rowsWith(List<Slot> kept) {
+    Set<Slot> rows = new LinkedHashSet<>(kept);
+    records().forEach(record -> rows.add(record.row()));
+    return List.copyOf(rows);
+  }
+
   boolean hasEffects() {
     return !emitted().isEmpty();
   }
 
-  /** Adds the writes and effects to the open entry, and returns the effects' IDs. */
+  /**
+   * Adds the writes and effects to the open entry, and returns the effects' IDs. It may seal that
+   * entry first, so nothing that must commit with them may have been added yet.
+   */
   List<EffectId> commit(long origin) {
+    for (Emitted effect : emitted()) {
+      if (effect.intent().hasHandler()) {
+        renewOverdue(origin);
+        break;
+      }
+    }
     List<EffectId> ids = new ArrayList<>(emitted().size());
-    boolean handlerFollows = false;
     for (Emitted effect : emitted()) {
       Lane lane = Objects.requireNonNull(context.outbox().lane(effect.destination()));
       ids.add(lane.emit(new EffectRow(origin, subject, effect.intent(), Progress.PLAIN)));
-      handlerFollows |= effect.intent().hasHandler();
     }
     for (Touched<Slot> record : records()) {
       if (record.isWritten()) {
         Duration lifetime = record.lifetime();
         long bucket = lifetime == null ? Row.PERMANENT : context.clock().bucketFor(lifetime);
         context.tip().write(subject, record.row(), record.value(), bucket);
-      } else if (handlerFollows) {
-        keepFor(origin, record.row());
       }
     }
     return ids;
@@ -103,11 +119,32 @@ final class HandlerRun extends Draft<Slot> {
   /**
    * An effect holds the horizon at its origin's time. That does not save a record whose time was up
    * before then, and which only the horizon's lag let this handler see: it is written again.
+   *
+   * <p>A handler may read far more than an entry holds. These writes change no value, so they need
+   * not commit with the decision, and go before it into as many entries as they fill.
    */
-  private void keepFor(long origin, Slot slot) {
-    byte[] value = context.tip().read(slot);
-    if (value != null && Row.expiresBy(slot.bucket(), Origin.seconds(origin))) {
-      context.tip().write(subject, slot, value, context.clock().bucketFor(Duration.ZERO));
+  private void renewOverdue(long origin) {
+    // All are read before the first is written, since sealing an entry may move the horizon.
+    List<Overdue> overdue = new ArrayList<>();
+    for (Touched<Slot> record : records()) {
+      Slot slot = record.row();
+      byte[] value = record.isWritten() ? null : context.tip().read(slot);
+      if (value != null && Row.expiresBy(slot.bucket(), Origin.seconds(origin))) {
+        overdue.add(new Overdue(slot, value));
+      }
+    }
+    for (Overdue row : overdue) {
+      long bucket = context.clock().bucketFor(Duration.ZERO);
+      context.tip().write(subject, row.slot(), row.value(), bucket);
+      context.log().sealIfFull();
+    }
+  }
+
+  private End refused(Refusal refusal) {
+    try {
+      return new Refused(refusal, replyTo(refusal));
+    } catch (OverLimit tooLong) {
+      return new Threw(tooLong);
     }
   }
 

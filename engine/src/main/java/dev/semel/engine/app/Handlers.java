@@ -2,26 +2,68 @@ package dev.semel.engine.app;
 
 import dev.semel.api.Application;
 import dev.semel.api.CommandHandler;
+import dev.semel.api.Outcome;
 import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.engine.log.Intent;
 import dev.semel.engine.log.Subject;
+import dev.semel.engine.port.Answer;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.request.Reply;
+import dev.semel.engine.request.Reply.Problem;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One application's handlers, by name. It does not change once it has been made. */
+/**
+ * One application's handlers, by name, and the rules for running them. A primary and the test kit
+ * both use it. It does not change once it has been made.
+ */
 public final class Handlers {
   /** A command's declaration. Its destinations are sorted. */
-  record Command<I>(Class<I> input, List<String> destinations, CommandHandler<I> handler) {
-    Object run(Transaction transaction) {
+  public record Command<I>(Class<I> input, List<String> destinations, CommandHandler<I> handler) {
+    public Object run(Transaction transaction) {
       return handler.handle(transaction, Json.readInput(transaction.rawInput(), input));
     }
   }
+
+  private record GivenOutcome(Answer answer, String context) implements Outcome {
+    @Override
+    public boolean succeeded() {
+      return answer.succeeded();
+    }
+
+    @Override
+    public int status() {
+      return answer.status();
+    }
+
+    @Override
+    public boolean truncated() {
+      return answer.truncated();
+    }
+
+    @Override
+    public <T> T body(Class<T> type) {
+      return Json.read(answer.body(), type);
+    }
+  }
+
+  /**
+   * What an outcome handler may call: any destination. The command's declaration is not stored with
+   * its effects, and refusing here would strand a chain of calls that has already begun.
+   */
+  public static final @Nullable List<String> OUTCOME_DESTINATIONS = null;
+
+  private static final int LONGEST_KEY = 1024;
+  private static final byte[] NO_REPLY = new byte[0];
 
   private final String app;
   private final Map<String, Command<?>> commands = new HashMap<>();
@@ -60,21 +102,52 @@ public final class Handlers {
         settings);
   }
 
+  /** Why a request with this key and body cannot be given to any handler; or null. */
+  public static Reply.@Nullable Failure check(String key, int bodyBytes, Limits limits) {
+    if (key.isEmpty() || key.length() > LONGEST_KEY) {
+      return new Reply.Failure(Problem.MALFORMED, "a key has 1 to " + LONGEST_KEY + " characters");
+    } else if (!Unicode.isWellFormed(key)) {
+      return new Reply.Failure(Problem.MALFORMED, "the key has half of a surrogate pair");
+    } else if (bodyBytes > limits.bodyBytes()) {
+      return new Reply.Failure(
+          Problem.TOO_LARGE, "a command's body has at most " + limits.bodyBytes() + " bytes");
+    }
+    return null;
+  }
+
   /** Its name here is this very string, which is quicker to look up than a request's copy. */
-  Subject subject(String key) {
+  public Subject subject(String key) {
     return Subject.of(app, key);
   }
 
-  @Nullable Command<?> command(String name) {
+  public @Nullable Command<?> command(String name) {
     return commands.get(name);
   }
 
-  @Nullable QueryHandler query(String name) {
-    return queries.get(name);
+  /** A query, ready to run. Each run gets its own copy of the parameters. */
+  public @Nullable Function<Transaction, Object> query(
+      String name, Map<String, String> parameters) {
+    QueryHandler handler = queries.get(name);
+    return handler == null
+        ? null
+        : records -> handler.handle(records, new LinkedHashMap<>(parameters));
   }
 
-  @Nullable OutcomeHandler outcome(String name) {
-    return outcomes.get(name);
+  /** The outcome handler that an effect names, ready to run on this answer. */
+  public @Nullable Function<Transaction, Object> outcome(Intent effect, Answer answer) {
+    OutcomeHandler handler = outcomes.get(effect.handler());
+    if (handler == null) {
+      return null;
+    }
+    return transaction -> {
+      handler.handle(transaction, new GivenOutcome(answer, effect.context()));
+      return NO_REPLY;
+    };
+  }
+
+  /** Says that the application has no handler of some kind, such as "query", with this name. */
+  public String lacks(String kind, String name) {
+    return app + " has no " + kind + " named " + name;
   }
 
   private <H> void add(Map<String, H> handlers, String kind, String name, H handler) {

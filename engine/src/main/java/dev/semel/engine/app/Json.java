@@ -1,5 +1,6 @@
 package dev.semel.engine.app;
 
+import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -21,7 +22,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds an application's values to JSON. A {@code byte[]} passes through untouched. Thread-safe.
+ * Binds an application's values to JSON. A {@code byte[]} is not bound, but copied, so that a
+ * handler never shares an array with the engine. Thread-safe.
  */
 public final class Json {
   static final int MAX_DEPTH = 32;
@@ -33,6 +35,8 @@ public final class Json {
   private static final ObjectMapper LENIENT =
       JsonMapper.builder()
           .addModule(new JavaTimeModule())
+          .addModule(ExactNumbers.module(true))
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
           .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
           .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
@@ -65,7 +69,8 @@ public final class Json {
 
   /**
    * Binds a client's input strictly. Every field of a record must be there with the right type,
-   * unless it is {@code @Nullable}, and no other field may be.
+   * unless it is {@code @Nullable}, and no other field may be. {@code byte[].class} gives the array
+   * itself, which is the handler's own copy.
    *
    * @throws MalformedInput if the input does not fit
    */
@@ -94,16 +99,18 @@ public final class Json {
   /** Binds a stored record or an outcome, ignoring the fields that {@code type} lacks. */
   public static <T> T read(byte[] json, Class<T> type) {
     try {
-      return type == byte[].class ? type.cast(json) : READERS.get(type).readValue(json);
+      return type == byte[].class ? type.cast(json.clone()) : READERS.get(type).readValue(json);
     } catch (IOException e) {
-      throw new UncheckedIOException("the JSON does not fit " + type.getName(), e);
+      String why =
+          e instanceof JacksonException known ? known.getOriginalMessage() : e.getMessage();
+      throw new UncheckedIOException("the JSON does not fit " + type.getName() + ": " + why, e);
     }
   }
 
   public static byte[] write(@Nullable Object value) {
     try {
       return value instanceof byte[] bytes
-          ? bytes
+          ? bytes.clone()
           : WRITERS.get(value == null ? Object.class : value.getClass()).writeValueAsBytes(value);
     } catch (IOException e) {
       throw new UncheckedIOException("a value cannot be written as JSON", e);
@@ -129,6 +136,7 @@ public final class Json {
             .build();
     return JsonMapper.builder(factory)
         .addModule(new JavaTimeModule())
+        .addModule(ExactNumbers.module(false))
         .annotationIntrospector(new RequiredFields())
         .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
         .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

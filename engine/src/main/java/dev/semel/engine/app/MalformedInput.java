@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Date;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,7 @@ public final class MalformedInput extends RuntimeException {
       return "of another type";
     } else if (type.isEnum()) {
       return "one of " + Arrays.toString(type.getEnumConstants());
-    } else if (type.getPackageName().equals("java.time")) {
+    } else if (type.getPackageName().equals("java.time") || type == Date.class) {
       return "a date, time or duration in ISO 8601";
     } else if (type == String.class) {
       return "a string";

@@ -1,32 +1,16 @@
 package dev.semel.engine.app;
 
-import dev.semel.api.Outcome;
-import dev.semel.api.OutcomeHandler;
+import dev.semel.api.Transaction;
 import dev.semel.engine.log.EffectRow;
 import dev.semel.engine.outbox.OpenEffect;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.view.Slot;
+import java.util.List;
+import java.util.function.Function;
 
 /** Runs outcome handlers. One's decisions and the acknowledgement go into the same entry. */
 final class Outcomes {
-  private static final byte[] NOTHING = new byte[0];
-
-  private record Given(Answer answer, String context) implements Outcome {
-    @Override
-    public boolean succeeded() {
-      return answer.succeeded();
-    }
-
-    @Override
-    public int status() {
-      return answer.status();
-    }
-
-    @Override
-    public <T> T body(Class<T> type) {
-      return Json.read(answer.body(), type);
-    }
-  }
+  private static final byte[] NO_INPUT = new byte[0];
 
   private final AppContext context;
   private final Failures failures;
@@ -37,25 +21,26 @@ final class Outcomes {
   }
 
   void take(OpenEffect effect, Answer answer) {
+    take(effect, answer, List.of());
+  }
+
+  private void take(OpenEffect effect, Answer answer, List<Slot> kept) {
     EffectRow row = effect.row();
     Handlers app = context.apps().get(row.subject().app());
-    OutcomeHandler handler = app == null ? null : app.outcome(row.intent().handler());
+    Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
     if (handler == null) {
       fail(effect, answer, new IllegalStateException("this node has no such outcome handler"));
       return;
     }
-    HandlerRun run = new HandlerRun(context, row.subject(), NOTHING, null);
-    HandlerRun.End end =
-        run.run(
-            transaction -> {
-              handler.handle(transaction, new Given(answer, row.intent().context()));
-              return NOTHING;
-            });
-    switch (end) {
-      case HandlerRun.NeedsRow(Slot slot) ->
-          context.tip().whenLoaded(slot, () -> take(effect, answer));
+    HandlerRun run =
+        new HandlerRun(context, row.subject(), NO_INPUT, Handlers.OUTCOME_DESTINATIONS);
+    switch (run.run(handler)) {
+      case HandlerRun.NeedsRow(Slot slot) -> {
+        List<Slot> keep = run.rowsWith(kept);
+        context.tip().whenLoaded(slot, keep, () -> take(effect, answer, keep));
+      }
       case HandlerRun.Threw(Throwable cause) -> fail(effect, answer, cause);
-      case HandlerRun.Refused(var refusal) -> fail(effect, answer, refusal);
+      case HandlerRun.Refused(var refusal, _) -> fail(effect, answer, refusal);
       case HandlerRun.Returned _ -> {
         run.commit(row.origin());
         context.outbox().close(effect);

@@ -1,6 +1,6 @@
 package dev.semel.engine.app;
 
-import dev.semel.api.QueryHandler;
+import dev.semel.api.Transaction;
 import dev.semel.engine.log.Subject;
 import dev.semel.engine.outbox.OpenEffect;
 import dev.semel.engine.outbox.Outbox;
@@ -19,11 +19,11 @@ import dev.semel.engine.view.Waiter;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each command, query and outcome of one view to its application's handler. */
 public final class Runner implements OutcomeTaker {
-  private static final int LONGEST_KEY = 1024;
   private static final byte[] NO_INPUT = new byte[0];
 
   private final AppContext context;
@@ -49,25 +49,23 @@ public final class Runner implements OutcomeTaker {
   }
 
   public void command(Request.Command request, Consumer<Reply> then) {
-    Handlers app = appFor(request.app(), request.key(), then);
+    Handlers app = appFor(request.app(), request.key(), request.body().length, then);
     if (app != null) {
       commands.submit(request, app, then);
     }
   }
 
   public void query(Request.Query request, Consumer<Reply> then) {
-    Handlers app = appFor(request.app(), request.key(), then);
+    Handlers app = appFor(request.app(), request.key(), 0, then);
     if (app == null) {
       return;
     }
-    QueryHandler handler = app.query(request.name());
+    Function<Transaction, Object> handler = app.query(request.name(), request.parameters());
     if (handler == null) {
-      then.accept(
-          new Reply.Failure(
-              Problem.NOT_FOUND, request.app() + " has no query named " + request.name()));
+      then.accept(new Reply.Failure(Problem.NOT_FOUND, app.lacks("query", request.name())));
     } else {
       context.view().counters().count(Event.QUERY);
-      run(request, handler, then);
+      run(request, handler, List.of(), then);
     }
   }
 
@@ -98,28 +96,36 @@ public final class Runner implements OutcomeTaker {
     return commands.count();
   }
 
-  private @Nullable Handlers appFor(String name, String key, Consumer<Reply> then) {
+  private @Nullable Handlers appFor(String name, String key, int bodyBytes, Consumer<Reply> then) {
     Handlers app = context.apps().get(name);
     if (app == null) {
       then.accept(new Reply.Failure(Problem.NOT_FOUND, "no application is named " + name));
-    } else if (key.isEmpty() || key.length() > LONGEST_KEY) {
-      then.accept(
-          new Reply.Failure(Problem.MALFORMED, "a key has 1 to " + LONGEST_KEY + " characters"));
+      return null;
+    }
+    Reply.Failure failure = Handlers.check(key, bodyBytes, context.view().limits());
+    if (failure != null) {
+      then.accept(failure);
       return null;
     }
     return app;
   }
 
-  private void run(Request.Query request, QueryHandler handler, Consumer<Reply> then) {
+  private void run(
+      Request.Query request,
+      Function<Transaction, Object> handler,
+      List<Slot> kept,
+      Consumer<Reply> then) {
     HandlerRun run =
         new HandlerRun(context, Subject.of(request.app(), request.key()), NO_INPUT, List.of());
-    switch (run.run(records -> handler.handle(records, request.parameters()))) {
-      case HandlerRun.NeedsRow(Slot slot) ->
-          fetches.await(slot, () -> run(request, handler, then), then);
+    switch (run.run(handler)) {
+      case HandlerRun.NeedsRow(Slot slot) -> {
+        List<Slot> keep = run.rowsWith(kept);
+        fetches.await(slot, keep, () -> run(request, handler, keep, then), then);
+      }
       case HandlerRun.Threw(Throwable cause) ->
           answer(failures.failed(request.app(), request.name(), cause), then);
-      case HandlerRun.Refused(var refusal) ->
-          answer(done(refusal.status(), Failures.body(refusal)), then);
+      case HandlerRun.Refused(var refusal, byte[] reply) ->
+          answer(done(refusal.status(), reply), then);
       case HandlerRun.Returned(byte[] reply) -> answer(done(200, reply), then);
     }
   }

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDictCompress;
 import dev.semel.vsr.ByteWriter;
+import dev.semel.vsr.Invariant;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * holds only an order or two, so most of the gain comes from a dictionary. It holds native memory.
  */
 public final class Packer implements AutoCloseable {
+  /**
+   * The most steps that an entry may hold, well within what a segment of the log and a frame
+   * between nodes take. An entry is sealed at 256 KiB, and its last decision then adds at most 1
+   * MiB, or under three times that with the framing of very many tiny records.
+   */
+  public static final int MOST_BYTES = 8 << 20;
+
   private static final int LEVEL = 1;
   private static final int DICTIONARY_BYTES = 2 << 10;
 
@@ -48,6 +56,8 @@ public final class Packer implements AutoCloseable {
    * Writes the steps' length and a zstd frame; or 0 and the steps themselves, if that is shorter.
    */
   void pack(byte[] steps, int length, ByteWriter out) {
+    // Halting here loses one uncommitted entry. Appending it could halt every replica for good.
+    Invariant.check(length <= MOST_BYTES, "an entry is small enough to be stored and sent");
     if (length >= LEAST_BYTES) {
       long bound = Zstd.compressBound(length);
       if (packed.length < bound) {

@@ -22,7 +22,7 @@ final class Steps {
   static Steps take(int length, ArrayDeque<Steps> spare) {
     Steps steps = spare.pollLast();
     if (steps == null || steps.bytes.length < length) {
-      steps = new Steps(length + length / 2, spare);
+      steps = new Steps(length > Packer.MOST_BYTES ? length : length + length / 2, spare);
     }
     steps.length = length;
     steps.users = 1;

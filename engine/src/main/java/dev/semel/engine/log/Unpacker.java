@@ -7,8 +7,12 @@ import java.util.ArrayDeque;
 
 /** Undoes the {@link Packer}. It holds native memory. */
 final class Unpacker implements AutoCloseable {
-  /** Far above any entry that a primary writes. */
-  private static final int MOST_BYTES = 64 << 20;
+  /**
+   * No zstd frame expands further: a block takes at least 4 bytes and gives at most 128 KiB. There
+   * is no limit of size, since a committed entry must be read, and release 1.0.0 wrote larger ones
+   * than {@link Packer#MOST_BYTES}.
+   */
+  private static final long MOST_EXPANSION = 32 << 10;
 
   private final ZstdDecompressCtx context = new ZstdDecompressCtx().setMagicless(true);
   private final ArrayDeque<Steps> spare = new ArrayDeque<>();
@@ -30,7 +34,7 @@ final class Unpacker implements AutoCloseable {
       System.arraycopy(body, start, plain.bytes, 0, body.length - start);
       return plain;
     }
-    if (length > MOST_BYTES) {
+    if (length > MOST_EXPANSION * (body.length - start)) {
       throw new ByteReader.Malformed("an entry claims to hold " + length + " bytes");
     }
     Steps steps = Steps.take(length, spare);

@@ -5,7 +5,7 @@ import dev.semel.engine.store.Change;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One row at the tip, or its absence. It is good for one run of a handler. */
+/** One row at the tip, or its absence. It is good for one run of a handler, or while pinned. */
 public final class Slot {
   final Key key;
   byte @Nullable [] value;
@@ -15,6 +15,9 @@ public final class Slot {
 
   /** Not null while the row is being fetched. Until then nothing reads or writes the slot. */
   @Nullable List<Tip.Retry> waiters;
+
+  /** How many waiting handlers have it in {@link PinnedRows}. */
+  int pins;
 
   Slot(Key key) {
     this.key = key;

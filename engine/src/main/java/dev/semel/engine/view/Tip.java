@@ -44,6 +44,7 @@ public final class Tip {
 
   private final RecentRows recent;
   private final LastingRows lasting;
+  private final PinnedRows pinned = new PinnedRows();
 
   /** The rows on their way from the disk. Nothing writes them meanwhile. */
   private final Map<Key, Slot> unloaded = new LinkedHashMap<>();
@@ -65,7 +66,10 @@ public final class Tip {
   /** The row as it is now. If it is not loaded, a fetch is on its way. */
   @SuppressWarnings("ReferenceEquality")
   public Slot find(Key key) {
-    Slot slot = unloaded.isEmpty() ? null : unloaded.get(key);
+    Slot slot = pinned.find(key);
+    if (slot == null && !unloaded.isEmpty()) {
+      slot = unloaded.get(key);
+    }
     if (slot != null) {
       return slot;
     }
@@ -111,6 +115,32 @@ public final class Tip {
 
   public void whenLoaded(Slot slot, Retry retry) {
     Objects.requireNonNull(slot.waiters, "the slot is loaded").add(retry);
+  }
+
+  /**
+   * Waits for one row, and keeps others in memory until the retry has run or been given up. Those
+   * must have been found since the last write of any row, or be pinned for the retry now running.
+   */
+  public void whenLoaded(Slot slot, List<Slot> keep, Retry retry) {
+    pinned.pin(keep);
+    whenLoaded(
+        slot,
+        new Retry() {
+          @Override
+          public void run() {
+            retry.run();
+            pinned.unpin(keep);
+          }
+
+          @Override
+          public boolean abandon() {
+            boolean givenUp = retry.abandon();
+            if (givenUp) {
+              pinned.unpin(keep);
+            }
+            return givenUp;
+          }
+        });
   }
 
   /** Refuses the requests that wait for the disk. Outcomes wait on. */
