@@ -5,7 +5,8 @@ info:
   description: >-
     The API that every node serves, over HTTP/1.1 and HTTP/2. Any node takes any request, and
     forwards it to the primary that it concerns. Tokens are needed only in a cluster with a
-    [security] table. The operator token is accepted wherever the client token is.
+    [security] table. The client token is accepted wherever the monitor token is, and the operator
+    token everywhere.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400
@@ -39,8 +40,10 @@ paths:
         - name: Idempotency-Key
           in: header
           required: true
-          description: A repeat with the same app, key and idempotency key gets the first answer.
-          schema: { type: string, pattern: "^[!-~]{1,255}$" }
+          description: >-
+            A repeat with the same app, key and idempotency key gets the first answer. It has 1 to
+            255 characters, and is the same key whether it is written bare or as a quoted string.
+          schema: { type: string, pattern: "^[!-~]{1,512}$" }
         - name: wait
           in: query
           description: Also wait for the command's effects, and for those that follow from them.
@@ -246,6 +249,7 @@ paths:
 
 components:
   securitySchemes:
+    monitorToken: { type: http, scheme: bearer }
     clientToken: { type: http, scheme: bearer }
     operatorToken: { type: http, scheme: bearer }
   parameters:

@@ -154,7 +154,10 @@ public final class Node {
         new Router(
             credentials == null
                 ? new Tokens(null, null)
-                : new Tokens(credentials.clientToken(), credentials.operatorToken()));
+                : new Tokens(
+                    credentials.clientToken(),
+                    credentials.operatorToken(),
+                    credentials.monitorToken()));
     new Api(gate, credentials == null ? null : credentials.clientTls()).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
     HttpServer.start(

@@ -1,9 +1,11 @@
 package dev.semel.node.api;
 
-/** Who may use a route, when the cluster has tokens. */
+/** Who may use a route, when the cluster has tokens. Each token also does what those above do. */
 public enum Access {
   OPEN,
-  /** Holders of the client token or of the operator token. */
+  /** Status and metrics, which show no record and change nothing. */
+  MONITOR,
+  /** Commands and queries. */
   CLIENT,
   OPERATOR
 }

@@ -7,6 +7,7 @@ import dev.semel.http.Responder;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -104,8 +105,17 @@ public final class Router implements HttpHandler {
     if (granted.compareTo(route.access) < 0) {
       throw granted == Access.OPEN
           ? Problem.UNAUTHORIZED.raise("send a valid token as 'Authorization: Bearer TOKEN'")
-          : Problem.FORBIDDEN.raise("this needs the operator token, not the client token");
+          : Problem.FORBIDDEN.raise(
+              "this needs the "
+                  + name(route.access)
+                  + " token, not the "
+                  + name(granted)
+                  + " token");
     }
+  }
+
+  private static String name(Access access) {
+    return access.name().toLowerCase(Locale.ROOT);
   }
 
   private HttpResponse noRoute(String[] path) {

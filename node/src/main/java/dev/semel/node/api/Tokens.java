@@ -11,14 +11,21 @@ public final class Tokens {
 
   private final byte @Nullable [] client;
   private final byte @Nullable [] operator;
+  private final byte @Nullable [] monitor;
 
   /** Takes both tokens, or neither for a node that trusts every caller. */
   public Tokens(@Nullable String client, @Nullable String operator) {
+    this(client, operator, null);
+  }
+
+  /** The monitoring token is optional. */
+  public Tokens(@Nullable String client, @Nullable String operator, @Nullable String monitor) {
     if ((client == null) != (operator == null)) {
       throw new IllegalArgumentException("give both the client and the operator token, or neither");
     }
     this.client = client == null ? null : client.getBytes(UTF_8);
     this.operator = operator == null ? null : operator.getBytes(UTF_8);
+    this.monitor = monitor == null ? null : monitor.getBytes(UTF_8);
   }
 
   /** The most that a caller with this Authorization header may do. */
@@ -34,6 +41,9 @@ public final class Tokens {
     if (MessageDigest.isEqual(shown, client)) {
       return Access.CLIENT;
     }
-    return MessageDigest.isEqual(shown, operator) ? Access.OPERATOR : Access.OPEN;
+    if (MessageDigest.isEqual(shown, operator)) {
+      return Access.OPERATOR;
+    }
+    return MessageDigest.isEqual(shown, monitor) ? Access.MONITOR : Access.OPEN;
   }
 }

@@ -2,6 +2,7 @@ package dev.semel.node.apps;
 
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
+import dev.semel.node.apps.outbox.Outbox;
 import dev.semel.node.settings.BadSetting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +45,7 @@ public final class Applications implements AutoCloseable {
     try {
       addAll(Applications.class.getClassLoader(), null);
       jars.forEach(this::addJar);
-      settings.forEach(this::addSettings);
+      (jars.isEmpty() ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -64,6 +65,19 @@ public final class Applications implements AutoCloseable {
   public void close() {
     watchdog.close();
     helpers.shutdownNow();
+  }
+
+  /**
+   * A Java application decides which calls its destinations get. Left open, the built-in outbox
+   * would let any client make others, such as a refund, with the node's credentials.
+   */
+  private static Map<String, Map<String, String>> withOutboxClosedByDefault(
+      Map<String, Map<String, String>> settings) {
+    Map<String, String> outbox = new HashMap<>(settings.getOrDefault(Outbox.NAME, Map.of()));
+    outbox.putIfAbsent(Outbox.DESTINATIONS, "");
+    Map<String, Map<String, String>> all = new TreeMap<>(settings);
+    all.put(Outbox.NAME, outbox);
+    return all;
   }
 
   private void addJar(Path jar) {

@@ -75,7 +75,8 @@ public final class Authority {
         authority.certify(node);
       }
     }
-    for (Path token : List.of(files.clientTokenFile(), files.operatorTokenFile())) {
+    for (Path token :
+        List.of(files.clientTokenFile(), files.operatorTokenFile(), files.monitorTokenFile())) {
       if (!Files.exists(token)) {
         authority.write(token, authority.randomHex(32) + "\n", true);
       }

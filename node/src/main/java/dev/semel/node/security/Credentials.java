@@ -10,6 +10,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** The folder that {@code semel certs} fills. Each machine needs only some of its files. */
 public record Credentials(Path folder) {
@@ -45,6 +46,11 @@ public record Credentials(Path folder) {
     return token(operatorTokenFile());
   }
 
+  /** Null if the folder has none, as one that release 1.0.0 filled does not. */
+  public @Nullable String monitorToken() throws IOException {
+    return Files.exists(monitorTokenFile()) ? token(monitorTokenFile()) : null;
+  }
+
   Path authority() {
     return folder.resolve("ca.pem");
   }
@@ -67,6 +73,10 @@ public record Credentials(Path folder) {
 
   Path operatorTokenFile() {
     return folder.resolve("operator.token");
+  }
+
+  Path monitorTokenFile() {
+    return folder.resolve("monitor.token");
   }
 
   /** The first certificate in a PEM file. */

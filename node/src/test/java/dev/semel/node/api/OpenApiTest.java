@@ -61,6 +61,9 @@ class OpenApiTest {
     if (security.isMissingNode()) {
       return Access.CLIENT;
     }
+    if (security.path(0).has("monitorToken")) {
+      return Access.MONITOR;
+    }
     return security.path(0).has("operatorToken") ? Access.OPERATOR : Access.OPEN;
   }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Application;
 import dev.semel.api.Refusal;
+import dev.semel.api.Settings;
+import dev.semel.engine.app.Handlers;
+import dev.semel.node.apps.outbox.Outbox;
 import dev.semel.node.settings.BadSetting;
 import dev.semel.testkit.Sandbox;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +110,25 @@ class ApplicationsTest {
         .hasMessageContainingAll("settings.outbux names no application", "outbox");
     assertThatThrownBy(() -> new Sandbox(load(Spinner.class, "spinner"), Map.of("greting", "")))
         .hasMessage("settings.spinner.greting is not a setting of spinner");
+  }
+
+  @Test
+  void besideAJarTheOutboxGetsOnlyTheDestinationsListedForIt() throws IOException {
+    List<Path> jar = List.of(Jars.of(folder, Spinner.class));
+    assertThat(outboxDestinations(List.of(), Map.of())).containsExactly("bank", "mail");
+    assertThat(outboxDestinations(jar, Map.of())).isEmpty();
+    assertThat(outboxDestinations(jar, Map.of("outcome-retention", "1d"))).isEmpty();
+    assertThat(outboxDestinations(jar, Map.of("destinations", "mail"))).containsExactly("mail");
+  }
+
+  private static List<String> outboxDestinations(List<Path> jars, Map<String, String> settings) {
+    try (Applications loaded =
+        new Applications(jars, settings.isEmpty() ? Map.of() : Map.of("outbox", settings))) {
+      Settings given = loaded.settings().getOrDefault("outbox", Settings.NONE);
+      return new Handlers(new Outbox(), given, Set.of("bank", "mail"))
+          .command("transact")
+          .destinations();
+    }
   }
 
   private static void assertRefused(String why, Path... jars) {

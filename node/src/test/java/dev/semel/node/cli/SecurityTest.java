@@ -41,6 +41,10 @@ class SecurityTest extends ProcessTest {
     assertThat(status(files, "GET", "/healthz", "none")).isEqualTo(200);
     assertThat(status(files, "GET", "/v1/status", "none")).isEqualTo(401);
     assertThat(status(files, "GET", "/v1/status", files.clientToken())).isEqualTo(200);
+    assertThat(status(files, "POST", "/v1/apps/outbox/k/transact", files.monitorToken()))
+        .isEqualTo(403);
+    assertThat(status(files, "GET", "/v1/apps/outbox/k/version", files.monitorToken()))
+        .isEqualTo(403);
     assertThat(status(files, "POST", "/v1/cluster", files.clientToken())).isEqualTo(403);
     assertThat(status(files, "POST", "/v1/cluster", files.operatorToken())).isEqualTo(400);
     assertThat(status(files, "GET", "/v1/apps/semel/cluster/map", files.clientToken()))
@@ -70,11 +74,27 @@ class SecurityTest extends ProcessTest {
     }
   }
 
+  @Test
+  void aFolderWithNoMonitorTokenStillServesAndCertsAddsOne() throws Exception {
+    cluster.configure(SECURE, 1);
+    Run.on(cluster, "certs").succeeded();
+    Credentials files = cluster.file().credentials();
+    Files.delete(files.folder().resolve("monitor.token"));
+    cluster.startAll();
+
+    assertThat(status(files, "GET", "/metrics", files.clientToken())).isEqualTo(200);
+    assertThat(status(files, "GET", "/metrics", "")).isEqualTo(401);
+    assertThat(Run.on(cluster, "certs").succeeded().out().lines())
+        .singleElement()
+        .asString()
+        .endsWith("monitor.token");
+  }
+
   private int status(Credentials files, String method, String path, String token) throws Exception {
     EventLoopGroup loops = Transport.loops("test", 1);
     ClientOptions options = new ClientOptions().tls(files.clientTls());
     try (HttpClient client = new HttpClient(loops.next(), cluster.urls().getFirst(), options)) {
-      Headers headers = Headers.of("authorization", "Bearer " + token);
+      Headers headers = Headers.of("authorization", ("Bearer " + token).strip());
       byte[] body = (method.equals("GET") ? "" : "{}").getBytes(StandardCharsets.UTF_8);
       return client.send(new HttpRequest(method, path, headers, body), 30_000).get().status();
     } finally {

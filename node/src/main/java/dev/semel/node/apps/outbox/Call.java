@@ -30,9 +30,6 @@ record Call(
     @Nullable List<Call> otherwise) {
 
   Call {
-    if (name != null) {
-      Transact.checkName(name);
-    }
     require(body == null || text == null, "an effect has a body or a text, not both");
     // A bad path must refuse the command, even in an effect that would be emitted much later.
     var _ = Effect.call(destination, Objects.requireNonNullElse(path, ""), "");

@@ -2,7 +2,6 @@ package dev.semel.node.apps.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Outcome;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
@@ -21,30 +20,6 @@ final class Chains {
   /** What depends on one open effect. Stored until that effect's outcome arrives. */
   record Followers(@Nullable String name, List<Call> then, List<Call> otherwise) {}
 
-  /**
-   * What became of a named effect.
-   *
-   * @param state pending, succeeded, refused, or skipped if its branch was not taken
-   * @param body the service's answer if that is JSON
-   * @param text the answer if it is not
-   */
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Report(
-      String state, @Nullable Integer status, @Nullable Verbatim body, @Nullable String text) {
-    static final Report PENDING = new Report("pending", null, null, null);
-    static final Report SKIPPED = new Report("skipped", null, null, null);
-
-    static Report of(Outcome outcome) {
-      byte[] bytes = outcome.body(byte[].class);
-      Verbatim json = Verbatim.parse(bytes).orElse(null);
-      return new Report(
-          outcome.succeeded() ? "succeeded" : "refused",
-          outcome.status(),
-          json,
-          json == null ? new String(bytes, UTF_8) : null);
-    }
-  }
-
   private final Duration outcomeRetention;
 
   Chains(Duration outcomeRetention) {
@@ -55,10 +30,10 @@ final class Chains {
   void start(Transaction tx, String origin, List<Call> calls) {
     for (Call call : Call.withFollowers(calls)) {
       if (call.name() != null) {
-        if (tx.get(OUTCOME_PREFIX + call.name(), byte[].class).isPresent()) {
+        if (tx.get(outcomeRecord(call.name()), byte[].class).isPresent()) {
           throw Refusal.conflict("this key already has an effect named " + call.name());
         }
-        tx.put(OUTCOME_PREFIX + call.name(), Report.PENDING);
+        tx.put(outcomeRecord(call.name()), Report.PENDING);
       }
     }
     emit(tx, origin, calls);
@@ -69,22 +44,32 @@ final class Chains {
     Followers followers = tx.get(record, Followers.class).orElseThrow();
     tx.delete(record);
     if (followers.name() != null) {
-      tx.put(OUTCOME_PREFIX + followers.name(), Report.of(outcome), outcomeRetention);
+      tx.put(outcomeRecord(followers.name()), Report.of(outcome), outcomeRetention);
     }
     List<Call> taken = outcome.succeeded() ? followers.then() : followers.otherwise();
     List<Call> skipped = outcome.succeeded() ? followers.otherwise() : followers.then();
     for (Call call : Call.withFollowers(skipped)) {
       if (call.name() != null) {
-        tx.put(OUTCOME_PREFIX + call.name(), Report.SKIPPED, outcomeRetention);
+        tx.put(outcomeRecord(call.name()), Report.SKIPPED, outcomeRetention);
       }
     }
     emit(tx, outcome.context(), taken);
   }
 
-  static byte[] read(Records records, String name) {
-    return records
-        .get(OUTCOME_PREFIX + name, byte[].class)
-        .orElseThrow(() -> Refusal.notFound("this key has no effect named " + name));
+  static Object read(Records records, String name) {
+    String record = outcomeRecord(name);
+    Report report =
+        records
+            .get(record, Report.class)
+            .orElseThrow(() -> Refusal.notFound("this key has no effect named " + name));
+    return report.base64() == null
+        ? records.get(record, byte[].class).orElseThrow()
+        : report.shown();
+  }
+
+  /** Release 1.0.0 took names with half a surrogate pair, and stored that half as a '?'. */
+  private static String outcomeRecord(String name) {
+    return OUTCOME_PREFIX + new String(name.getBytes(UTF_8), UTF_8);
   }
 
   private static void emit(Transaction tx, String origin, List<Call> calls) {

@@ -19,6 +19,11 @@ import java.util.stream.Collectors;
  * transact} raises by one, so a client can read, decide and write without a lock.
  */
 public final class Outbox implements Application {
+  public static final String NAME = "outbox";
+
+  /** The setting that lists the destinations which clients may call. */
+  public static final String DESTINATIONS = "destinations";
+
   private static final String VERSION = "v";
   private static final String RECORD_PREFIX = "r";
 
@@ -28,7 +33,7 @@ public final class Outbox implements Application {
 
   @Override
   public String name() {
-    return "outbox";
+    return NAME;
   }
 
   @Override
@@ -45,7 +50,7 @@ public final class Outbox implements Application {
 
   /** A client of this application chooses its own calls, so an operator may fence some off. */
   private static Set<String> allowed(Set<String> configured, Settings settings) {
-    String list = settings.text("destinations", String.join(",", configured));
+    String list = settings.text(DESTINATIONS, String.join(",", configured));
     Set<String> allowed =
         Pattern.compile("[, ]+")
             .splitAsStream(list)
@@ -63,7 +68,11 @@ public final class Outbox implements Application {
     for (Call call : Call.withFollowers(input.calls())) {
       if (!allowed.contains(call.destination())) {
         throw Refusal.invalid(
-            "the destination " + call.destination() + " is not one of " + allowed);
+            "the destination "
+                + call.destination()
+                + " is not one of "
+                + allowed
+                + "; see settings.outbox.destinations in the cluster file");
       }
     }
     long version = version(tx);

@@ -1,5 +1,6 @@
 package dev.semel.node.apps.outbox;
 
+import dev.semel.engine.app.Unicode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,14 @@ record Transact(
     List<Call> all = Call.withFollowers(orNone(effects));
     require(all.size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " effects, nested ones included");
     Set<String> names = new HashSet<>();
+    // These rules are not in Call, which must still bind the calls that release 1.0.0 stored.
     for (Call call : all) {
+      if (call.name() != null) {
+        checkName(call.name());
+      }
+      require(
+          call.text() == null || Unicode.isWellFormed(call.text()),
+          "an effect's text has half of a surrogate pair");
       require(
           call.name() == null || names.add(call.name()), "two effects are named " + call.name());
     }
@@ -58,6 +66,7 @@ record Transact(
     require(
         !name.isEmpty() && name.length() <= MAX_NAME_LENGTH,
         "a name must have 1 to " + MAX_NAME_LENGTH + " characters");
+    require(Unicode.isWellFormed(name), "a name has half of a surrogate pair");
   }
 
   static void require(boolean holds, String rule) {

@@ -23,9 +23,10 @@ import java.util.Optional;
 record Verbatim(@JsonValue @JsonRawValue String json) {
   private static final JsonFactory FACTORY = new JsonFactory();
 
-  /** Empty unless the bytes are exactly one JSON value. */
-  static Optional<Verbatim> parse(byte[] bytes) {
-    try (JsonParser parser = FACTORY.createParser(bytes)) {
+  /** Empty unless the text is exactly one JSON value, after any byte-order mark. */
+  static Optional<Verbatim> parse(String text) {
+    String unmarked = text.startsWith("\uFEFF") ? text.substring(1) : text;
+    try (JsonParser parser = FACTORY.createParser(unmarked)) {
       if (parser.nextToken() == null) {
         return Optional.empty();
       }

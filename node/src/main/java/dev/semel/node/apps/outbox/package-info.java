@@ -2,7 +2,8 @@
  * The built-in application {@code outbox}: records and effects for clients in any language, with no
  * handler to write. Start at {@link dev.semel.node.apps.outbox.Outbox}.
  *
- * <p>Depends on the application API and on Jackson.
+ * <p>Depends on the application API, on Jackson, and on the engine for its limits on text and
+ * answers.
  */
 @NullMarked
 package dev.semel.node.apps.outbox;

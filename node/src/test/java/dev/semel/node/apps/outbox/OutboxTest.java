@@ -1,5 +1,6 @@
 package dev.semel.node.apps.outbox;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** JSON is written here with single quotes. */
 class OutboxTest {
@@ -87,6 +89,48 @@ class OutboxTest {
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(why);
     assertThat(semel.calls()).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatIsNotUtf8IsKeptByteForByte() {
+    transact(CHAIN);
+    semel.call("bank", "/charges").refuse(402, "\"café\"".getBytes(ISO_8859_1));
+    assertThat(read("outcome", "charge"))
+        .isEqualTo("{'state':'refused','status':402,'text':'\\'caf\uFFFD\\'','base64':'ImNhZuki'}");
+  }
+
+  @Test
+  void aTruncatedAnswerSaysSoAndIsNeverTakenForJson() {
+    transact(CHAIN);
+    semel.call("bank", "/charges").succeedTruncated(200, "12");
+    assertThat(read("outcome", "charge"))
+        .isEqualTo("{'state':'succeeded','status':200,'text':'12','truncated':true}");
+  }
+
+  @Test
+  void theLargestFollowersGoAheadAfterTheWorstAnswer() {
+    transact(
+        "{'effects': [{'name': 'charge', 'destination': 'bank', 'then': [{'destination': 'mail', 'body': '%s'}]}]}"
+            .formatted("😀".repeat(65_000)));
+    semel.call("bank", "").succeed(200, new byte[1_500_000]);
+
+    assertThat(semel.calls()).hasSize(1);
+    Report report = semel.query("key", "outcome", Map.of("name", "charge")).as(Report.class);
+    assertThat(report.text()).isEqualTo("\0".repeat(64 << 10));
+    assertThat(report.truncated()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'delete': ['paid\\ud83d']}",
+        "{'effects': [{'destination': 'bank', 'then': [{'destination': 'bank', 'name': '\\ud83d'}]}]}",
+        "{'effects': [{'destination': 'bank', 'text': 'cut\\ud83d'}]}"
+      })
+  void halfASurrogatePairIsRefusedWhereItWouldChange(String command) {
+    assertThatThrownBy(() -> transact(command))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("surrogate");
   }
 
   @Test
