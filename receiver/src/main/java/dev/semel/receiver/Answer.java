@@ -14,8 +14,27 @@ public sealed interface Answer {
   /** The call's view is below the fence. */
   record StaleView(long fence) implements Answer {}
 
-  /** The answer to a fence, and to closed ranges. */
-  record Position(String store, long highest) implements Answer {}
+  /**
+   * The answer to a fence, and to closed ranges. Two positions are equal if they say the same of
+   * the store, whenever they were read.
+   *
+   * @param clock the receiver's time, from which the sender makes leases; null if it checks none
+   */
+  record Position(String store, long highest, @Nullable ClockTime clock) implements Answer {
+    public Position(String store, long highest) {
+      this(store, highest, null);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Position that && store.equals(that.store) && highest == that.highest;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * store.hashCode() + Long.hashCode(highest);
+    }
+  }
 
   /** The effects that are taken and not closed, complete up to {@code through}. */
   record Page(List<Item> items, long through) implements Answer {
@@ -27,13 +46,17 @@ public sealed interface Answer {
   enum Refusal implements Answer {
     /** The effect is reserved, and the service has not resolved it yet. */
     IN_PROGRESS,
-    /** The sender itself said that this effect was acknowledged. */
+    /** The sender itself said that this effect was acknowledged or given up. */
     CLOSED,
     /** The effect was taken with another request body. */
     DIFFERENT_BODY,
     /** The sender expects another store. */
     WRONG_STORE,
     /** Nothing was decided; the sender should try again. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** The sender may have been deposed, so the effect was not taken. */
+    LEASE_EXPIRED,
+    /** The store lacks an effect that it once accepted, so nothing was taken or closed. */
+    RESTORED
   }
 }

@@ -1,6 +1,7 @@
 package dev.semel.receiver;
 
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** One request of the fenced protocol. */
 public sealed interface Call {
@@ -9,17 +10,49 @@ public sealed interface Call {
   /** The sender's view. */
   long view();
 
+  /** Until when the sender's view may have new effects taken; null if the call shows no lease. */
+  default @Nullable ClockTime lease() {
+    return null;
+  }
+
   /** Whether the sender meant this call for the store of that identity. */
   boolean isFor(String identity);
 
-  /** Asks the service to act, unless it already has. */
-  record Effect(EffectId id, long view, String store, int fingerprint) implements Call {
-    /** The call with this request body. */
+  /**
+   * Asks the service to act, unless it already has.
+   *
+   * @param acknowledged a sequence of this source that the receiver has accepted before, or 0
+   */
+  record Effect(
+      EffectId id,
+      long view,
+      String store,
+      int fingerprint,
+      @Nullable ClockTime lease,
+      long acknowledged)
+      implements Call {
+    /** A call with no lease, which acknowledges nothing. */
+    public Effect(EffectId id, long view, String store, int fingerprint) {
+      this(id, view, store, fingerprint, null, 0);
+    }
+
+    /** The call with this request body and no lease, which acknowledges nothing. */
     public static Effect of(EffectId id, long view, String store, byte[] body) {
+      return of(id, view, store, body, null, 0);
+    }
+
+    /** The call with this request body. */
+    public static Effect of(
+        EffectId id,
+        long view,
+        String store,
+        byte[] body,
+        @Nullable ClockTime lease,
+        long acknowledged) {
       // The fingerprint exposes accidents, such as a restored sender. Forgers are kept out earlier.
       CRC32C fingerprint = new CRC32C();
       fingerprint.update(body);
-      return new Effect(id, view, store, (int) fingerprint.getValue());
+      return new Effect(id, view, store, (int) fingerprint.getValue(), lease, acknowledged);
     }
 
     @Override
@@ -33,8 +66,15 @@ public sealed interface Call {
     }
   }
 
-  /** Announces a view. It is how a sender learns the store's identity, so it names none. */
-  record Fence(Source source, long view) implements Call {
+  /**
+   * Announces a view, or renews its lease. It is how a sender learns the store's identity, so it
+   * names none.
+   */
+  record Fence(Source source, long view, @Nullable ClockTime lease) implements Call {
+    public Fence(Source source, long view) {
+      this(source, view, null);
+    }
+
     @Override
     public boolean isFor(String identity) {
       return true;
@@ -56,8 +96,29 @@ public sealed interface Call {
     }
   }
 
-  /** Says which effects have a committed acknowledgement, so that their outcomes can go. */
-  record Closed(Source source, long view, String store, Ranges ranges) implements Call {
+  /**
+   * Says which effects the sender has finished with, so that their outcomes can go.
+   *
+   * @param acceptedAbove the receiver has accepted each sequence in the ranges that is above this
+   */
+  record Closed(
+      Source source,
+      long view,
+      String store,
+      Ranges ranges,
+      @Nullable ClockTime lease,
+      long acceptedAbove)
+      implements Call {
+    /** A call with no lease, which does not say that anything was accepted. */
+    public Closed(Source source, long view, String store, Ranges ranges) {
+      this(source, view, store, ranges, null, Long.MAX_VALUE);
+    }
+
+    /** The sequences that the store must know, unless it has been restored from a backup. */
+    Ranges accepted() {
+      return acceptedAbove < 1 ? ranges : ranges.minus(Ranges.of(1, acceptedAbove));
+    }
+
     @Override
     public boolean isFor(String identity) {
       return store.equals(identity);

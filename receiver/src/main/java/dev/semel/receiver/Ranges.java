@@ -71,6 +71,38 @@ public final class Ranges {
     return new Ranges(Arrays.copyOf(merged, length));
   }
 
+  /** The sequences that are in this set and not in the other. */
+  Ranges minus(Ranges other) {
+    long[] left = new long[bounds.length + other.bounds.length];
+    int length = 0;
+    int theirs = 0;
+    for (int mine = 0; mine < count(); mine++) {
+      long doneThrough = first(mine) - 1;
+      while (doneThrough < last(mine)) {
+        while (theirs < other.count() && other.last(theirs) <= doneThrough) {
+          theirs++;
+        }
+        boolean overlaps = theirs < other.count() && other.first(theirs) <= last(mine);
+        long keptThrough = overlaps ? other.first(theirs) - 1 : last(mine);
+        if (keptThrough > doneThrough) {
+          left[length++] = doneThrough + 1;
+          left[length++] = keptThrough;
+        }
+        doneThrough = overlaps ? other.last(theirs) : last(mine);
+      }
+    }
+    return new Ranges(Arrays.copyOf(left, length));
+  }
+
+  /** The number of sequences. */
+  long size() {
+    long size = 0;
+    for (int i = 0; i < count(); i++) {
+      size += last(i) - first(i) + 1;
+    }
+    return size;
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof Ranges that && Arrays.equals(bounds, that.bounds);

@@ -21,6 +21,7 @@ public final class Receiver {
   private final Records records;
   private final ReceiverState state;
   private final String identity;
+  private final LeaseClock clock;
   private final List<Reservation> interrupted = new ArrayList<>();
 
   /** The sources that the running compaction has yet to restate; null between compactions. */
@@ -33,15 +34,21 @@ public final class Receiver {
 
   /** Recovers from the journal. If that is empty, the store gets the given identity. */
   public static Receiver open(Journal journal, String identityIfEmpty) {
-    ReceiverState state = new ReceiverState();
-    journal.replay(records -> Records.replay(records, state));
-    return new Receiver(journal, state, StoreIdentity.check(identityIfEmpty));
+    return open(journal, identityIfEmpty, LeaseClock.system());
   }
 
-  private Receiver(Journal journal, ReceiverState state, String identityIfEmpty) {
+  /** As {@link #open(Journal, String)}, but leases are timed by the given clock. */
+  public static Receiver open(Journal journal, String identityIfEmpty, LeaseClock clock) {
+    ReceiverState state = new ReceiverState();
+    journal.replay(records -> Records.replay(records, state));
+    return new Receiver(journal, state, StoreIdentity.check(identityIfEmpty), clock);
+  }
+
+  private Receiver(Journal journal, ReceiverState state, String identityIfEmpty, LeaseClock clock) {
     this.journal = journal;
     this.records = new Records(journal);
     this.state = state;
+    this.clock = clock;
     String recovered = state.identity();
     if (recovered == null) {
       if (!state.sources().isEmpty()) {
@@ -137,7 +144,7 @@ public final class Receiver {
     }
   }
 
-  /** Null means that the call is for an effect that nobody has taken. */
+  /** Null means that the call may take its effect. */
   private @Nullable Answer decideWithoutService(Call call) {
     if (journal.isCongested()) {
       return Refusal.UNAVAILABLE;
@@ -154,14 +161,32 @@ public final class Receiver {
       state.raiseFence(call.source(), call.view());
       records.fence(call.source(), call.view());
     }
+    ClockTime lease = call.lease();
+    long leaseEndMillis =
+        lease == null
+            ? Long.MAX_VALUE
+            : state.extendLease(call.source(), lease.millisOn(clock.identity()));
     SourceState source = state.of(call.source());
-    if (call instanceof Call.Effect effect) {
-      TakenEffect earlier = source.get(effect.id().sequence());
-      if (earlier != null) {
-        return earlier.answerRepeat(effect);
-      }
-      return source.closed().contains(effect.id().sequence()) ? Refusal.CLOSED : null;
+    return call instanceof Call.Effect effect
+        ? decideEffect(effect, source, leaseEndMillis)
+        : decideControl(call, source);
+  }
+
+  private @Nullable Answer decideEffect(Call.Effect call, SourceState source, long leaseEndMillis) {
+    if (call.acknowledged() > source.highest()) {
+      return Refusal.RESTORED;
     }
+    TakenEffect earlier = source.get(call.id().sequence());
+    if (earlier != null) {
+      return earlier.answerRepeat(call);
+    }
+    if (source.closed().contains(call.id().sequence())) {
+      return Refusal.CLOSED;
+    }
+    return clock.millis().getAsLong() < leaseEndMillis ? null : Refusal.LEASE_EXPIRED;
+  }
+
+  private Answer decideControl(Call call, SourceState source) {
     if (call instanceof Call.Taken taken) {
       PageBuilder page = new PageBuilder(taken);
       source.scan(
@@ -171,10 +196,13 @@ public final class Receiver {
       return page.build();
     }
     if (call instanceof Call.Closed closed) {
+      if (!source.knowsAll(closed.accepted())) {
+        return Refusal.RESTORED;
+      }
       source.close(closed.ranges());
       records.closed(call.source(), closed.ranges());
     }
-    return new Answer.Position(identity, source.highest());
+    return new Answer.Position(identity, source.highest(), clock.now());
   }
 
   private void store(EffectId id, TakenEffect effect) {
@@ -186,6 +214,10 @@ public final class Receiver {
   private void answer(Answer answer, Consumer<Answer> reply) {
     if (answer == Refusal.UNAVAILABLE) {
       reply.accept(answer); // It reports nothing, and must not queue behind a stalled disk.
+    } else if (answer instanceof Answer.Position position) {
+      // The clock is read again, or a slow sync would use up the lease that is made from it.
+      journal.whenDurable(
+          () -> reply.accept(new Answer.Position(identity, position.highest(), clock.now())));
     } else {
       journal.whenDurable(() -> reply.accept(answer));
     }

@@ -52,6 +52,22 @@ final class SourceState {
     raiseHighest(sequence);
   }
 
+  /** Whether each of the sequences is taken or closed. */
+  boolean knowsAll(Ranges sequences) {
+    Ranges open = sequences.minus(closed);
+    long[] taken = {0};
+    for (int i = 0; i < open.count(); i++) {
+      scan(
+          open.first(i) - 1,
+          open.last(i),
+          (sequence, effect) -> {
+            taken[0]++;
+            return true;
+          });
+    }
+    return taken[0] == open.size();
+  }
+
   void close(Ranges ranges) {
     closed = closed.union(ranges);
     for (int i = 0; i < ranges.count(); i++) {

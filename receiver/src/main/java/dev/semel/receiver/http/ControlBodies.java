@@ -6,12 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.receiver.Answer;
 import dev.semel.receiver.Call;
+import dev.semel.receiver.ClockTime;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Ranges;
 import dev.semel.receiver.Source;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON of the fence, taken and closed calls. */
 final class ControlBodies {
@@ -37,8 +39,12 @@ final class ControlBodies {
     }
   }
 
-  static Call closed(Source source, long view, String store, byte[] body) throws BadRequest {
-    JsonNode ranges = parse(body).path("closed");
+  static Call closed(Source source, long view, String store, @Nullable ClockTime lease, byte[] body)
+      throws BadRequest {
+    JsonNode json = parse(body);
+    JsonNode above = json.path("acceptedAbove");
+    long acceptedAbove = above.isMissingNode() ? Long.MAX_VALUE : integer(above, "acceptedAbove");
+    JsonNode ranges = json.path("closed");
     if (!ranges.isArray() || ranges.size() > MAX_RANGES) {
       throw BadRequest.malformed("closed must be an array of at most " + MAX_RANGES + " ranges");
     }
@@ -51,7 +57,7 @@ final class ControlBodies {
       bounds[i] = integer(range.path(i % 2), "each end of a range");
     }
     try {
-      return new Call.Closed(source, view, store, Ranges.of(bounds));
+      return new Call.Closed(source, view, store, Ranges.of(bounds), lease, acceptedAbove);
     } catch (IllegalArgumentException e) {
       throw BadRequest.malformed("closed " + e.getMessage());
     }

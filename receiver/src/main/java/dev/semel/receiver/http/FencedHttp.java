@@ -2,10 +2,12 @@ package dev.semel.receiver.http;
 
 import dev.semel.receiver.Answer;
 import dev.semel.receiver.Call;
+import dev.semel.receiver.ClockTime;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Source;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,6 +25,9 @@ public final class FencedHttp {
   public static final String VIEW = "semel-view";
   public static final String STORE = "semel-store";
   public static final String RESULT = "semel-result";
+  public static final String CLOCK = "semel-clock";
+  public static final String LEASE = "semel-lease";
+  public static final String ACKNOWLEDGED = "semel-acknowledged";
 
   public static final String FENCE_PATH = "/semel/v1/fence";
   public static final String TAKEN_PATH = "/semel/v1/taken";
@@ -54,20 +59,27 @@ public final class FencedHttp {
   /** Reads a request, whose path may begin with a base of the service's own. */
   public Call read(String path, Headers headers, byte[] body) throws BadRequest {
     authenticate(headers);
-    long view = HeaderText.view(VIEW, required(headers, VIEW));
+    long view = HeaderText.decimal(VIEW, required(headers, VIEW));
     String effect = headers.get(EFFECT);
     if (effect != null) {
+      String acknowledged = headers.get(ACKNOWLEDGED);
       return Call.Effect.of(
-          HeaderText.effect(EFFECT, effect), view, required(headers, STORE), body);
+          HeaderText.effect(EFFECT, effect),
+          view,
+          required(headers, STORE),
+          body,
+          lease(headers),
+          acknowledged == null ? 0 : HeaderText.decimal(ACKNOWLEDGED, acknowledged));
     }
     if (path.endsWith(FENCE_PATH)) {
-      return new Call.Fence(source(headers), view);
+      return new Call.Fence(source(headers), view, lease(headers));
     }
     if (path.endsWith(TAKEN_PATH)) {
       return ControlBodies.taken(source(headers), view, required(headers, STORE), body);
     }
     if (path.endsWith(CLOSED_PATH)) {
-      return ControlBodies.closed(source(headers), view, required(headers, STORE), body);
+      return ControlBodies.closed(
+          source(headers), view, required(headers, STORE), lease(headers), body);
     }
     throw BadRequest.malformed("no " + EFFECT + " header, and not a control call of version 1");
   }
@@ -81,10 +93,10 @@ public final class FencedHttp {
       return outcome(call, "duplicate", duplicate.outcome());
     }
     if (answer instanceof Answer.Position position) {
-      return json(call, ControlBodies.write(position));
+      return json(call, ControlBodies.write(position), position.clock());
     }
     if (answer instanceof Answer.Page page) {
-      return json(call, ControlBodies.write(page));
+      return json(call, ControlBodies.write(page), null);
     }
     if (answer instanceof Answer.StaleView stale) {
       String fence = Long.toString(stale.fence());
@@ -96,6 +108,8 @@ public final class FencedHttp {
       case CLOSED -> refusal(call, "closed");
       case DIFFERENT_BODY -> refusal(call, "different-body");
       case WRONG_STORE -> refusal(call, "wrong-store");
+      case LEASE_EXPIRED -> refusal(call, "lease-expired");
+      case RESTORED -> refusal(call, "restored");
       case UNAVAILABLE -> Reply.text(503, "nothing was decided; try again");
     };
   }
@@ -117,6 +131,11 @@ public final class FencedHttp {
     return HeaderText.source(SOURCE, required(headers, SOURCE));
   }
 
+  private static @Nullable ClockTime lease(Headers headers) throws BadRequest {
+    String lease = headers.get(LEASE);
+    return lease == null ? null : HeaderText.time(LEASE, lease);
+  }
+
   private static String required(Headers headers, String name) throws BadRequest {
     String value = headers.get(name);
     if (value == null) {
@@ -129,9 +148,13 @@ public final class FencedHttp {
     return new Reply(outcome.status(), Map.of(RESULT, result, EFFECT, echo(call)), outcome.body());
   }
 
-  private static Reply json(Call call, byte[] body) {
-    return new Reply(
-        200, Map.of(RESULT, "ok", SOURCE, echo(call), "content-type", "application/json"), body);
+  private static Reply json(Call call, byte[] body, @Nullable ClockTime clock) {
+    Map<String, String> headers =
+        new HashMap<>(Map.of(RESULT, "ok", SOURCE, echo(call), "content-type", "application/json"));
+    if (clock != null) {
+      headers.put(CLOCK, clock.toString());
+    }
+    return new Reply(200, Map.copyOf(headers), body);
   }
 
   private static Reply refusal(Call call, String result) {

@@ -1,5 +1,6 @@
 package dev.semel.receiver.http;
 
+import dev.semel.receiver.ClockTime;
 import dev.semel.receiver.EffectId;
 import dev.semel.receiver.Source;
 import java.util.HexFormat;
@@ -17,11 +18,25 @@ final class HeaderText {
     this.form = form;
   }
 
-  static long view(String name, String text) throws BadRequest {
+  static long decimal(String name, String text) throws BadRequest {
     HeaderText header = new HeaderText(name, text, "a decimal number");
-    long view = header.number(0, Long.MAX_VALUE);
+    long number = header.number(0, Long.MAX_VALUE);
     header.expectEnd();
-    return view;
+    return number;
+  }
+
+  static ClockTime time(String name, String text) throws BadRequest {
+    HeaderText header = new HeaderText(name, text, "<clock identity>.<milliseconds>");
+    int dot = text.indexOf('.');
+    header.expect(dot >= 0);
+    header.at = dot + 1;
+    long millis = header.number(0, Long.MAX_VALUE);
+    header.expectEnd();
+    try {
+      return new ClockTime(text.substring(0, dot), millis);
+    } catch (IllegalArgumentException e) {
+      throw BadRequest.malformed(name + " is malformed: " + e.getMessage());
+    }
   }
 
   static Source source(String name, String text) throws BadRequest {
