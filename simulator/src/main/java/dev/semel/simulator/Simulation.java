@@ -79,7 +79,7 @@ public final class Simulation {
             new PromptRefusal(world),
             new ExactlyOnce(),
             new TakeOver(),
-            new Fence(world, logs),
+            new Fence(world, logs, services::hasClock),
             new NothingInvented(),
             new Idempotency(world, shape.limits().idempotencyRetention().toNanos()),
             new Rejoining(cluster, logs),

@@ -1,7 +1,6 @@
 package dev.semel.simulator.check;
 
 import dev.semel.engine.request.Reply;
-import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.EffectCall;
 import dev.semel.simulator.history.Event;
@@ -13,50 +12,69 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * P4: once a service has answered a view, it takes nothing that arrives under a lower one, so its
- * fence only rises. A view shows only when every service knows it, or has had 100 ms to.
+ * P4: once a client, a status or an effect call has shown a view, no receiver takes an effect of a
+ * lower one. A receiver without a clock may, but only if the group has tried for half a second to
+ * fence it. Any receiver's fence only rises.
  */
 public final class Fence implements Checker {
-  private static final long WAIT_NANOS = 100 * World.MILLI;
+  private static final long CLOCKLESS_WAIT_NANOS = 500 * World.MILLI;
 
   private record Gate(Provider provider, int group) {}
 
-  private record View(int group, long number) {}
-
   private final World world;
   private final CommittedLogs logs;
+  private final Predicate<Provider> hasClock;
 
   /** For each service and group, when each view was first answered. */
   private final Map<Gate, NavigableMap<Long, Long>> answered = new HashMap<>();
 
   private final Set<EffectCall> staleOnArrival = new HashSet<>();
-  private final Set<View> shown = new HashSet<>();
 
-  public Fence(World world, CommittedLogs logs) {
+  /** For each group, the views that have shown. */
+  private final Map<Integer, NavigableSet<Long>> shown = new HashMap<>();
+
+  public Fence(World world, CommittedLogs logs, Predicate<Provider> hasClock) {
     this.world = world;
     this.logs = logs;
+    this.hasClock = hasClock;
   }
 
   @Override
   public void observe(Event event) {
     switch (event) {
       case Event.Admitted admitted -> onAdmitted(admitted);
-      case Event.Arrived(EffectCall call) -> {
-        if (views(call.provider(), call.id().group()).higherKey(call.view()) != null) {
+      case Event.Arrived(EffectCall call) when call.provider().isFenced() && isStale(call) ->
           staleOnArrival.add(call);
-        }
-      }
       case Event.Acted(EffectCall call, int _) when staleOnArrival.contains(call) ->
           throw new Violation("P4 an old view's effect is rejected", call.toString());
-      case Event.Sent(EffectCall call) -> onShown(new View(call.id().group(), call.view()));
-      case Event.Answered(var _, Reply.Done done, var _) ->
-          onShown(new View(done.group(), done.view()));
+      case Event.Sent(EffectCall call) -> onShown(call.id().group(), call.view());
+      case Event.Answered(var _, Reply.Done done, var _) -> onShown(done.group(), done.view());
+      case Event.Answered(var _, Reply.Effects list, var _) -> onShown(list.group(), list.view());
       default -> {}
     }
+  }
+
+  private boolean isStale(EffectCall call) {
+    int group = call.id().group();
+    if (views(call.provider(), group).higherKey(call.view()) != null) {
+      return true;
+    } else if (shown(group).higher(call.view()) == null) {
+      return false;
+    }
+    world.reached(Rare.OLD_CALL_AT_UNFENCED_RECEIVER);
+    return hasClock.test(call.provider())
+        || logs.of(group).stream()
+            .noneMatch(
+                point ->
+                    point.stamp() > call.view()
+                        && world.now() - point.nanos() >= CLOCKLESS_WAIT_NANOS);
   }
 
   private void onAdmitted(Event.Admitted admitted) {
@@ -69,25 +87,24 @@ public final class Fence implements Checker {
     views.putIfAbsent(admitted.view(), world.now());
   }
 
-  private void onShown(View view) {
-    if (!shown.add(view)) {
+  private void onShown(int group, long view) {
+    if (!shown(group).add(view)) {
       return;
     }
-    Point start =
-        logs.of(view.group()).stream()
-            .filter(point -> point.op() > 0 && point.stamp() == view.number())
-            .findFirst()
-            .orElseThrow(
-                () -> new Violation("P4 a view shows only once it has started", "" + view));
+    if (logs.of(group).stream().noneMatch(point -> point.op() > 0 && point.stamp() == view)) {
+      throw new Violation(
+          "P4 a view shows only once it has started", "group " + group + " view " + view);
+    }
     for (Provider provider : Provider.values()) {
-      NavigableMap<Long, Long> views = views(provider, view.group());
-      if (!views.isEmpty() && views.lastKey() < view.number()) {
-        if (world.now() - start.nanos() < WAIT_NANOS) {
-          throw new Violation("P4 a view is fenced before it shows", view + " at " + provider);
-        }
+      NavigableMap<Long, Long> views = views(provider, group);
+      if (!views.isEmpty() && views.lastKey() < view) {
         world.reached(Rare.VIEW_OPENED_WITHOUT_FENCE);
       }
     }
+  }
+
+  private NavigableSet<Long> shown(int group) {
+    return shown.computeIfAbsent(group, _ -> new TreeSet<>());
   }
 
   private NavigableMap<Long, Long> views(Provider provider, int group) {

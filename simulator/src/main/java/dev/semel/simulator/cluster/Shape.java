@@ -90,12 +90,9 @@ public record Shape(
   }
 
   private static Destination drawDestination(Provider provider, Dice dice) {
-    return new Destination(
-        provider.destination(),
-        provider.kind(),
-        provider == Provider.CARDS ? Services.KEY_LIFETIME : Duration.ZERO,
-        (int) dice.scaled(2, 100),
-        dice.chance(0.2) ? dice.between(30, 300) : Destination.UNLIMITED,
-        dice.scaled(20, 2000));
+    return Services.declare(provider)
+        .withConcurrency((int) dice.scaled(2, 100))
+        .withCallsPerSecond(dice.chance(0.2) ? dice.between(30, 300) : Destination.UNLIMITED)
+        .withBacklogQuota(dice.scaled(20, 2000));
   }
 }

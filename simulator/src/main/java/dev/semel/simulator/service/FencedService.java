@@ -1,11 +1,15 @@
 package dev.semel.simulator.service;
 
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.EffectCall.Fenced;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.receiver.Answer;
 import dev.semel.receiver.Call;
+import dev.semel.receiver.ClockTime;
 import dev.semel.receiver.EffectId;
+import dev.semel.receiver.LeaseClock;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Ranges;
 import dev.semel.receiver.Receiver;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A service that embeds the shipped {@link Receiver}. */
 final class FencedService implements Service {
@@ -29,6 +34,7 @@ final class FencedService implements Service {
   private final History history;
   private final Provider provider;
   private final FakeJournal journal;
+  private final boolean hasClock;
 
   /** The service's own durable record of what it did under a reservation. */
   private final Map<EffectId, Outcome> ledger = new HashMap<>();
@@ -41,13 +47,30 @@ final class FencedService implements Service {
     this.history = history;
     this.provider = provider;
     this.journal = new FakeJournal(world);
-    this.receiver = Receiver.open(journal, "store-0");
+    this.hasClock = world.dice().chance(0.8);
+    this.receiver = open();
+  }
+
+  /** Whether it knows leases and the checks for a restore. One written for 1.0.0 does not. */
+  boolean hasClock() {
+    return hasClock;
+  }
+
+  /** Each life has a clock with a new identity, any origin, and a rate within a tenth of true. */
+  private Receiver open() {
+    double rate = world.dice().oneOf(0.9, 0.9, 1.0, 1.1);
+    long originMillis = world.dice().scaled(1, 1L << 40);
+    LeaseClock clock =
+        new LeaseClock(
+            "clock-" + restarts, () -> originMillis + (long) (rate * world.now() / World.MILLI));
+    return Receiver.open(journal, "store-" + restarts, clock);
   }
 
   /** Crashes, and recovers from the journal. */
   void restart() {
     journal.crash();
-    receiver = Receiver.open(journal, "store-" + ++restarts);
+    restarts++;
+    receiver = open();
     for (Reservation interrupted : receiver.takeInterrupted()) {
       world.reached(Rare.RESERVATION_INTERRUPTED);
       Outcome done = ledger.get(interrupted.id());
@@ -59,11 +82,12 @@ final class FencedService implements Service {
     }
   }
 
-  @Override
-  public void onEffect(
-      Channel channel, EffectCall call, byte[] body, Consumer<Result.OfSend> reply) {
+  void onEffect(Channel channel, EffectCall call, Fenced sent, Consumer<Result.OfSend> reply) {
     EffectId id = new EffectId(source(channel), call.id().sequence());
-    Call effect = Call.Effect.of(id, channel.view(), channel.store(), body);
+    long acknowledged = hasClock ? sent.acknowledged() : 0;
+    Call effect =
+        Call.Effect.of(
+            id, channel.view(), channel.store(), sent.body(), lease(sent.lease()), acknowledged);
     Consumer<Answer> answer = replying(channel, effect, Result.OfSend.class, reply);
     if (provider == Provider.COURIER) {
       receiver.reserve(effect, reservation -> act(call, reservation), answer);
@@ -72,8 +96,9 @@ final class FencedService implements Service {
     }
   }
 
-  void onFence(Channel channel, Consumer<Result.OfFence> reply) {
-    control(channel, new Call.Fence(source(channel), channel.view()), Result.OfFence.class, reply);
+  void onFence(Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> reply) {
+    Call call = new Call.Fence(source(channel), channel.view(), lease(lease));
+    control(channel, call, Result.OfFence.class, reply);
   }
 
   void onTaken(Channel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> reply) {
@@ -82,11 +107,18 @@ final class FencedService implements Service {
     control(channel, call, Result.OfTaken.class, reply);
   }
 
-  void onClosed(Channel channel, List<Range> ranges, Consumer<Result.OfFence> reply) {
+  void onClosed(
+      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> reply) {
     long[] bounds =
         ranges.stream().flatMapToLong(r -> LongStream.of(r.first(), r.last())).toArray();
     Call call =
-        new Call.Closed(source(channel), channel.view(), channel.store(), Ranges.of(bounds));
+        new Call.Closed(
+            source(channel),
+            channel.view(),
+            channel.store(),
+            Ranges.of(bounds),
+            null,
+            hasClock ? acceptedAbove : Long.MAX_VALUE);
     control(channel, call, Result.OfFence.class, reply);
   }
 
@@ -141,7 +173,8 @@ final class FencedService implements Service {
           counted(Rare.DUPLICATE_CALL, new Result.Accepted(Service.answer(outcome.status()), true));
       case Answer.StaleView(long fence) ->
           counted(Rare.STALE_VIEW_REJECTED, new Result.StaleView(fence));
-      case Answer.Position(String store, long highest) -> new Result.Fenced(store, highest, null);
+      case Answer.Position(String store, long highest, ClockTime time) ->
+          new Result.Fenced(store, highest, reading(time));
       case Answer.Page(List<Answer.Page.Item> items, long through) ->
           new Result.Page(
               items.stream().map(FencedService::taken).toList(),
@@ -149,10 +182,19 @@ final class FencedService implements Service {
       case Answer.Refusal.IN_PROGRESS ->
           counted(Rare.CALL_FOUND_IN_PROGRESS, new Result.InProgress());
       case Answer.Refusal.CLOSED -> new Result.Closed();
-      case Answer.Refusal.DIFFERENT_BODY, Answer.Refusal.WRONG_STORE ->
+      case Answer.Refusal.DIFFERENT_BODY, Answer.Refusal.WRONG_STORE, Answer.Refusal.RESTORED ->
           new Result.Alarm(answer.toString());
+      case Answer.Refusal.LEASE_EXPIRED -> counted(Rare.LEASE_EXPIRED, new Result.LeaseExpired());
       case Answer.Refusal.UNAVAILABLE -> TRY_AGAIN;
     };
+  }
+
+  private @Nullable ClockTime lease(@Nullable ReceiverTime time) {
+    return hasClock && time != null ? new ClockTime(time.clock(), time.millis()) : null;
+  }
+
+  private @Nullable ReceiverTime reading(@Nullable ClockTime time) {
+    return hasClock && time != null ? new ReceiverTime(time.clock(), time.millis()) : null;
   }
 
   private Result counted(Rare branch, Result result) {

@@ -1,6 +1,7 @@
 package dev.semel.simulator.service;
 
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
@@ -64,6 +65,13 @@ public final class Services {
     this.marks = marks;
   }
 
+  /** A provider's destination, with the default limits. */
+  public static Destination declare(Provider provider) {
+    Duration keyLifetime = provider == Provider.CARDS ? KEY_LIFETIME : Duration.ZERO;
+    return Destination.of(provider.destination(), provider.kind(), keyLifetime)
+        .withTimeout(Duration.ofNanos(TIMEOUT_NANOS));
+  }
+
   /** The sender of one of a node's loops. A call that it has made outlives the node. */
   public Sender sender(int node, Executor loop) {
     return new Line(node, loop);
@@ -80,6 +88,11 @@ public final class Services {
       }
     }
     return names;
+  }
+
+  /** Whether a provider is a receiver that knows leases. */
+  public boolean hasClock(Provider provider) {
+    return service(provider) instanceof FencedService fenced && fenced.hasClock();
   }
 
   public void begin(Trouble trouble) {
@@ -134,7 +147,11 @@ public final class Services {
           then,
           reply -> {
             history.record(new Event.Arrived(call));
-            service(provider).onEffect(channel, call, body, reply);
+            if (effect instanceof dev.semel.engine.port.EffectCall.Fenced fenced) {
+              fenced(channel).onEffect(channel, call, fenced, reply);
+            } else {
+              ((ThirdParty) service(provider)).onEffect(channel, call, body, reply);
+            }
           });
     }
 
@@ -148,7 +165,7 @@ public final class Services {
           then,
           reply -> {
             if (!lost) {
-              fenced(channel).onFence(channel, reply);
+              fenced(channel).onFence(channel, lease, reply);
             }
           });
     }
@@ -171,7 +188,7 @@ public final class Services {
           providerOf(channel),
           Result.OfFence.class,
           then,
-          reply -> fenced(channel).onClosed(channel, sent, reply));
+          reply -> fenced(channel).onClosed(channel, sent, acceptedAbove, reply));
     }
 
     private FencedService fenced(Channel channel) {

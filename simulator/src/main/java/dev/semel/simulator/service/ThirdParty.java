@@ -25,9 +25,7 @@ final class ThirdParty implements Service {
     this.history = history;
   }
 
-  @Override
-  public void onEffect(
-      Channel channel, EffectCall call, byte[] body, Consumer<Result.OfSend> reply) {
+  void onEffect(Channel channel, EffectCall call, byte[] body, Consumer<Result.OfSend> reply) {
     Memory memory = memories.get(call.id());
     if (world.dice().chance(0.03)) {
       reply.accept(TRY_AGAIN);

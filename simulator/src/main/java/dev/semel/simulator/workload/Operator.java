@@ -78,7 +78,10 @@ public final class Operator {
 
   private void treat(int group, EffectReport effect) {
     boolean fenced = Provider.named(effect.destination()).isFenced();
-    if (effect.state() == EffectReport.State.UNKNOWN && !fenced) {
+    if (effect.state() == EffectReport.State.REFUSED) {
+      front.send(
+          group, new Request.DiscardEffect(effect.id(), effect.state()), null, TRIES, _ -> {});
+    } else if (effect.state() == EffectReport.State.UNKNOWN && !fenced) {
       history.record(new Event.Resolving(effect.id()));
       Answer answer = new Answer(false, RESOLVED_STATUS, new byte[0]);
       front.send(

@@ -165,7 +165,8 @@ class CheckersTest {
   }
 
   private Fence fence() {
-    return new Fence(world, new CommittedLogs(world, new History(world), new Marks(), List.of()));
+    return new Fence(
+        world, new CommittedLogs(world, new History(world), new Marks(), List.of()), _ -> true);
   }
 
   /** Emits the charge, and writes a note for a second. */
