@@ -1,5 +1,6 @@
 package dev.semel.simulator.fault;
 
+import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.Services;
 import dev.semel.simulator.service.Services.Mishap;
@@ -13,6 +14,7 @@ record ServiceFaults(Stage stage, Services services, Clients clients) {
     return List.of(
         new Fault("trouble a service", _ -> trouble(Services.ANY_NODE)),
         new Fault("trouble a node's calls", victim -> trouble(victim.node())),
+        new Fault("leave a service to the old primary", this::leaveTo),
         new Fault("restart a service", _ -> services.restart(provider())),
         new Fault("overload", _ -> clients.burst(stage.dice.between(20, 100))));
   }
@@ -25,6 +27,25 @@ record ServiceFaults(Stage stage, Services services, Clients clients) {
         impose(new Trouble(provider, Services.ANY_NODE, mishap, chance), nanos);
       }
     }
+  }
+
+  /** The victim is parted from its peers, which cannot reach a service that its late calls do. */
+  private void leaveTo(Machine victim) {
+    Provider provider = provider();
+    long leadNanos = stage.dice.millis(100, 500);
+    long nanos = stage.dice.millis(1_500, 4_000);
+    impose(new Trouble(provider, victim.node(), Mishap.LATE_EFFECT, 0.7), leadNanos + nanos);
+    stage.after(
+        leadNanos,
+        () -> {
+          stage.split(List.of(victim), nanos);
+          Mishap mishap = stage.dice.oneOf(Mishap.REFUSED_CONNECTION, Mishap.LOST_REQUEST);
+          for (Machine other : stage.cluster.machines()) {
+            if (!other.equals(victim)) {
+              impose(new Trouble(provider, other.node(), mishap, 1), nanos);
+            }
+          }
+        });
   }
 
   private void trouble(int node) {

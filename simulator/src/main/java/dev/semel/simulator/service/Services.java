@@ -40,7 +40,9 @@ public final class Services {
     LOST_REQUEST,
     LOST_FENCE,
     LOST_REPLY,
-    LATE_REQUEST
+    LATE_REQUEST,
+    /** Only calls with effects are late, so leases are still renewed. */
+    LATE_EFFECT
   }
 
   /** A mishap that befalls calls from a node to a provider with some chance. */
@@ -211,13 +213,14 @@ public final class Services {
                 once.after(dice.millis(0.1, 30), result);
               }
             };
-        world.after(travelNanos(provider), () -> arrive.accept(reply));
+        world.after(travelNanos(provider, type == Result.OfSend.class), () -> arrive.accept(reply));
       }
     }
 
     /** No sender can help a keyed request that travels for over a tenth of the key's lifetime. */
-    private long travelNanos(Provider provider) {
-      if (!befalls(provider, Mishap.LATE_REQUEST)) {
+    private long travelNanos(Provider provider, boolean effect) {
+      if (!befalls(provider, Mishap.LATE_REQUEST)
+          && !(effect && befalls(provider, Mishap.LATE_EFFECT))) {
         return dice.millis(0.1, 10);
       }
       return dice.millis(20, provider == Provider.CARDS ? KEY_LIFETIME.toMillis() / 11.0 : 3_000);
