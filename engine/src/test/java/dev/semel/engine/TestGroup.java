@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.api.Application;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.Limits;
@@ -33,6 +34,7 @@ final class TestGroup {
   final List<Entry> log = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();
 
+  List<Application> applications = List.of(shop);
   Limits limits = Limits.DEFAULT;
   List<Destination> destinations = List.of(Destination.fenced("pay"), Destination.fenced("ship"));
   Engine engine;
@@ -88,7 +90,7 @@ final class TestGroup {
     append(Entry.Kind.VIEW_START, Entry.viewStart(1, view, 0, followsRestore).body());
     commit = log.size();
     backupsAnswer = true;
-    engine = new Engine(List.of(shop), Map.of(), destinations, limits);
+    engine = new Engine(applications, Map.of(), destinations, limits);
     Seat seat = new Seat();
     primary =
         engine.lead(

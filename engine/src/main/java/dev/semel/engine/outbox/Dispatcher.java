@@ -20,7 +20,10 @@ final class Dispatcher {
 
   private static final int CALLS_A_CLOCK_READING = 16;
 
-  private final Lane lane;
+  private final ProgressLog progress;
+  private final Stuck stuck;
+  private final Acknowledgements acknowledgements;
+  private final Runnable onCallEnded;
   private final PrimaryPorts ports;
   private final Counters counters;
   private final DecisionLog log;
@@ -35,8 +38,18 @@ final class Dispatcher {
   private int inFlight;
 
   Dispatcher(
-      Lane lane, OutboxContext context, Standing standing, Throttle throttle, Protocol protocol) {
-    this.lane = lane;
+      OutboxContext context,
+      Standing standing,
+      Throttle throttle,
+      Protocol protocol,
+      ProgressLog progress,
+      Stuck stuck,
+      Acknowledgements acknowledgements,
+      Runnable onCallEnded) {
+    this.progress = progress;
+    this.stuck = stuck;
+    this.acknowledgements = acknowledgements;
+    this.onCallEnded = onCallEnded;
     this.ports = context.view().ports();
     this.counters = context.view().counters();
     this.log = context.log();
@@ -71,7 +84,7 @@ final class Dispatcher {
       queues.remove();
       Progress.Marked mark = protocol.prepare(effect, nowNanos);
       if (mark != null) {
-        lane.amend(effect, mark);
+        progress.amend(effect, mark);
         effect.stage = Stage.MARKING;
         marking.add(effect);
       } else {
@@ -84,7 +97,7 @@ final class Dispatcher {
   void liftUnusedMarks(Queues queues) {
     while (!marking.isEmpty()) {
       OpenEffect effect = marking.remove();
-      lane.amend(effect, Progress.PLAIN);
+      progress.amend(effect, Progress.PLAIN);
       queues.addRetry(effect);
     }
   }
@@ -93,7 +106,7 @@ final class Dispatcher {
     String hazard = protocol.hazard(effect);
     if (hazard != null) {
       if (effect.isInDoubt()) {
-        lane.park(effect, hazard);
+        stuck.makeUnknown(effect, hazard);
       } else {
         backOff(effect, 0);
       }
@@ -121,7 +134,7 @@ final class Dispatcher {
     switch (protocol.judge(effect, result)) {
       case Protocol.Final(Answer answer) -> {
         throttle.onSuccess();
-        lane.acknowledge(effect, answer.bounded());
+        acknowledgements.acknowledge(effect, answer.bounded());
       }
       case Protocol.Again again -> {
         long retryAfterNanos = TimeUnit.MILLISECONDS.toNanos(again.retryAfterMillis());
@@ -133,10 +146,10 @@ final class Dispatcher {
       }
       case Protocol.Unknown(String why) -> {
         countFailure(effect, 0);
-        lane.park(effect, why);
+        stuck.makeUnknown(effect, why);
       }
     }
-    lane.onCallEnded();
+    onCallEnded.run();
   }
 
   private void countFailure(OpenEffect effect, long retryAfterNanos) {
@@ -148,8 +161,8 @@ final class Dispatcher {
 
   private void backOff(OpenEffect effect, long nanos) {
     if (effect.row.progress() instanceof Progress.Marked && !effect.isInDoubt()) {
-      lane.amend(effect, Progress.PLAIN);
+      progress.amend(effect, Progress.PLAIN);
     }
-    lane.stuck().backOff(effect, nanos);
+    stuck.backOff(effect, nanos);
   }
 }

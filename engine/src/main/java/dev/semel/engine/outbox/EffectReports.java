@@ -50,7 +50,7 @@ final class EffectReports {
           .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
           .sorted(Comparator.comparingLong(effect -> effect.sequence))
           .limit(limit)
-          .forEach(effect -> found.add(describe(effect)));
+          .forEach(effect -> found.add(describe(lane, effect)));
       lane.refusals().above(above).keySet().stream()
           .limit(limit)
           .forEach(sequence -> found.add(describeRefusal(lane, sequence, State.REFUSED)));
@@ -69,7 +69,7 @@ final class EffectReports {
     };
   }
 
-  EffectReport describe(OpenEffect effect) {
+  EffectReport describe(Lane lane, OpenEffect effect) {
     State state =
         switch (effect.stage) {
           case IN_FLIGHT, MARKING, HANDLING -> State.IN_FLIGHT;
@@ -80,13 +80,10 @@ final class EffectReports {
           case CLOSED -> State.CLOSED;
         };
     String detail =
-        effect.detail.isEmpty() && state == State.WAITING
-            ? effect.lane.whyWaiting()
-            : effect.detail;
+        effect.detail.isEmpty() && state == State.WAITING ? lane.whyWaiting() : effect.detail;
     boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
     Status status = new Status(state, effect.attempts, mayHaveActed, detail);
-    return report(
-        effect.lane.standing().channel(), effect.sequence, effect.row, status, clock.seconds());
+    return report(lane.standing().channel(), effect.sequence, effect.row, status, clock.seconds());
   }
 
   EffectReport describeRefusal(Lane lane, long sequence, State state) {
@@ -109,7 +106,7 @@ final class EffectReports {
             .map(
                 stored -> {
                   boolean mayHaveActed =
-                      lane.doubtOfStored(stored) != Doubt.NONE
+                      Doubt.ofStored(channel.destination().kind(), stored.row()) != Doubt.NONE
                           || stored.sequence() <= restoredThrough;
                   Status status = new Status(state, 0, mayHaveActed, why);
                   return report(channel, stored.sequence(), stored.row(), status, nowSeconds);
@@ -133,7 +130,7 @@ final class EffectReports {
         Math.max(0, nowSeconds - Origin.seconds(row.origin())),
         status.attempts(),
         row.repeats(),
-        status.mayHaveActed(),
+        status.mayHaveActed() || row.repeats() > 0,
         status.detail());
   }
 

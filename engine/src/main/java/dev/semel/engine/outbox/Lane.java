@@ -17,7 +17,6 @@ import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.engine.view.DecisionLog;
 import dev.semel.engine.view.ViewContext;
-import dev.semel.vsr.Invariant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +32,6 @@ public final class Lane {
    * The receiver has kept every outcome of it, and is told soon that it may forget them.
    */
   private static final int STRAGGLERS = 1024;
-
-  /**
-   * No more calls start while this part of a window has answers whose handlers wait for the disk.
-   * Otherwise a drain could turn a whole backlog into such answers, faster than they are handled.
-   */
-  private static final int WINDOW_PARTS_FOR_HANDLING = 8;
 
   private final OutboxContext context;
   private final ViewContext view;
@@ -63,12 +56,11 @@ public final class Lane {
   /** Whether this node lacks the destination, so that its effects only wait. */
   private final boolean undeclared;
 
+  private final ProgressLog progress;
+  private final Acknowledgements acknowledgements;
   private final Stuck stuck;
 
   private long inheritedOpen;
-  private int unknown;
-  private int pendingOutcomes;
-  private int handling;
 
   private boolean loading;
 
@@ -95,7 +87,10 @@ public final class Lane {
             view.rows(), number, inherited, view.term().lastOp(), context.clock().lastOrigin());
     backlog = new Backlog(context.origins(), spill, new Shelf(view.rows(), number));
     queues = new Queues(log);
-    stuck = new Stuck(this, context, queues);
+    progress = new ProgressLog(log);
+    refusals = new KeptRefusals(context, standing, sequences);
+    acknowledgements = new Acknowledgements(context, sequences, backlog, progress, refusals);
+    stuck = new Stuck(context, standing, backlog, queues, progress, this::retry);
     throttle = new Throttle(share, view.group().groupCount(), ports.nanos());
     takeOver = new TakeOver(ports, log, standing, queues::addOld);
     fence =
@@ -104,12 +99,20 @@ public final class Lane {
                 context,
                 standing,
                 sequences,
-                () -> backlog.closedRanges(sequences.issued(), pendingOutcomes > 0))
+                () -> backlog.closedRanges(sequences.issued(), progress.pendingOutcomes() > 0))
             : null;
     breaker = share.breaker();
     protocol = fence != null ? fence : new ThirdPartyProtocol(context, standing, breaker);
-    dispatcher = new Dispatcher(this, context, standing, throttle, protocol);
-    refusals = new KeptRefusals(context, standing, sequences);
+    dispatcher =
+        new Dispatcher(
+            context,
+            standing,
+            throttle,
+            protocol,
+            progress,
+            stuck,
+            acknowledgements,
+            this::onCallEnded);
 
     List<Spill.Stored> unstored = new ArrayList<>();
     inherited.forEachEmitted((sequence, row) -> unstored.add(new Spill.Stored(sequence, row)));
@@ -131,7 +134,7 @@ public final class Lane {
         fence != null ? decided : decided.withNonce(Nonce.draw(ports.wallMillis(), ports.random()));
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
-    OpenEffect effect = new OpenEffect(this, sequence, row, log.tipOp());
+    OpenEffect effect = new OpenEffect(standing, sequence, row, log.tipOp());
     backlog.add(effect);
     queues.addFresh(effect);
     throttle.onEmit();
@@ -153,10 +156,6 @@ public final class Lane {
 
   Backlog backlog() {
     return backlog;
-  }
-
-  Stuck stuck() {
-    return stuck;
   }
 
   boolean isUndeclared() {
@@ -214,7 +213,7 @@ public final class Lane {
     }
     takeOver.ask(nowNanos);
     if (!paused
-        && handlingRoom() > 0
+        && acknowledgements.hasRoom()
         && protocol.maySend(nowNanos)
         && context.maySend().getAsBoolean()) {
       dispatcher.dispatch(queues, nowNanos);
@@ -232,7 +231,7 @@ public final class Lane {
     throttle.onBurst();
   }
 
-  void onCallEnded() {
+  private void onCallEnded() {
     if (queues.size() > 0 && dispatcher.inFlight() + 1 >= declared.concurrency() / 2) {
       advance(ports.nanos());
     }
@@ -252,7 +251,9 @@ public final class Lane {
   /** Acknowledges some of the outcomes that the take-over found, and returns how many. */
   int recover(int limit) {
     int count = 0;
-    while (count < limit && handlingRoom() > 0 && takeOver.deliverNext(this::acknowledge)) {
+    while (count < limit
+        && acknowledgements.hasRoom()
+        && takeOver.deliverNext(acknowledgements::acknowledge)) {
       count++;
     }
     if (count > 0) {
@@ -296,66 +297,31 @@ public final class Lane {
 
   // From stage to stage.
 
-  void acknowledge(OpenEffect effect, Answer answer) {
-    beginHandling(effect);
-    context.onOutcome().accept(effect, answer);
-  }
-
   /** Returns whether it was the last effect of its origin in memory. */
   boolean close(OpenEffect effect) {
-    log.entry().close(number, effect.sequence);
-    sequences.close(effect.sequence);
-    return forget(effect);
+    countClosed(effect);
+    return acknowledgements.close(effect);
   }
 
-  /** Like {@link #close}, for a refused effect with no handler, whose row stays for an operator. */
+  /** Like {@link #close}, for a refused effect with no handler. */
   boolean keepRefusal(OpenEffect effect, int status) {
-    refusals.keep(effect, status);
-    return forget(effect);
+    countClosed(effect);
+    return acknowledgements.keepRefusal(effect, status);
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private boolean forget(OpenEffect effect) {
-    Invariant.check(
-        backlog.get(effect.sequence) == effect && effect.stage == Stage.HANDLING,
-        "only an open effect with an answer is closed");
-    effect.stage = Stage.CLOSED;
-    handling--;
-    count(effect.row.progress(), -1);
+  private void countClosed(OpenEffect effect) {
     if (effect.sequence <= inheritedThrough) {
       inheritedOpen--;
       if (fence != null && inheritedOpen < STRAGGLERS) {
         fence.reports().expedite();
       }
     }
-    view.counters().count(Event.EFFECT_CLOSED);
-    return backlog.remove(effect);
-  }
-
-  private void beginHandling(OpenEffect effect) {
-    effect.stage = Stage.HANDLING;
-    handling++;
-  }
-
-  private int handlingRoom() {
-    return Math.ceilDiv(view.limits().window(), WINDOW_PARTS_FOR_HANDLING) - handling;
   }
 
   void postpone(OpenEffect effect, Answer answer, String why) {
-    handling--;
-    if (!effect.isAnswered()) {
-      amend(effect, new Progress.Answered(answer));
-      effect.attempts = 0;
-    }
+    acknowledgements.postpone(effect, answer);
     effect.detail = why;
     stuck.backOff(effect, Backoff.HANDLER.nanos(++effect.attempts, ports.random()));
-  }
-
-  void park(OpenEffect effect, String why) {
-    amend(effect, new Progress.Unknown(why));
-    effect.addDoubt(Doubt.UNANSWERED);
-    stuck.park(effect);
-    ports.warn("effect " + effect + " for " + name() + " is unknown: " + why, null);
   }
 
   /** Ends the back-off of a call or of a handler. */
@@ -369,7 +335,7 @@ public final class Lane {
   /** An operator's word that an unknown effect did not happen, or may happen twice. */
   void repeat(OpenEffect effect) {
     stuck.release(effect);
-    amend(effect, effect.row.repeated());
+    progress.amend(effect, effect.row.repeated());
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = Long.MAX_VALUE;
     retry(effect);
@@ -387,42 +353,21 @@ public final class Lane {
     if (fence != null && !effect.isAnswered()) {
       standing.update(standing.record().forgiving(effect.sequence));
     }
-    beginHandling(effect);
+    acknowledgements.begin(effect);
   }
 
   /** Gives a withdrawn effect's handler an operator's word on what became of it. */
   void resolve(OpenEffect effect, Answer answer) {
     // The handler may have to wait for the disk, and the operator's word must commit all the same.
-    amend(effect, new Progress.Answered(answer));
+    progress.amend(effect, new Progress.Answered(answer));
     context.onOutcome().accept(effect, answer);
   }
 
-  void amend(OpenEffect effect, Progress progress) {
-    amend(effect, effect.row.with(progress));
-  }
-
-  private void amend(OpenEffect effect, EffectRow row) {
-    log.sealIfFull();
-    count(effect.row.progress(), -1);
-    count(row.progress(), 1);
-    effect.row = row;
-    log.entry().amend(number, effect.sequence, row);
-    effect.op = log.tipOp();
-  }
-
-  void retry(OpenEffect effect) {
+  private void retry(OpenEffect effect) {
     if (effect.row.progress() instanceof Progress.Answered(Answer answer)) {
-      acknowledge(effect, answer);
+      acknowledgements.acknowledge(effect, answer);
     } else {
       queues.addRetry(effect);
-    }
-  }
-
-  private void count(Progress progress, int change) {
-    if (progress instanceof Progress.Unknown) {
-      unknown += change;
-    } else if (progress instanceof Progress.Answered) {
-      pendingOutcomes += change;
     }
   }
 
@@ -447,14 +392,6 @@ public final class Lane {
           }
           stuck.fetch(sequence, then);
         });
-  }
-
-  /** What must be assumed of the earlier attempts for an effect that was shelved or inherited. */
-  Doubt doubtOfStored(Spill.Stored stored) {
-    // A fenced effect's row says nothing of its attempts.
-    return fence == null && stored.row().progress() instanceof Progress.Plain
-        ? Doubt.NONE
-        : Doubt.UNANSWERED;
   }
 
   private void load() {
@@ -489,11 +426,11 @@ public final class Lane {
         refusals.add(stored.sequence(), stored.row());
         continue;
       }
-      OpenEffect effect = new OpenEffect(this, stored.sequence(), stored.row(), 0);
+      OpenEffect effect = new OpenEffect(standing, stored.sequence(), stored.row(), 0);
       backlog.add(effect);
-      count(effect.row.progress(), 1);
+      progress.count(effect.row, 1);
       if (effect.sequence <= inheritedThrough) {
-        effect.addDoubt(doubtOfStored(stored));
+        effect.addDoubt(Doubt.ofStored(declared.kind(), stored.row()));
         markIfRestored(effect);
       }
       switch (effect.row.progress()) {
@@ -501,7 +438,7 @@ public final class Lane {
             toCheck.add(effect);
         case Progress.Plain _ -> queues.addOld(effect);
         case Progress.Marked _ when declared.kind() == Kind.AT_MOST_ONCE ->
-            park(effect, "an earlier primary may have made the call");
+            stuck.makeUnknown(effect, "an earlier primary may have made the call");
         case Progress.Marked _ -> queues.addOld(effect);
         case Progress.Unknown _ -> stuck.park(effect);
         case Progress.Answered _ -> stuck.backOff(effect, 0);
@@ -517,25 +454,25 @@ public final class Lane {
         && effect.row.progress() instanceof Progress.Plain) {
       long emittedMillis = Nonce.wallMillis(effect.row.nonce());
       String address = standing.channel().address();
-      amend(effect, new Progress.Marked(emittedMillis, context.clock().millis(), address));
+      progress.amend(effect, new Progress.Marked(emittedMillis, context.clock().millis(), address));
       effect.addDoubt(Doubt.UNANSWERED);
     }
   }
 
   int pendingOutcomes() {
-    return pendingOutcomes;
+    return progress.pendingOutcomes();
   }
 
   DestinationReport report() {
     DestinationRecord record = standing.record();
-    long open = sequences.open() - pendingOutcomes - refusals.size();
+    long open = sequences.open() - progress.pendingOutcomes() - refusals.size();
     return new DestinationReport(
         name(),
         number,
         declared.kind(),
         open,
         dispatcher.inFlight(),
-        unknown,
+        progress.unknown(),
         refusals.size(),
         Math.min(open, inheritedOpen),
         Math.max(0, context.clock().seconds() - backlog.oldestSeconds()),

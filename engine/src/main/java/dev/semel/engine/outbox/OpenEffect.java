@@ -2,6 +2,7 @@ package dev.semel.engine.outbox;
 
 import dev.semel.engine.log.EffectRow;
 import dev.semel.engine.log.Progress;
+import dev.semel.engine.port.Destination;
 
 /**
  * An effect that is in a primary's memory. One part of its lane has it at a time: see {@link
@@ -33,10 +34,18 @@ public final class OpenEffect {
     /** Every attempt was turned away with a 4xx status, but not all of those were proof. */
     REJECTED,
     /** Some attempt had a server's error, or no response at all. */
-    UNANSWERED
+    UNANSWERED;
+
+    /** What must be assumed of an effect whose attempts are known only from its row. */
+    static Doubt ofStored(Destination.Kind kind, EffectRow row) {
+      // A fenced effect's row says nothing of its attempts.
+      return kind != Destination.Kind.FENCED && row.progress() instanceof Progress.Plain
+          ? NONE
+          : UNANSWERED;
+    }
   }
 
-  final Lane lane;
+  private final Standing standing;
   final long sequence;
   EffectRow row;
 
@@ -53,8 +62,8 @@ public final class OpenEffect {
   /** The group time of the first refusal that could not be believed, or the most a long holds. */
   long firstRefusalMillis = Long.MAX_VALUE;
 
-  OpenEffect(Lane lane, long sequence, EffectRow row, long op) {
-    this.lane = lane;
+  OpenEffect(Standing standing, long sequence, EffectRow row, long op) {
+    this.standing = standing;
     this.sequence = sequence;
     this.row = row;
     this.op = op;
@@ -62,6 +71,11 @@ public final class OpenEffect {
 
   public EffectRow row() {
     return row;
+  }
+
+  /** The number of its destination. */
+  int destination() {
+    return standing.channel().number();
   }
 
   boolean isInDoubt() {
@@ -78,6 +92,6 @@ public final class OpenEffect {
 
   @Override
   public String toString() {
-    return lane.effectId(sequence).toString();
+    return standing.channel().effectId(sequence).toString();
   }
 }

@@ -110,7 +110,7 @@ public final class Operations {
     EffectReport before =
         effect == null
             ? reports.describeRefusal(lane, sequence, State.REFUSED)
-            : reports.describe(effect);
+            : reports.describe(lane, effect);
     String objection = objection(change, before, effect);
     if (objection != null) {
       String is = "the effect " + change.id() + " is " + before.state().label();
@@ -123,7 +123,7 @@ public final class Operations {
       lane.refusals().discard(sequence);
     } else {
       apply(change, effect);
-      after = reports.describe(effect).withMayHaveActed(before.mayHaveActed());
+      after = reports.describe(lane, effect).withMayHaveActed(before.mayHaveActed());
     }
     String was =
         before.state().label()
@@ -135,7 +135,7 @@ public final class Operations {
   }
 
   /** Why the change must not be made, or null. {@code effect} is null for a kept refusal. */
-  private static @Nullable String objection(
+  private @Nullable String objection(
       Request.EffectChange change, EffectReport seen, @Nullable OpenEffect effect) {
     State state = seen.state();
     boolean answered = state == State.OUTCOME_PENDING || state == State.REFUSED;
@@ -164,7 +164,7 @@ public final class Operations {
     };
   }
 
-  private static @Nullable String objectionToResolving(
+  private @Nullable String objectionToResolving(
       Request.ResolveEffect resolve, State state, OpenEffect effect) {
     State expected = resolve.expected();
     boolean givesUpRejected = !resolve.answer().succeeded() && effect.doubt != Doubt.UNANSWERED;
@@ -179,17 +179,17 @@ public final class Operations {
   }
 
   /** The operator has judged by the service's records, which a call that they missed outdates. */
-  private static @Nullable String unseenCall(OpenEffect effect, int repeats) {
+  private @Nullable String unseenCall(OpenEffect effect, int repeats) {
     if (effect.row.repeats() != repeats) {
       return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
     }
-    return effect.lane.mayHaveEarlierCall(effect)
+    return outbox.laneOf(effect).mayHaveEarlierCall(effect)
         ? "an earlier primary's call may still be under way; try again when the destination's timeout has passed"
         : null;
   }
 
   private void apply(Request.EffectChange change, OpenEffect effect) {
-    Lane lane = effect.lane;
+    Lane lane = outbox.laneOf(effect);
     switch (change) {
       case Request.RetryEffect _ -> lane.retryNow(effect);
       case Request.RepeatEffect _ -> lane.repeat(effect);

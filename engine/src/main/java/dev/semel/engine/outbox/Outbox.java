@@ -12,6 +12,8 @@ import dev.semel.engine.view.DecisionLog;
 import dev.semel.engine.view.GroupClock;
 import dev.semel.engine.view.Tip;
 import dev.semel.engine.view.ViewContext;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,6 +35,7 @@ public final class Outbox {
   /** In order of number. */
   private final List<Lane> lanes = new ArrayList<>();
 
+  private final Int2ObjectMap<Lane> lanesByNumber = new Int2ObjectOpenHashMap<>();
   private final Map<String, Lane> lanesByName = new HashMap<>();
 
   private final Horizon horizon;
@@ -71,22 +74,19 @@ public final class Outbox {
       if (number == 0 || !record.equals(inherited.record())) {
         lane.standing().update(record);
       }
-      lanes.add(lane);
+      lanesByNumber.put(lane.number(), lane);
       lanesByName.put(lane.name(), lane);
     }
     for (int number = 1; number <= logged.size(); number++) {
       DestinationFold inherited = logged.get(number - 1);
-      if (inherited.sequences().open() > 0 && !hasLane(number)) {
+      if (inherited.sequences().open() > 0 && !lanesByNumber.containsKey(number)) {
         NodeShare standIn = new NodeShare(Reconciliation.standIn(inherited.record()));
-        lanes.add(new Lane(context, standIn, number, inherited, true));
+        lanesByNumber.put(number, new Lane(context, standIn, number, inherited, true));
       }
     }
+    lanes.addAll(lanesByNumber.values());
     lanes.sort(Comparator.comparingInt(Lane::number));
     tick();
-  }
-
-  private boolean hasLane(int number) {
-    return lanes.stream().anyMatch(lane -> lane.number() == number);
   }
 
   /** The lane for new effects to a destination, or null if this node does not declare it. */
@@ -101,6 +101,10 @@ public final class Outbox {
   /** A destination has a second lane if its kind was changed while effects were open. */
   List<Lane> lanesNamed(String destination) {
     return lanes.stream().filter(lane -> lane.name().equals(destination)).toList();
+  }
+
+  Lane laneOf(OpenEffect effect) {
+    return requireNonNull(lanesByNumber.get(effect.destination()));
   }
 
   @Nullable Lane laneOf(EffectId id) {
@@ -133,7 +137,7 @@ public final class Outbox {
    */
   public void close(OpenEffect effect) {
     horizon.onClosed(effect.row);
-    afterClosing(effect, effect.lane.close(effect));
+    afterClosing(effect, laneOf(effect).close(effect));
   }
 
   private void afterClosing(OpenEffect effect, boolean lastOfOrigin) {
@@ -145,7 +149,7 @@ public final class Outbox {
 
   /** Decides the acknowledgement alone, and keeps the outcome for another run of its handler. */
   public void postpone(OpenEffect effect, Answer answer, String why) {
-    effect.lane.postpone(effect, answer, why);
+    laneOf(effect).postpone(effect, answer, why);
     log.sealIfFull();
   }
 
@@ -221,7 +225,7 @@ public final class Outbox {
     } else if (answer.succeeded()) {
       close(effect);
     } else {
-      afterClosing(effect, effect.lane.keepRefusal(effect, answer.status()));
+      afterClosing(effect, laneOf(effect).keepRefusal(effect, answer.status()));
     }
   }
 }

@@ -57,7 +57,9 @@ final class Standing {
     return !record.halted() && log.isCommitted(recordOp);
   }
 
-  /** Stops all calls until an operator resumes: going on could repeat or lose an action. */
+  /**
+   * Stops all calls until an operator clears the alarm: going on could repeat or lose an action.
+   */
   void halt(String why) {
     if (!record.halted()) {
       update(record.withAlarm(why));

@@ -1,6 +1,7 @@
 package dev.semel.engine.outbox;
 
 import dev.semel.engine.log.Progress;
+import dev.semel.engine.outbox.OpenEffect.Doubt;
 import dev.semel.engine.outbox.OpenEffect.Stage;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.report.Counters.Event;
@@ -26,7 +27,9 @@ final class Stuck {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SHORTEST_PASS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Lane lane;
+  private final Standing standing;
+  private final ProgressLog progress;
+  private final Consumer<OpenEffect> onDue;
   private final ViewContext view;
   private final PrimaryPorts ports;
   private final DecisionLog log;
@@ -49,12 +52,20 @@ final class Stuck {
   private long stepDueNanos;
   private long passDueNanos;
 
-  Stuck(Lane lane, OutboxContext context, Queues queues) {
-    this.lane = lane;
+  Stuck(
+      OutboxContext context,
+      Standing standing,
+      Backlog backlog,
+      Queues queues,
+      ProgressLog progress,
+      Consumer<OpenEffect> onDue) {
+    this.standing = standing;
+    this.progress = progress;
+    this.onDue = onDue;
     this.view = context.view();
     this.ports = view.ports();
     this.log = context.log();
-    this.backlog = lane.backlog();
+    this.backlog = backlog;
     this.shelf = backlog.shelf();
     this.queues = queues;
     this.window = view.limits().window();
@@ -70,6 +81,15 @@ final class Stuck {
       effect.dueNanos = ports.nanos() + nanos;
       backingOff.add(effect);
     }
+  }
+
+  /** Logs that an effect needs an operator, and parks it. */
+  void makeUnknown(OpenEffect effect, String why) {
+    progress.amend(effect, new Progress.Unknown(why));
+    effect.addDoubt(Doubt.UNANSWERED);
+    park(effect);
+    ports.warn(
+        "effect " + effect + " for " + standing.record().name() + " is unknown: " + why, null);
   }
 
   void park(OpenEffect effect) {
@@ -107,7 +127,7 @@ final class Stuck {
 
   void tick(long nowNanos) {
     while (!backingOff.isEmpty() && nowNanos - backingOff.element().dueNanos >= 0) {
-      lane.retry(backingOff.remove());
+      onDue.accept(backingOff.remove());
     }
     if (nowNanos - stepDueNanos >= 0 && reads == 0) {
       stepDueNanos = nowNanos + STEP_NANOS;
@@ -167,7 +187,7 @@ final class Stuck {
     if (effect.stage == Stage.PARKED) {
       park(effect);
     } else {
-      lane.retry(effect);
+      onDue.accept(effect);
     }
   }
 
@@ -189,10 +209,10 @@ final class Stuck {
 
   private void restore(Spill.Stored stored) {
     if (shelf.contains(stored.sequence()) && backlog.get(stored.sequence()) == null) {
-      OpenEffect effect = new OpenEffect(lane, stored.sequence(), stored.row(), 0);
-      Progress progress = stored.row().progress();
-      effect.stage = progress instanceof Progress.Unknown ? Stage.PARKED : Stage.BACKING_OFF;
-      effect.addDoubt(lane.doubtOfStored(stored));
+      OpenEffect effect = new OpenEffect(standing, stored.sequence(), stored.row(), 0);
+      effect.stage =
+          stored.row().progress() instanceof Progress.Unknown ? Stage.PARKED : Stage.BACKING_OFF;
+      effect.addDoubt(Doubt.ofStored(standing.record().kind(), stored.row()));
       effect.attempts = STUBBORN_ATTEMPTS;
       effect.detail = Shelf.WHY;
       backlog.add(effect);
