@@ -3,13 +3,15 @@ package dev.semel.receiver;
 import dev.semel.receiver.Answer.Refusal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fences and deduplicates in the service's own PostgreSQL database (version 14 or later), so that
  * an effect's ID, the service's action and the outcome commit together or not at all. Any number of
- * threads and processes may share the database. Every method blocks.
+ * threads and processes may share the database, whose clock times the leases. Every method blocks,
+ * but never for long on a lock, and each connection goes back to its pool as it came.
  */
 public final class JdbcReceiver {
   /** What the service does for one effect. */
@@ -21,22 +23,23 @@ public final class JdbcReceiver {
     Outcome perform(Connection transaction) throws SQLException;
   }
 
-  private interface Work<T> {
-    T run(JdbcTables tables, Connection transaction) throws SQLException;
-  }
+  /** Processes that start together take turns to look for the tables. */
+  private static final Duration LOCK_WAIT_AT_START = Duration.ofSeconds(30);
+
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
 
   private final DataSource database;
+  private final LockWait lockWait = new LockWait(System::nanoTime);
 
   /** Creates the {@code semel_*} tables and the store's identity, unless they exist. */
   public static JdbcReceiver open(DataSource database) throws SQLException {
-    JdbcReceiver receiver = new JdbcReceiver(database);
-    int format = receiver.inTransaction((tables, transaction) -> tables.createIfAbsent());
-    if (format != JdbcTables.FORMAT) {
-      throw new SQLException(
-          "the semel tables have format %d, and this version reads only format %d"
-              .formatted(format, JdbcTables.FORMAT));
+    try (Connection connection = database.getConnection();
+        JdbcTransaction transaction = new JdbcTransaction(connection)) {
+      transaction.begin();
+      new JdbcTables(connection, LOCK_WAIT_AT_START).createIfAbsent();
+      transaction.commit();
     }
-    return receiver;
+    return new JdbcReceiver(database);
   }
 
   private JdbcReceiver(DataSource database) {
@@ -48,83 +51,101 @@ public final class JdbcReceiver {
    * effect's ID. When this throws, reply with a plain 5xx and the sender will try again.
    */
   public Answer answer(Call call, Action action) throws SQLException {
-    return inTransaction(
-        (tables, transaction) -> {
-          Answer refusal = admit(call, tables, transaction);
-          return refusal != null ? refusal : decide(call, action, tables, transaction);
-        });
+    try (Connection connection = database.getConnection();
+        JdbcTransaction transaction = new JdbcTransaction(connection)) {
+      JdbcTables tables = new JdbcTables(connection, lockWait.limit());
+      try {
+        Answer known = decideWithoutService(call, tables, transaction);
+        if (known != null) {
+          return known;
+        }
+      } catch (SQLException e) {
+        return afterLockTimeout(e, Refusal.UNAVAILABLE);
+      }
+      tables.restoreLockTimeout();
+      Outcome outcome = action.perform(connection);
+      tables.storeOutcome(((Call.Effect) call).id(), outcome);
+      transaction.commit();
+      return new Answer.Accepted(outcome);
+    }
   }
 
   /**
-   * Null means that the call's view is the fence, and stays so until this transaction ends: calls
-   * share their group's lock, and raising the fence waits to have it alone.
+   * Null means that the open transaction has taken the call's effect. The call's view is then the
+   * fence, and stays so until that transaction ends: calls share their group's lock, and raising
+   * the fence waits to have it alone.
    */
-  private static @Nullable Answer admit(Call call, JdbcTables tables, Connection transaction)
-      throws SQLException {
+  private @Nullable Answer decideWithoutService(
+      Call call, JdbcTables tables, JdbcTransaction transaction) throws SQLException {
+    ClockTime lease = call.lease();
     while (true) {
-      JdbcTables.Gate gate = tables.shareGate(call.source());
+      transaction.begin();
+      JdbcTables.Gate gate = tables.shareGate(call.source(), call.view());
       if (!call.isFor(gate.identity())) {
         return Refusal.WRONG_STORE;
       }
-      if (call.view() <= gate.fence()) {
-        return call.view() == gate.fence() ? null : new Answer.StaleView(gate.fence());
+      if (call.view() < gate.fence()) {
+        return new Answer.StaleView(gate.fence());
       }
-      // Two callers that kept their shares while waiting for the whole lock would deadlock.
-      transaction.rollback();
-      tables.raiseFence(call.source(), call.view());
+      if (call.view() > gate.fence()) {
+        // Two callers that kept their shares while waiting for the whole lock would deadlock.
+        transaction.rollback();
+        transaction.begin();
+        tables.raiseFence(call.source(), call.view());
+      } else if (lease != null && lease.millisOn(gate.now().clock()) > gate.leaseEndMillis()) {
+        // This commits by itself, so that the lease's row is not locked while an action runs.
+        tables.extendLease(call.source(), call.view(), lease);
+      } else if (call instanceof Call.Effect effect) {
+        return effect.acknowledged() > gate.highest() ? Refusal.RESTORED : take(effect, tables);
+      } else {
+        return control(call, gate, tables, transaction);
+      }
       transaction.commit();
     }
   }
 
-  private static Answer decide(Call call, Action action, JdbcTables tables, Connection transaction)
-      throws SQLException {
-    if (call instanceof Call.Effect effect) {
-      return take(effect, action, tables, transaction);
+  private @Nullable Answer take(Call.Effect call, JdbcTables tables) throws SQLException {
+    boolean inserted;
+    try {
+      inserted = tables.insert(call);
+    } catch (SQLException e) {
+      return afterLockTimeout(e, Refusal.IN_PROGRESS);
     }
+    if (!inserted) {
+      TakenEffect earlier = tables.findOpen(call.id());
+      return earlier == null ? Refusal.CLOSED : earlier.answerRepeat(call);
+    }
+    // Both are asked after the insert, which may have waited. Meanwhile a close may have removed
+    // the earlier row, or the lease may have ended.
+    JdbcTables.Standing standing = tables.standing(call.id(), call.view());
+    if (standing.closed()) {
+      return Refusal.CLOSED;
+    }
+    return call.lease() == null || standing.leased() ? null : Refusal.LEASE_EXPIRED;
+  }
+
+  private static Answer control(
+      Call call, JdbcTables.Gate gate, JdbcTables tables, JdbcTransaction transaction)
+      throws SQLException {
     if (call instanceof Call.Taken taken) {
       return tables.page(taken);
     }
     if (call instanceof Call.Closed closed) {
-      tables.close(closed.source(), closed.ranges());
-    }
-    return tables.position(call.source());
-  }
-
-  private static Answer take(
-      Call.Effect call, Action action, JdbcTables tables, Connection transaction)
-      throws SQLException {
-    if (!tables.insert(call)) {
-      TakenEffect earlier = tables.find(call.id());
-      // A row that was there a moment ago can only have been closed.
-      return earlier == null ? Refusal.CLOSED : earlier.answerRepeat(call);
-    }
-    // Asked after the insert, so that a close which has just removed the earlier row is seen.
-    if (tables.isClosed(call.id())) {
-      transaction.rollback();
-      return Refusal.CLOSED;
-    }
-    Outcome outcome = action.perform(transaction);
-    tables.storeOutcome(call.id(), outcome);
-    return new Answer.Accepted(outcome);
-  }
-
-  private <T> T inTransaction(Work<T> work) throws SQLException {
-    try (Connection connection = database.getConnection()) {
-      connection.setAutoCommit(false);
-      // Each statement must see what committed while the one before it waited for a lock.
-      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-      try {
-        T result = work.run(new JdbcTables(connection), connection);
-        connection.commit();
-        return result;
-      } catch (SQLException | RuntimeException | Error e) {
-        try {
-          connection.rollback();
-        } catch (SQLException rollbackFailure) {
-          e.addSuppressed(rollbackFailure);
-        }
-        throw e;
+      if (!tables.knowsAll(closed.source(), closed.accepted())) {
+        return Refusal.RESTORED;
       }
+      tables.close(closed.source(), closed.ranges());
+      transaction.commit();
     }
+    return new Answer.Position(gate.identity(), gate.highest(), gate.now());
+  }
+
+  /** Gives the answer if the failure is a wait for a lock that ran out, and else throws it. */
+  private Answer afterLockTimeout(SQLException failure, Answer answer) throws SQLException {
+    if (!LOCK_NOT_AVAILABLE.equals(failure.getSQLState())) {
+      throw failure;
+    }
+    lockWait.onTimeout();
+    return answer;
   }
 }

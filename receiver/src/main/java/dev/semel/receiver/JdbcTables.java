@@ -4,15 +4,23 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL behind a {@link JdbcReceiver}, on one connection. */
 final class JdbcTables {
-  static final int FORMAT = 1;
+  private static final int FORMAT = 1;
 
-  /** What every call is checked against. */
-  record Gate(String identity, long fence) {}
+  /**
+   * What every call is checked against.
+   *
+   * @param leaseEndMillis the end of the latest lease that the call's view has shown, or 0
+   */
+  record Gate(String identity, long fence, long highest, ClockTime now, long leaseEndMillis) {}
+
+  /** Whether an effect's sequence is closed, and whether its group's lease is still running. */
+  record Standing(boolean closed, boolean leased) {}
 
   private interface RowReader<T extends @Nullable Object> {
     T read(ResultSet rows) throws SQLException;
@@ -31,6 +39,41 @@ final class JdbcTables {
         PRIMARY KEY (source, sequence));
       """;
 
+  /** A lease ends with its server's clock, so the table is unlogged and a renewal needs no sync. */
+  private static final String LEASE_SCHEMA =
+      """
+      CREATE UNLOGGED TABLE semel_lease (
+        cluster bigint, grp int, view bigint NOT NULL, clock text NOT NULL, end_millis bigint NOT NULL,
+        PRIMARY KEY (cluster, grp))
+      """;
+
+  /** The server's start names its clock, so that no lease passes to a replica that takes over. */
+  private static final String CLOCK =
+      "to_hex((extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint)";
+
+  private static final String NOW_MILLIS =
+      "floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
+
+  /** Takes a cluster, a group and a view. A lease on another clock counts as none. */
+  private static final String LEASE_END_MILLIS =
+      "coalesce((SELECT end_millis FROM semel_lease"
+          + " WHERE cluster = ? AND grp = ? AND view = ? AND clock = "
+          + CLOCK
+          + "), 0)";
+
+  /** Takes a source twice. It is derived, so that effects do not all queue for one row. */
+  private static final String HIGHEST =
+      """
+      greatest(
+        0,
+        (SELECT highest_closed FROM semel_source WHERE source = ?),
+        (SELECT max(sequence) FROM semel_effect WHERE source = ?))
+      """;
+
+  /** Takes a source. */
+  private static final String CLOSED =
+      "coalesce((SELECT closed FROM semel_source WHERE source = ?), '{}')";
+
   /** The first half of each advisory lock's key, to keep clear of the service's own locks. */
   private static final int LOCK_SPACE = 0x53454d4c; // "SEML"
 
@@ -42,32 +85,60 @@ final class JdbcTables {
       """;
 
   private final Connection connection;
+  private final Duration lockWait;
 
-  JdbcTables(Connection connection) {
+  /** The session's own lock_timeout, as the current transaction found it. */
+  private String foundLockTimeout = "0";
+
+  JdbcTables(Connection connection, Duration lockWait) {
     this.connection = connection;
+    this.lockWait = lockWait;
   }
 
-  /** Returns the format of the tables. */
-  int createIfAbsent() throws SQLException {
+  void createIfAbsent() throws SQLException {
     lock("pg_advisory_xact_lock", 0);
-    if (one("SELECT to_regclass('semel_store') IS NULL", row -> row.getBoolean(1))) {
+    if (isAbsent("semel_store")) {
       update(SCHEMA);
       update("INSERT INTO semel_store VALUES (?, ?)", FORMAT, StoreIdentity.random());
     }
-    return one("SELECT format FROM semel_store", row -> row.getInt(1));
+    int format = one("SELECT format FROM semel_store", row -> row.getInt(1));
+    if (format != FORMAT) {
+      throw new SQLException(
+          "the semel tables have format %d, and this version reads only format %d"
+              .formatted(format, FORMAT));
+    }
+    // Version 1.0.0 made no such table, and its processes can go on running beside one.
+    if (isAbsent("semel_lease")) {
+      try {
+        update(LEASE_SCHEMA);
+      } catch (SQLException e) {
+        String advice = "open the receiver once as a role that may create the table semel_lease";
+        throw new SQLException(e.getMessage() + "; " + advice, e.getSQLState(), e);
+      }
+    }
   }
 
   /** Advisory locks queue fairly, whereas a row's sharers could keep a fence waiting for ever. */
-  Gate shareGate(Source source) throws SQLException {
+  Gate shareGate(Source source, long view) throws SQLException {
     lock("pg_advisory_xact_lock_shared", lockKey(source));
+    String fence = "coalesce((SELECT view FROM semel_fence WHERE cluster = ? AND grp = ?), 0)";
     return one(
-        """
-        SELECT identity, coalesce((SELECT view FROM semel_fence WHERE cluster = ? AND grp = ?), 0)
-        FROM semel_store
-        """,
-        row -> new Gate(row.getString(1), row.getLong(2)),
+        "SELECT identity, %s, %s, %s, %s, %s FROM semel_store"
+            .formatted(fence, HIGHEST, CLOCK, NOW_MILLIS, LEASE_END_MILLIS),
+        row ->
+            new Gate(
+                row.getString(1),
+                row.getLong(2),
+                row.getLong(3),
+                new ClockTime(row.getString(4), row.getLong(5)),
+                row.getLong(6)),
         source.cluster(),
-        source.group());
+        source.group(),
+        source.toString(),
+        source.toString(),
+        source.cluster(),
+        source.group(),
+        view);
   }
 
   void raiseFence(Source source, long view) throws SQLException {
@@ -82,26 +153,63 @@ final class JdbcTables {
         view);
   }
 
-  /** Takes the ID unless it is taken, first waiting for any transaction that is taking it. */
-  boolean insert(Call.Effect call) throws SQLException {
-    String sql = "INSERT INTO semel_effect VALUES (?, ?, ?) ON CONFLICT DO NOTHING";
-    return update(sql, call.source().toString(), call.id().sequence(), call.fingerprint()) == 1;
+  /** The view must be the fence, and the lease must be on the server's clock. */
+  void extendLease(Source source, long view, ClockTime lease) throws SQLException {
+    update(
+        """
+        INSERT INTO semel_lease AS old VALUES (?, ?, ?, ?, ?)
+        ON CONFLICT (cluster, grp) DO UPDATE
+        SET view = excluded.view, clock = excluded.clock, end_millis = excluded.end_millis
+        WHERE (old.view, old.clock) <> (excluded.view, excluded.clock)
+          OR old.end_millis < excluded.end_millis
+        """,
+        source.cluster(),
+        source.group(),
+        view,
+        lease.clock(),
+        lease.millis());
   }
 
-  @Nullable TakenEffect find(EffectId id) throws SQLException {
+  /**
+   * Takes the ID unless it is taken or closed, first waiting for a transaction that is taking it.
+   */
+  boolean insert(Call.Effect call) throws SQLException {
+    String source = call.source().toString();
+    long sequence = call.id().sequence();
+    String sql =
+        "INSERT INTO semel_effect SELECT ?, ?, ? WHERE NOT "
+            + CLOSED
+            + " @> ? ON CONFLICT DO NOTHING";
+    return update(sql, source, sequence, call.fingerprint(), source, sequence) == 1;
+  }
+
+  /** An effect that was closed while its action ran leaves a row until the next close. */
+  @Nullable TakenEffect findOpen(EffectId id) throws SQLException {
     return this.<@Nullable TakenEffect>query(
-        "SELECT fingerprint, status, body FROM semel_effect WHERE source = ? AND sequence = ?",
+        "SELECT fingerprint, status, body FROM semel_effect WHERE source = ? AND sequence = ?"
+            + " AND NOT "
+            + CLOSED
+            + " @> sequence",
         rows -> rows.next() ? new TakenEffect(rows.getInt("fingerprint"), outcome(rows)) : null,
         id.source().toString(),
-        id.sequence());
+        id.sequence(),
+        id.source().toString());
   }
 
-  boolean isClosed(EffectId id) throws SQLException {
-    return query(
-        "SELECT 1 FROM semel_source WHERE source = ? AND closed @> ?",
-        ResultSet::next,
+  Standing standing(EffectId id, long view) throws SQLException {
+    return one(
+        "SELECT " + CLOSED + " @> ?, " + NOW_MILLIS + " < " + LEASE_END_MILLIS,
+        row -> new Standing(row.getBoolean(1), row.getBoolean(2)),
         id.source().toString(),
-        id.sequence());
+        id.sequence(),
+        id.source().cluster(),
+        id.source().group(),
+        view);
+  }
+
+  /** How long an action waits for the service's own locks is for the service to say. */
+  void restoreLockTimeout() throws SQLException {
+    query("SELECT set_config('lock_timeout', ?, true)", ResultSet::next, foundLockTimeout);
   }
 
   void storeOutcome(EffectId id, Outcome outcome) throws SQLException {
@@ -115,13 +223,20 @@ final class JdbcTables {
     }
   }
 
+  /** The driver fetches every row of a result, so the query itself bounds the page's bytes. */
   Answer.Page page(Call.Taken call) throws SQLException {
     PageBuilder page = new PageBuilder(call);
     return query(
         """
-        SELECT sequence, status, body FROM semel_effect
-        WHERE source = ? AND sequence > ? AND sequence <= ? ORDER BY sequence LIMIT ?
-        """,
+        SELECT sequence, status, body FROM (
+          SELECT *, sum(octet_length(body)) OVER (
+            ORDER BY sequence ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS bytes_before
+          FROM semel_effect
+          WHERE source = ? AND sequence > ? AND sequence <= ? AND NOT %s @> sequence
+          ORDER BY sequence LIMIT ?) listed
+        WHERE coalesce(bytes_before, 0) < ? ORDER BY sequence
+        """
+            .formatted(CLOSED),
         rows -> {
           boolean room = true;
           while (room && rows.next()) {
@@ -132,14 +247,29 @@ final class JdbcTables {
         call.source().toString(),
         call.after(),
         call.through(),
-        Math.min(call.limit(), PageBuilder.MAX_ITEMS));
+        call.source().toString(),
+        Math.min(call.limit(), PageBuilder.MAX_ITEMS),
+        PageBuilder.MAX_BODY_BYTES);
+  }
+
+  /** Whether each of the sequences is taken or closed. One statement cannot see half a close. */
+  boolean knowsAll(Source source, Ranges sequences) throws SQLException {
+    return one(
+        """
+        WITH asked AS MATERIALIZED (SELECT ?::int8multirange - %s AS open)
+        SELECT (SELECT coalesce(sum(upper(span) - lower(span)), 0) FROM unnest(open) span) = (
+          SELECT count(*) FROM semel_effect
+          WHERE source = ? AND sequence >= lower(open) AND sequence < upper(open) AND open @> sequence)
+        FROM asked
+        """
+            .formatted(CLOSED),
+        row -> row.getBoolean(1),
+        multirange(sequences),
+        source.toString(),
+        source.toString());
   }
 
   void close(Source source, Ranges ranges) throws SQLException {
-    StringJoiner multirange = new StringJoiner(",", "{", "}");
-    for (int i = 0; i < ranges.count(); i++) {
-      multirange.add("[" + ranges.first(i) + "," + ranges.last(i) + "]");
-    }
     update(
         """
         WITH asked AS (SELECT ?::text AS source, ?::int8multirange AS closed),
@@ -155,27 +285,35 @@ final class JdbcTables {
           closed = semel_source.closed + excluded.closed
         """,
         source.toString(),
-        multirange.toString());
+        multirange(ranges));
   }
 
-  /** The highest sequence is derived, so that effects do not all queue for one row. */
-  Answer.Position position(Source source) throws SQLException {
-    return one(
-        """
-        SELECT identity, greatest(
-          0,
-          (SELECT highest_closed FROM semel_source WHERE source = ?),
-          (SELECT max(sequence) FROM semel_effect WHERE source = ?))
-        FROM semel_store
-        """,
-        row -> new Answer.Position(row.getString(1), row.getLong(2)),
-        source.toString(),
-        source.toString());
-  }
-
-  /** Every transaction begins here. */
+  /** Every transaction begins here. Each step of the query needs the row of the one before it. */
   private void lock(String function, int key) throws SQLException {
-    query("SELECT " + function + "(?, ?), " + SYNCHRONOUS_COMMIT, ResultSet::next, LOCK_SPACE, key);
+    foundLockTimeout =
+        one(
+            """
+            WITH found AS MATERIALIZED (SELECT current_setting('lock_timeout') AS timeout),
+            bounded AS MATERIALIZED (SELECT timeout, set_config('lock_timeout', ?, true) FROM found)
+            SELECT timeout, %s(?, ?), %s FROM bounded
+            """
+                .formatted(function, SYNCHRONOUS_COMMIT),
+            row -> row.getString(1),
+            lockWait.toMillis() + "ms",
+            LOCK_SPACE,
+            key);
+  }
+
+  private boolean isAbsent(String table) throws SQLException {
+    return one("SELECT to_regclass(?::text) IS NULL", row -> row.getBoolean(1), table);
+  }
+
+  private static String multirange(Ranges ranges) {
+    StringJoiner multirange = new StringJoiner(",", "{", "}");
+    for (int i = 0; i < ranges.count(); i++) {
+      multirange.add("[" + ranges.first(i) + "," + ranges.last(i) + "]");
+    }
+    return multirange.toString();
   }
 
   /** Two groups with one key merely wait for each other's fences. */

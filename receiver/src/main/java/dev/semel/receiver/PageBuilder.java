@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Fills one page of taken effects, within the caller's limit and a bound on its size. */
 final class PageBuilder {
   static final int MAX_ITEMS = 10_000;
-  private static final int MAX_BODY_BYTES = 256 * 1024;
+  static final int MAX_BODY_BYTES = 256 * 1024;
 
   private final Call.Taken call;
   private final List<Answer.Page.Item> items = new ArrayList<>();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.receiver.Answer.Page;
+import dev.semel.receiver.Answer.Refusal;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -124,6 +125,77 @@ class JdbcReceiverTest extends ReceiverContract {
   }
 
   @Test
+  void aBlockedActionHoldsUpNoOtherCallForLong() throws Exception {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    Future<Answer> blocked = startAction(effect(1, 1), outcome);
+    assertThat(answer(effect(1, 1))).isEqualTo(Refusal.IN_PROGRESS);
+    assertThat(answer(new Call.Fence(SOURCE, 2))).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(answer(effect(2, 1), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+
+    outcome.complete(DONE);
+    assertThat(blocked.get()).isEqualTo(new Answer.Accepted(DONE));
+    assertThat(answer(effect(1, 2))).isEqualTo(new Answer.Duplicate(DONE));
+  }
+
+  @Test
+  void aLockedTableHoldsUpNoCallForLong() throws Exception {
+    Call effect = effect(1, 1);
+    try (Connection other = database.getConnection();
+        Statement statement = other.createStatement()) {
+      statement.execute("BEGIN; LOCK TABLE semel_effect");
+      assertThat(answer(effect)).isEqualTo(Refusal.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void anEffectThatIsGivenUpWhileItsActionRunsStaysClosed() throws Exception {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    Future<Answer> late = startAction(effect(1, 1), outcome);
+    answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(1, 1), null, 1));
+    assertThat(answer(effect(1, 1))).isEqualTo(Refusal.CLOSED);
+    outcome.complete(DONE);
+    late.get();
+    assertThat(answer(effect(1, 1))).isEqualTo(Refusal.CLOSED);
+    assertThat(answer(new Call.Taken(SOURCE, 1, store(), 0, 9, 9)))
+        .isEqualTo(new Page(List.of(), 9));
+  }
+
+  @Test
+  void aRenewalPassesARunningActionAndReachesEveryProcess() throws Exception {
+    ClockTime ended = now();
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    ClockTime soon = new ClockTime(ended.clock(), ended.millis() + 600_000);
+    Future<Answer> running = startAction(leased(1, 1, soon), outcome);
+    assertThat(answer(new Call.Fence(SOURCE, 1, inAnHour()))).isInstanceOf(Answer.Position.class);
+    outcome.complete(DONE);
+    running.get();
+
+    answer(new Call.Fence(SOURCE, 2, inAnHour()));
+    assertThat(JdbcReceiver.open(database).answer(leased(2, 2, ended), transaction -> DONE))
+        .isEqualTo(new Answer.Accepted(DONE));
+  }
+
+  @Test
+  void aRestartOfTheServerEndsEveryLease() throws Exception {
+    ClockTime lease = inAnHour();
+    answer(new Call.Fence(SOURCE, 1, lease));
+    postgres.crash();
+    postgres.start();
+    assertThat(answer(leased(1, 1, lease))).isEqualTo(Refusal.LEASE_EXPIRED);
+  }
+
+  @Test
+  void tablesFromBeforeLeasesOpenWhole() throws Exception {
+    String store = store();
+    answer(effect(1, 2), () -> DONE);
+    sql("DROP TABLE semel_lease");
+    restart();
+    assertThat(answer(new Call.Fence(SOURCE, 1))).isEqualTo(new Answer.StaleView(2));
+    assertThat(answer(new Call.Fence(SOURCE, 2))).isEqualTo(new Answer.Position(store, 1));
+    assertThat(answer(leased(1, 2, inAnHour()))).isEqualTo(new Answer.Duplicate(DONE));
+  }
+
+  @Test
   void tablesOfANewerFormatAreRefused() throws Exception {
     sql("UPDATE semel_store SET format = 2");
     assertThatThrownBy(this::restart).hasMessageContaining("format 2");
@@ -162,6 +234,19 @@ class JdbcReceiverTest extends ReceiverContract {
     assertThat(fromKilled).isGreaterThan(80);
     assertThat(unanswered).isGreaterThanOrEqualTo(64);
     assertThat(charges()).hasSize(160).containsExactlyInAnyOrderElementsOf(answered.entrySet());
+  }
+
+  /** Returns once the call's action is running. It ends when it is given its outcome. */
+  private Future<Answer> startAction(Call call, CompletableFuture<Outcome> outcome) {
+    CompletableFuture<Void> acting = new CompletableFuture<>();
+    Supplier<Outcome> action =
+        () -> {
+          acting.complete(null);
+          return outcome.join();
+        };
+    Future<Answer> result = threads.submit(() -> answer(call, action));
+    acting.orTimeout(1, MINUTES).join();
+    return result;
   }
 
   private int startService() throws IOException {

@@ -103,6 +103,101 @@ abstract class ReceiverContract {
     assertThat(seen).containsOnlyKeys(Answer.class.getPermittedSubclasses());
   }
 
+  @Test
+  void onlyARunningLeaseOfThisClockTakesAnEffect() throws Exception {
+    assertThat(answer(leased(1, 1, now()))).isEqualTo(Refusal.LEASE_EXPIRED);
+    assertThat(answer(leased(1, 1, new ClockTime("another", inAnHour().millis()))))
+        .isEqualTo(Refusal.LEASE_EXPIRED);
+    assertThat(answer(new Call.Fence(SOURCE, 1))).isEqualTo(new Answer.Position(store(), 0));
+    assertThat(answer(leased(1, 1, inAnHour()), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+  }
+
+  @Test
+  void viewZeroHoldsALeaseAlthoughItNeverRaisedTheFence() throws Exception {
+    assertThat(answer(leased(1, 0, inAnHour()), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+  }
+
+  @Test
+  void anEndedLeaseStopsNothingButNewEffects() throws Exception {
+    answer(effect(1, 1), () -> DONE);
+    ClockTime ended = now();
+    Answer position = new Answer.Position(store(), 1);
+    assertThat(answer(leased(1, 1, ended))).isEqualTo(new Answer.Duplicate(DONE));
+    assertThat(answer(new Call.Fence(SOURCE, 1, ended))).isEqualTo(position);
+    assertThat(answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(1, 1), ended, 0)))
+        .isEqualTo(position);
+    assertThat(answer(leased(1, 1, ended))).isEqualTo(Refusal.CLOSED);
+    assertThat(answer(effect(2, 1), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+  }
+
+  @Test
+  void anyCallRenewsTheLeaseOfItsGroupAndViewAlone() throws Exception {
+    ClockTime ended = now();
+    Source sibling = new Source(SOURCE.cluster(), SOURCE.group(), 9);
+    List<Call> renewals =
+        List.of(
+            new Call.Fence(sibling, 1, inAnHour()),
+            new Call.Closed(SOURCE, 2, store(), Ranges.EMPTY, inAnHour(), 0),
+            leased(99, 3, inAnHour()));
+    for (Call renewal : renewals) {
+      long view = renewal.view();
+      answer(new Call.Fence(new Source(SOURCE.cluster(), 18, 2), view, inAnHour()));
+      assertThat(answer(leased(view, view, ended))).isEqualTo(Refusal.LEASE_EXPIRED);
+      answer(new Call.Fence(SOURCE, view - 1, inAnHour()));
+      assertThat(answer(leased(view, view, ended))).isEqualTo(Refusal.LEASE_EXPIRED);
+      answer(renewal, () -> DONE);
+      assertThat(answer(leased(view, view, ended), () -> DONE))
+          .isEqualTo(new Answer.Accepted(DONE));
+    }
+  }
+
+  @Test
+  void aCallThatAcknowledgesMoreThanWasTakenFindsARestore() throws Exception {
+    answer(effect(5, 1), () -> DONE);
+    assertThat(answer(acknowledging(7, 6))).isEqualTo(Refusal.RESTORED);
+    assertThat(answer(acknowledging(5, 6))).isEqualTo(Refusal.RESTORED);
+    answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(1, 6)));
+    restart();
+    assertThat(answer(acknowledging(7, 6))).isEqualTo(Refusal.RESTORED);
+    assertThat(answer(acknowledging(7, 5), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+  }
+
+  @Test
+  void closingAnAcceptedEffectThatIsMissingFindsARestoreAndClosesNothing() throws Exception {
+    answer(effect(1, 1), () -> DONE);
+    answer(effect(3, 1), () -> DONE);
+    assertThat(answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(1, 3), null, 1)))
+        .isEqualTo(Refusal.RESTORED);
+    assertThat(answer(effect(1, 1))).isEqualTo(new Answer.Duplicate(DONE));
+
+    Answer position = new Answer.Position(store(), 3);
+    assertThat(answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(1, 3), null, 2)))
+        .isEqualTo(position);
+    assertThat(answer(effect(2, 1))).isEqualTo(Refusal.CLOSED);
+    assertThat(answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(1, 3), null, 0)))
+        .isEqualTo(position);
+  }
+
+  /** The receiver's time. As a lease, it has already ended. */
+  ClockTime now() throws Exception {
+    return ((Answer.Position) answer(new Call.Fence(new Source(0, 0, 0), 0))).clock();
+  }
+
+  ClockTime inAnHour() throws Exception {
+    ClockTime now = now();
+    return new ClockTime(now.clock(), now.millis() + 3_600_000);
+  }
+
+  Call.Effect leased(long sequence, long view, ClockTime lease) throws Exception {
+    return Call.Effect.of(
+        new EffectId(SOURCE, sequence), view, store(), "body".getBytes(UTF_8), lease, 0);
+  }
+
+  private Call.Effect acknowledging(long sequence, long acknowledged) throws Exception {
+    return Call.Effect.of(
+        new EffectId(SOURCE, sequence), 1, store(), "body".getBytes(UTF_8), null, acknowledged);
+  }
+
   Answer answer(Call call) throws Exception {
     return answer(
         call,

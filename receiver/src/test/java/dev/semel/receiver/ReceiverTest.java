@@ -7,6 +7,7 @@ import dev.semel.receiver.Answer.Page;
 import dev.semel.receiver.Answer.Refusal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +83,55 @@ class ReceiverTest extends ReceiverContract {
 
     assertThatThrownBy(reservations.get(0)::release).hasMessageContaining("already");
     assertThat(answer(effect(1, 1))).isEqualTo(Refusal.IN_PROGRESS);
+  }
+
+  @Test
+  void aLeaseEndsAtItsLastMillisecondAndASlowSyncDoesNotShortenIt() throws Exception {
+    AtomicLong millis = new AtomicLong(100);
+    receiver = Receiver.open(journal, "store", new LeaseClock("clock", millis::get));
+    receiver.reserve(new Call.Fence(SOURCE, 1), reservations::add, replies::add);
+    millis.set(5000);
+    journal.sync();
+    assertThat(((Answer.Position) replies.get(0)).clock()).isEqualTo(new ClockTime("clock", 5000));
+
+    ClockTime lease = new ClockTime("clock", 6000);
+    millis.set(5999);
+    assertThat(answer(leased(1, 1, lease), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+    millis.set(6000);
+    assertThat(answer(leased(2, 1, lease))).isEqualTo(Refusal.LEASE_EXPIRED);
+  }
+
+  @Test
+  void aRestartEndsEveryLease() throws Exception {
+    ClockTime lease = inAnHour();
+    answer(new Call.Fence(SOURCE, 1, lease));
+    restart();
+    assertThat(answer(leased(1, 1, lease))).isEqualTo(Refusal.LEASE_EXPIRED);
+  }
+
+  @Test
+  void theClockCountsASuspensionAndNeverGoesBack() {
+    AtomicLong monotonic = new AtomicLong(-70);
+    AtomicLong wall = new AtomicLong(1000);
+    LeaseClock clock = LeaseClock.combining("clock", monotonic::get, wall::get);
+    assertThat(clock.now().millis()).isEqualTo(1000);
+    wall.set(9000);
+    assertThat(clock.now().millis()).isEqualTo(9000);
+    wall.set(10);
+    monotonic.addAndGet(5);
+    assertThat(clock.now().millis()).isEqualTo(9005);
+  }
+
+  @Test
+  void theLateOutcomeOfAnEffectThatWasGivenUpIsDropped() throws Exception {
+    receiver.reserve(effect(1, 1), reservations::add, replies::add);
+    answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(1, 1), null, 1));
+    reservations.get(0).resolve(DONE);
+    journal.sync();
+    assertThat(replies).containsExactly(Refusal.CLOSED);
+    restart();
+    assertThat(receiver.openSequences(SOURCE)).isEmpty();
+    assertThat(answer(effect(1, 1))).isEqualTo(Refusal.CLOSED);
   }
 
   @Test

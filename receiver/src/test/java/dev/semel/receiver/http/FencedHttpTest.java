@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.semel.receiver.Answer;
 import dev.semel.receiver.Call;
+import dev.semel.receiver.ClockTime;
 import dev.semel.receiver.EffectId;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Ranges;
@@ -53,6 +54,29 @@ class FencedHttpTest {
   }
 
   @Test
+  void leasesAndAcknowledgementsAreRead() throws Exception {
+    ClockTime lease = new ClockTime("a_Z-9", 1500);
+    headers.put("semel-lease", "a_Z-9.1500");
+    assertThat(read("/semel/v1/fence", "").lease()).isEqualTo(lease);
+    assertThat(read("/semel/v1/closed", "{\"closed\":[],\"acceptedAbove\":7}"))
+        .isEqualTo(new Call.Closed(SOURCE, Long.MAX_VALUE, "s", Ranges.EMPTY, lease, 7));
+    headers.put("semel-effect", "0fa85f64c1d2-17-0-9");
+    headers.put("semel-acknowledged", "8");
+    assertThat(read("/charges", ""))
+        .isEqualTo(new Call.Effect(new EffectId(SOURCE, 9), Long.MAX_VALUE, "s", 0, lease, 8));
+
+    headers.put("semel-acknowledged", "-8");
+    assertThat(refusal("/charges", "").body()).asString(UTF_8).contains("semel-acknowledged");
+  }
+
+  @Test
+  void aPositionCarriesTheClock() {
+    Answer position = new Answer.Position("s", 0, new ClockTime("c", 500));
+    assertThat(FencedHttp.reply(new Call.Fence(SOURCE, 1), position).headers())
+        .containsEntry("semel-clock", "c.500");
+  }
+
+  @Test
   void aPageIsWrittenAsSpecified() {
     Answer page =
         new Answer.Page(
@@ -82,6 +106,12 @@ class FencedHttpTest {
     "semel-view,01",
     "semel-view,9223372036854775808",
     "semel-store,",
+    "semel-lease,1500",
+    "semel-lease,.1500",
+    "semel-lease,c.",
+    "semel-lease,c.1.5",
+    "semel-lease,c!.1500",
+    "semel-lease,123456789012345678901234567890123.1",
     "semel-source,0fa85f64c1d2-17",
     "semel-source,0FA85F64C1D2-17-0",
     "semel-source,0fa85f64c1d2-2147483648-0",
@@ -106,6 +136,7 @@ class FencedHttpTest {
         "closed | {\"closed\":[[1,2.5]]}                  | whole number",
         "closed | {\"closed\":[[3,2]]}                    | ascend",
         "closed | {\"closed\":[[1,5],[5,6]]}              | disjoint",
+        "closed | {\"closed\":[],\"acceptedAbove\":-1}    | acceptedAbove",
         "taken  | {\"after\":0,\"limit\":1}               | through",
         "taken  | {\"after\":2,\"through\":1,\"limit\":1} | after <= through",
         "taken  | {\"after\":0,\"through\":1,\"limit\":0} | limit",
