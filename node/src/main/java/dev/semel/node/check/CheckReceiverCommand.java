@@ -23,14 +23,16 @@ import picocli.CommandLine.Parameters;
     name = "check-receiver",
     description = {
       "Tests a service's half of the fenced protocol. Exits with 1 if it breaks a rule.",
-      "The service really performs some 60 effects, so use a test instance. They come from made-up"
+      "The service really performs some 75 effects, so use a test instance. They come from made-up"
           + " clusters, and leave the fences of real ones alone."
     })
 public final class CheckReceiverCommand implements Callable<Integer> {
   private enum Verdict {
     PASSED,
     FAILED,
-    SKIPPED
+    SKIPPED,
+    /** The receiver leaves out a part of the protocol, which breaks no rule. */
+    MISSING
   }
 
   private record Finding(String check, Verdict verdict, String detail) {}
@@ -90,6 +92,13 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     try (Target target = new Target(urls, options)) {
       Probe probe = Probe.connect(target, new Probe.Sample(method, path, contentType, body), token);
       Checks.ALWAYS.forEach(check -> findings.add(run(check, probe)));
+      if (probe.fence(1).expect("ok").showsClock()) {
+        LeaseChecks.ALL.forEach(check -> findings.add(run(check, probe)));
+        RestoreChecks.ALL.forEach(check -> findings.add(run(check, probe)));
+      } else {
+        findings.add(missing(LeaseChecks.LACK));
+        findings.add(missing(RestoreChecks.LACK));
+      }
       findings.add(token != null ? run(Checks.TOKEN, probe) : skip(Checks.TOKEN, "--token-file"));
       Checks.Check memory = Checks.acrossRestart(this::awaitRestart);
       findings.add(restart ? run(memory, probe) : skip(memory, "--restart"));
@@ -134,6 +143,10 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     return new Finding(check.name(), Verdict.SKIPPED, "needs " + option);
   }
 
+  private static Finding missing(Checks.Lack lack) {
+    return new Finding(lack.part(), Verdict.MISSING, lack.cost());
+  }
+
   private void awaitRestart() {
     output.progress("Kill the service, start it again, then press Enter.");
     try {
@@ -156,6 +169,12 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     }
     if (report.checks().size() == 1) {
       return text + "Nothing else could be checked. Are the URL, --http and --token-file right?";
+    }
+    if (report.checks().stream().anyMatch(each -> each.verdict() == Verdict.MISSING)) {
+      text.append(
+          "The reply to a fence has no semel-clock, so this receiver follows the protocol of Semel"
+              + " 1.0.0. To add what is missing, upgrade semel-receiver or see"
+              + " docs/fenced-protocol.md.\n");
     }
     return text + (report.passed() ? "No rule was broken." : "This receiver is not safe to use.");
   }

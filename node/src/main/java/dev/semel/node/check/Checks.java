@@ -12,9 +12,15 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The rules of docs/fenced-protocol.md. Each is tried with a probe of a new cluster. */
+/**
+ * The rules of docs/fenced-protocol.md that bind every receiver. Each is tried with a probe of a
+ * new cluster.
+ */
 final class Checks {
   record Check(String name, Consumer<Probe> test) {}
+
+  /** A part of the protocol that a receiver may leave out, and the cost of doing so. */
+  record Lack(String part, String cost) {}
 
   static final List<Check> ALWAYS =
       List.of(
@@ -44,12 +50,15 @@ final class Checks {
         probe -> {
           accept(probe, 1, 1);
           String outcome = accept(probe, 2, 1);
-          probe.closed(2, "[1,1]").expect("ok");
+          Exchange before = probe.closed(2, "[1,1]").expect("ok");
           step.run();
           probe.effect(3, 1).expectStale(2);
           probe.effect(1, 2).expect("closed");
           expectDuplicate(probe, 2, 2, outcome);
           expectEqual(probe.highest(2), "2", "highest");
+          if (before.showsClock()) {
+            LeaseChecks.expectNotBack(before.clock(), probe.fence(2).clock());
+          }
         });
   }
 

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.http.HttpResponse;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One request, in words, and its response.
@@ -16,7 +19,16 @@ import java.util.Objects;
 record Exchange(String request, String echoed, String echo, HttpResponse response) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final List<String> REFUSALS =
-      List.of("wrong-store", "stale-view", "closed", "different-body", "in-progress");
+      List.of(
+          "wrong-store",
+          "stale-view",
+          "closed",
+          "different-body",
+          "in-progress",
+          "lease-expired",
+          "restored");
+  private static final Pattern CLOCK =
+      Pattern.compile("([A-Za-z0-9_-]{1,32})\\.(0|[1-9][0-9]{0,18})");
 
   /** Empty if the response has none. */
   String result() {
@@ -56,6 +68,21 @@ record Exchange(String request, String echoed, String echo, HttpResponse respons
   /** The status and body, as they appear in an item of {@code taken}. */
   String outcome() {
     return response.status() + ",\"" + Base64.getEncoder().encodeToString(response.body()) + '"';
+  }
+
+  boolean showsClock() {
+    return response.headers().contains("semel-clock");
+  }
+
+  Time clock() {
+    String shown = Objects.toString(expect("ok").response.headers().get("semel-clock"), "missing");
+    Matcher clock = CLOCK.matcher(shown);
+    if (!clock.matches() || new BigInteger(clock.group(2)).bitLength() > 62) {
+      throw new Violation(
+          "%s should get semel-clock: <identity>.<milliseconds below 2^62>, but it is %s"
+              .formatted(request, shown));
+    }
+    return new Time(clock.group(1), Long.parseLong(clock.group(2)));
   }
 
   JsonNode json() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.http.Headers;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ record Probe(
     String store,
     String cluster,
     int group,
-    int destination) {
+    int destination,
+    Map<String, String> extraHeaders) {
 
   /** The effect to send. Each {@code {id}} in the body is replaced by the effect's ID. */
   record Sample(String method, String path, String contentType, String body) {}
@@ -25,7 +27,7 @@ record Probe(
 
   /** Learns the store's identity. */
   static Probe connect(Target target, Sample sample, @Nullable String token) {
-    Probe probe = new Probe(target, sample, token, "", "", 0, 1).inNewCluster();
+    Probe probe = new Probe(target, sample, token, "", "", 0, 1, Map.of()).inNewCluster();
     String store = Objects.toString(probe.fence(1).json().path("store").textValue(), "");
     if (!store.matches("[A-Za-z0-9_-]{1,64}")) {
       throw new Violation("a fence's reply should have a well-formed \"store\"");
@@ -35,23 +37,36 @@ record Probe(
 
   Probe inNewCluster() {
     String fresh = HexFormat.of().toHexDigits(RANDOM.nextLong(), 12);
-    return new Probe(target, sample, token, store, fresh, group, destination);
+    return new Probe(target, sample, token, store, fresh, group, destination, extraHeaders);
   }
 
   Probe inOtherGroup() {
-    return new Probe(target, sample, token, store, cluster, group + 1, destination);
+    return new Probe(target, sample, token, store, cluster, group + 1, destination, extraHeaders);
   }
 
   Probe toOtherDestination() {
-    return new Probe(target, sample, token, store, cluster, group, destination + 1);
+    return new Probe(target, sample, token, store, cluster, group, destination + 1, extraHeaders);
   }
 
   Probe expectingStore(String other) {
-    return new Probe(target, sample, token, other, cluster, group, destination);
+    return new Probe(target, sample, token, other, cluster, group, destination, extraHeaders);
   }
 
   Probe showingToken(@Nullable String other) {
-    return new Probe(target, sample, other, store, cluster, group, destination);
+    return new Probe(target, sample, other, store, cluster, group, destination, extraHeaders);
+  }
+
+  Probe withLease(Time lease) {
+    return showing("semel-lease", lease.toString());
+  }
+
+  Probe acknowledging(long sequence) {
+    return showing("semel-acknowledged", Long.toString(sequence));
+  }
+
+  private Probe showing(String header, String value) {
+    return new Probe(
+        target, sample, token, store, cluster, group, destination, Map.of(header, value));
   }
 
   Exchange effect(long sequence, long view) {
@@ -63,7 +78,7 @@ record Probe(
     Headers headers = headers(view, sample.contentType()).add("semel-effect", id);
     byte[] body = (sample.body().replace("{id}", id) + addedToBody).getBytes(UTF_8);
     return new Exchange(
-        "effect " + sequence + " under view " + view,
+        "effect " + sequence + describe(view),
         "semel-effect",
         id,
         target.send(sample.method(), sample.path(), headers.add("semel-store", store), body));
@@ -88,13 +103,18 @@ record Probe(
     return control("closed", view, "{\"closed\":[" + ranges + "]}");
   }
 
+  Exchange closed(long view, String ranges, long acceptedAbove) {
+    String body = "{\"closed\":[%s],\"acceptedAbove\":%d}".formatted(ranges, acceptedAbove);
+    return control("closed", view, body);
+  }
+
   private Exchange control(String name, long view, String body) {
     Headers headers = headers(view, "application/json").add("semel-source", source());
     if (!name.equals("fence")) {
       headers.add("semel-store", store);
     }
     return new Exchange(
-        (name + " " + body).strip() + " under view " + view,
+        (name + " " + body).strip() + describe(view),
         "semel-source",
         source(),
         target.send("POST", "/semel/v1/" + name, headers, body.getBytes(UTF_8)));
@@ -102,7 +122,12 @@ record Probe(
 
   private Headers headers(long view, String contentType) {
     Headers headers = Headers.of("semel-view", Long.toString(view), "content-type", contentType);
+    extraHeaders.forEach(headers::add);
     return token == null ? headers : headers.add("authorization", "Bearer " + token);
+  }
+
+  private String describe(long view) {
+    return " under view " + view + (extraHeaders.isEmpty() ? "" : " with " + extraHeaders);
   }
 
   private String source() {

@@ -46,7 +46,7 @@ class CheckReceiverTest {
   @ValueSource(strings = {"1.1", "2"})
   void theLibraryPasses(String http) throws IOException {
     assertThat(check(List.of(receiver(Flaw.NONE, 5)), "--http", http, "--restart")).isZero();
-    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(13);
+    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(20);
   }
 
   /** The flaws that only a race shows get actions that last long enough to be raced. */
@@ -68,11 +68,34 @@ class CheckReceiverTest {
     "CLOSES_THE_GAPS_TOO,                1, closed effects stay refused",
     "ACTS_ON_CLOSED_EFFECTS,             1, closed effects stay refused",
     "ADMITS_ANYBODY,                     1, a sender must show the token",
-    "KEEPS_NOTHING,                      1, nothing is forgotten in a restart"
+    "KEEPS_NOTHING,                      1, nothing is forgotten in a restart",
+    "SHOWS_NO_CLOCK_ON_CLOSED,           1, the clock counts milliseconds",
+    "COUNTS_SECONDS,                     1, the clock counts milliseconds",
+    "COUNTS_MICROSECONDS,                1, the clock counts milliseconds",
+    "RESTARTS_ITS_CLOCK_UNDER_ONE_IDENTITY, 1, nothing is forgotten in a restart",
+    "IGNORES_LEASES,                     1, an effect is taken only within a lease",
+    "IGNORES_THE_LEASES_CLOCK,           1, an effect is taken only within a lease",
+    "JUDGES_LEASES_BY_ITS_LAST_REPLY,    1, an effect is taken only within a lease",
+    "REQUIRES_A_LEASE,                   1, an effect is taken only within a lease",
+    "FORGETS_RENEWALS,                   1, a lease is renewed by a control call",
+    "KEEPS_ONE_LEASE_FOR_ALL,            1, a lease covers one view of one group",
+    "IGNORES_ACKNOWLEDGED,               1, an effect call finds a restore",
+    "EXPECTS_MORE_THAN_ACKNOWLEDGED,     1, an effect call finds a restore",
+    "IGNORES_ACCEPTED_ABOVE,             1, closed finds a restore",
+    "EXPECTS_EVERY_CLOSED_EFFECT,        1, an effect can be given up"
   })
   void aFlawIsFound(Flaw flaw, int actionMillis, String check) throws IOException {
     assertThat(check(List.of(receiver(flaw, actionMillis)), "--restart")).isOne();
     assertThat(output.toString()).contains("FAILED  " + check + ": ");
+  }
+
+  @Test
+  void aReceiverOfTheFirstReleasePassesAndIsToldWhatItLacks() throws IOException {
+    assertThat(check(List.of(receiver(Flaw.FOLLOWS_THE_FIRST_RELEASE, 1)), "--restart")).isZero();
+    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(13);
+    assertThat(output.toString())
+        .contains("MISSING leases: while a new primary cannot reach this service")
+        .contains("MISSING restore checks: ", "lost with no alarm", "no semel-clock");
   }
 
   @Test

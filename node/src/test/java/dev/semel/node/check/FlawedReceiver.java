@@ -7,8 +7,10 @@ import dev.semel.http.HttpResponse;
 import dev.semel.http.Responder;
 import dev.semel.receiver.Answer;
 import dev.semel.receiver.Call;
+import dev.semel.receiver.ClockTime;
 import dev.semel.receiver.EffectId;
 import dev.semel.receiver.Journal;
+import dev.semel.receiver.LeaseClock;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Ranges;
 import dev.semel.receiver.Receiver;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The real library behind a layer that makes one of the mistakes that an implementer might. */
 final class FlawedReceiver implements HttpHandler, Journal {
@@ -45,7 +48,22 @@ final class FlawedReceiver implements HttpHandler, Journal {
     CLOSES_THE_GAPS_TOO,
     ACTS_ON_CLOSED_EFFECTS,
     ADMITS_ANYBODY,
-    KEEPS_NOTHING
+    KEEPS_NOTHING,
+    FOLLOWS_THE_FIRST_RELEASE,
+    SHOWS_NO_CLOCK_ON_CLOSED,
+    COUNTS_SECONDS,
+    COUNTS_MICROSECONDS,
+    RESTARTS_ITS_CLOCK_UNDER_ONE_IDENTITY,
+    IGNORES_LEASES,
+    IGNORES_THE_LEASES_CLOCK,
+    JUDGES_LEASES_BY_ITS_LAST_REPLY,
+    REQUIRES_A_LEASE,
+    FORGETS_RENEWALS,
+    KEEPS_ONE_LEASE_FOR_ALL,
+    IGNORES_ACKNOWLEDGED,
+    EXPECTS_MORE_THAN_ACKNOWLEDGED,
+    IGNORES_ACCEPTED_ABOVE,
+    EXPECTS_EVERY_CLOSED_EFFECT
   }
 
   private final Flaw flaw;
@@ -53,6 +71,10 @@ final class FlawedReceiver implements HttpHandler, Journal {
   private final Map<Source, Long> highest = new HashMap<>();
   private Receiver receiver;
   private int charges;
+  private int clocks;
+  private long clockStartNanos;
+  private long lastShownMillis;
+  private long latestLeaseMillis;
 
   /** Actions that have begun. They end when {@link #finishActions} is called. */
   private final List<Runnable> acting = new ArrayList<>();
@@ -66,7 +88,18 @@ final class FlawedReceiver implements HttpHandler, Journal {
     if (flaw == Flaw.KEEPS_NOTHING) {
       records.clear();
     }
-    receiver = Receiver.open(this, "store");
+    clocks += flaw == Flaw.RESTARTS_ITS_CLOCK_UNDER_ONE_IDENTITY ? 0 : 1;
+    clockStartNanos = System.nanoTime();
+    receiver = Receiver.open(this, "store", new LeaseClock("clock" + clocks, this::readClock));
+  }
+
+  private long readClock() {
+    long nanos = System.nanoTime() - clockStartNanos;
+    return switch (flaw) {
+      case COUNTS_SECONDS -> nanos / 1_000_000_000;
+      case COUNTS_MICROSECONDS -> nanos / 1000;
+      default -> nanos / 1_000_000;
+    };
   }
 
   synchronized void finishActions() {
@@ -106,16 +139,58 @@ final class FlawedReceiver implements HttpHandler, Journal {
     }
     String store = flaw == Flaw.IGNORES_THE_STORE || call.isFor("store") ? "store" : "other";
     return switch (call) {
-      case Call.Fence _ -> new Call.Fence(source, view);
+      case Call.Fence _ -> new Call.Fence(source, view, misreadLease(call));
       case Call.Taken taken ->
           new Call.Taken(source, view, store, taken.after(), taken.through(), taken.limit());
-      case Call.Closed closed -> new Call.Closed(source, view, store, misread(closed.ranges()));
+      case Call.Closed closed ->
+          new Call.Closed(
+              source,
+              view,
+              store,
+              misread(closed.ranges()),
+              misreadLease(call),
+              misreadAcceptedAbove(closed));
       case Call.Effect effect ->
           new Call.Effect(
               new EffectId(source, effect.id().sequence()),
               view,
               store,
-              flaw == Flaw.IGNORES_THE_BODY ? 0 : effect.fingerprint());
+              flaw == Flaw.IGNORES_THE_BODY ? 0 : effect.fingerprint(),
+              misreadLease(call),
+              misreadAcknowledged(effect));
+    };
+  }
+
+  private @Nullable ClockTime misreadLease(Call call) {
+    ClockTime lease = call.lease();
+    if (lease == null) {
+      return flaw == Flaw.REQUIRES_A_LEASE ? new ClockTime("none", 0) : null;
+    }
+    latestLeaseMillis = Math.max(latestLeaseMillis, lease.millis());
+    return switch (flaw) {
+      case IGNORES_LEASES, FOLLOWS_THE_FIRST_RELEASE -> null;
+      case IGNORES_THE_LEASES_CLOCK -> new ClockTime("clock" + clocks, lease.millis());
+      case JUDGES_LEASES_BY_ITS_LAST_REPLY ->
+          new ClockTime(lease.clock(), lease.millis() + readClock() - lastShownMillis);
+      case FORGETS_RENEWALS -> call instanceof Call.Effect ? lease : null;
+      case KEEPS_ONE_LEASE_FOR_ALL -> new ClockTime(lease.clock(), latestLeaseMillis);
+      default -> lease;
+    };
+  }
+
+  private long misreadAcknowledged(Call.Effect call) {
+    return switch (flaw) {
+      case IGNORES_ACKNOWLEDGED, FOLLOWS_THE_FIRST_RELEASE -> 0;
+      case EXPECTS_MORE_THAN_ACKNOWLEDGED -> call.acknowledged() + Long.signum(call.acknowledged());
+      default -> call.acknowledged();
+    };
+  }
+
+  private long misreadAcceptedAbove(Call.Closed call) {
+    return switch (flaw) {
+      case IGNORES_ACCEPTED_ABOVE, FOLLOWS_THE_FIRST_RELEASE -> Long.MAX_VALUE;
+      case EXPECTS_EVERY_CLOSED_EFFECT -> 0;
+      default -> call.acceptedAbove();
     };
   }
 
@@ -142,6 +217,13 @@ final class FlawedReceiver implements HttpHandler, Journal {
           new Answer.Page(
               page.items().stream().filter(item -> item.outcome() != null).toList(),
               page.through());
+      case Answer.Position position -> {
+        lastShownMillis = readClock();
+        boolean hidesClock =
+            flaw == Flaw.FOLLOWS_THE_FIRST_RELEASE
+                || (flaw == Flaw.SHOWS_NO_CLOCK_ON_CLOSED && call instanceof Call.Closed);
+        yield hidesClock ? new Answer.Position(position.store(), position.highest()) : position;
+      }
       default -> answer;
     };
   }
