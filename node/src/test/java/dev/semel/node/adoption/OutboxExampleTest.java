@@ -69,7 +69,28 @@ class OutboxExampleTest {
     String url = "http://127.0.0.1:" + port;
     String token = "--token-file=" + folder.resolve("token");
     assertThat(Program.semel(folder, "check-receiver", "--http=1.1", token, url))
-        .containsIgnoringCase("passed");
+        .containsIgnoringCase("passed")
+        .doesNotContain("MISSING");
+  }
+
+  @Test
+  void theReceiverStopsAPageOfLargeOutcomesEarly() throws Exception {
+    String script =
+        """
+        import json, sqlite3, sys, urllib.request
+        with sqlite3.connect("shop.db") as db:
+            rows = [("0123456789ab-0-1", seq, b"", 200, bytes(65536)) for seq in range(1, 7)]
+            db.executemany("insert into taken values(?, ?, ?, ?, ?)", rows)
+            (store,) = db.execute("select identity from store").fetchone()
+        headers = {"authorization": "Bearer a-token-for-this-test", "semel-view": "1",
+                   "semel-source": "0123456789ab-0-1", "semel-store": store}
+        ask = b'{"after":0,"through":100,"limit":100}'
+        page = json.load(urllib.request.urlopen(urllib.request.Request(sys.argv[1], ask, headers)))
+        print([item[0] for item in page["taken"]], page["through"])
+        """;
+    String url = "http://127.0.0.1:" + port + "/semel/v1/taken";
+    assertThat(Program.run(folder, "python3", "-c", script, url).strip())
+        .isEqualTo("[1, 2, 3, 4] 4");
   }
 
   private static String block(String markdown, String pattern) {
