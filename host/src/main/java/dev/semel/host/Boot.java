@@ -1,5 +1,8 @@
 package dev.semel.host;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.semel.host.disk.Origin;
 import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.disk.LogRecord.Entered;
@@ -23,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a disk into a running {@link Host}: replay, found if blank, record the boot, start. */
 final class Boot implements SharedLog.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Boot.class);
+
   private final int node;
   private final Birth birth;
+  private final Origin origin;
   private final HostSettings settings;
   private final HostPorts ports;
   private final Life life;
@@ -37,9 +43,10 @@ final class Boot implements SharedLog.Listener {
 
   private long bootRecordEnd;
 
-  Boot(int node, Birth birth, HostSettings settings, HostPorts ports) {
+  Boot(int node, Birth birth, Origin origin, HostSettings settings, HostPorts ports) {
     this.node = node;
     this.birth = birth;
+    this.origin = origin;
     this.settings = settings;
     this.ports = ports;
     life = new Life(ports.listener());
@@ -110,13 +117,27 @@ final class Boot implements SharedLog.Listener {
     if (founding) {
       found(context.self, replicas, records);
     }
+    if (replay.identity() != null && origin.showsCopyOf(context.identity)) {
+      markAsCopy(context.assignment.groups().size(), replay, records);
+    }
     Host opened = new Host(context, replay, founding, random);
     host = opened;
     // Nothing else appends yet, so any position beyond the replayed log covers the boot record.
     bootRecordEnd = context.log.appended() + 1;
-    start = () -> opened.start(replicas, replay.left());
+    start = () -> opened.start(replicas, replay);
     context.append(records);
     return opened;
+  }
+
+  /** Groups that the disk does not hold count too: the original may have joined them since. */
+  private static void markAsCopy(int groups, Replay replay, List<LogRecord> records) {
+    LOG.warn("the data folder is a copy; it has no vote in a group until a primary catches it up");
+    List<LogRecord> marks = new ArrayList<>(List.of(new LogRecord.Copied()));
+    for (int group = 0; group < groups; group++) {
+      marks.add(new LogRecord.Trust(group, replay.provenance(group).asCopy()));
+    }
+    marks.forEach(replay::add);
+    records.addAll(marks);
   }
 
   private void found(Member self, Map<Integer, StoredReplica> replicas, List<LogRecord> records) {

@@ -1,5 +1,6 @@
 package dev.semel.host;
 
+import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.LogRecord.Marks;
 import dev.semel.host.port.Loop;
 import java.util.ArrayList;
@@ -55,6 +56,9 @@ final class Checkpointer {
 
   private void runRound(long position) {
     // Written before the groups' copies, and so durable whenever those are.
+    if (witness.restoredMillis() > 0) {
+      context.append(List.of(new Restored(witness.restoredMillis())));
+    }
     context.append(List.of(context.identity, new Marks(witness.marks())));
     List<CompletableFuture<Runnable>> cuts = new ArrayList<>();
     shards.forEach(shard -> cuts.add(shard.checkpoint()));

@@ -91,10 +91,13 @@ final class Context {
     return log.append(chunk.array(), chunk.size());
   }
 
+  Mark mark() {
+    return new Mark(identity.disk(), identity.boot(), log.durable());
+  }
+
   void send(Member to, int track, Envelope.Kind kind, ByteWriter body) {
-    Mark mark = new Mark(identity.disk(), identity.boot(), log.durable());
     ports
         .network()
-        .send(to.node(), track, new Envelope(kind, self.node(), mark, to.disk()).around(body));
+        .send(to.node(), track, new Envelope(kind, self.node(), mark(), to.disk()).around(body));
   }
 }

@@ -53,6 +53,10 @@ final class Control {
         });
   }
 
+  void onRestore(long wallMillis) {
+    loop.execute(() -> neighbours.onRestore(wallMillis));
+  }
+
   void handOverAll() {
     vitals.stop();
   }

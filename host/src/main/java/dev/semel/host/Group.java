@@ -1,5 +1,11 @@
 package dev.semel.host;
 
+import dev.semel.vsr.Replica;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.vsr.RestoreViews;
+import dev.semel.vsr.Provenance;
 import dev.semel.engine.Engine;
 import dev.semel.engine.Folded;
 import dev.semel.engine.request.Reply;
@@ -29,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * while it is held, and is dropped when it has left.
  */
 final class Group {
+  private static final Logger LOG = LoggerFactory.getLogger(Group.class);
+
   final Shard shard;
   final int number;
   private final StoreQueue storeQueue;
@@ -40,6 +48,9 @@ final class Group {
 
   /** The members that this node left the group to, until it holds the group again. */
   private @Nullable Members leftTo;
+
+  /** What the next replica here starts with. A replica that is held has the latest. */
+  private Provenance provenance = Provenance.ORIGINAL;
 
   /** The first record of a replica whose snapshot is installed, until that record is durable. */
   private @Nullable Entered arriving;
@@ -61,7 +72,48 @@ final class Group {
   }
 
   void hold(StoredReplica stored) {
-    held = new HostedReplica(this, stored);
+    held = new HostedReplica(this, stored, provenance);
+  }
+
+  void rememberProvenance(Provenance stored) {
+    provenance = stored;
+  }
+
+  void acceptCopy(long wallMillis) {
+    if (held == null) {
+      // This disk may be swapped in later. It can have forgotten nothing of the restored group.
+      if (provenance.copy()) {
+        setProvenance(Provenance.ORIGINAL);
+      }
+      return;
+    }
+    Replica replica = held.replica;
+    Provenance now = replica.provenance();
+    if (now.copy() && now.divergence() == null && replica.primary() == null) {
+      LOG.warn("group {}: going on from a copy at op {}", number, replica.log().lastOp());
+      replica.restore(RestoreViews.after(replica.view(), wallMillis));
+    }
+  }
+
+  void resolveDivergence(int keptNode, long wallMillis) {
+    if (held == null || held.replica.provenance().divergence() == null || swappingStore) {
+      return;
+    }
+    Replica replica = held.replica;
+    long restoreView = RestoreViews.after(replica.view(), wallMillis);
+    if (keptNode == context.self.node()) {
+      LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
+      replica.restore(restoreView);
+    } else {
+      LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
+      // The kept log may be of any epoch, so this disk must take a snapshot of any.
+      drop(new Members(0, replica.members().slots()), Provenance.ORIGINAL.restoredAt(restoreView));
+    }
+  }
+
+  private void setProvenance(Provenance next) {
+    provenance = next;
+    shard.output.write(new Trust(number, next), _ -> {});
   }
 
   void rememberLeaving(Members members) {
@@ -109,11 +161,13 @@ final class Group {
       held.replica.onMessage(from, message);
       return;
     }
-    if (message instanceof Message.Standing) {
-      return; // An answer to the replica that was here.
+    if (message instanceof Message.Standing
+        || message instanceof Message.CommitPoint
+        || message instanceof Message.Diverged) {
+      return; // It is meant for the replica that was here.
     }
     if (leftTo != null && Members.epochOf(message.view()) < leftTo.epoch()) {
-      shard.output.send(from, number, new Message.Standing(leftTo.firstView(), 0, leftTo, true));
+      shard.output.send(from, number, new Message.Standing(leftTo.firstView(), 0, leftTo, true, provenance.copy()));
     } else {
       // The sender counts on this disk. It refuses the snapshot if that is no longer so.
       takeSnapshot(from, /* urgent= */ false);
@@ -150,7 +204,7 @@ final class Group {
       // The votes that this disk cast in earlier epochs were dropped with its copy.
       return !swappingStore && (leftTo == null || checkpoint.members().epoch() >= leftTo.epoch());
     }
-    return held.replica.leadership() == null && checkpoint.op() > held.replica.log().commit();
+    return held.replica.leadership() == null && held.replica.provenance().divergence() == null && checkpoint.op() > held.replica.log().commit();
   }
 
   void install(StateStore.Install install, Checkpoint checkpoint) {
@@ -184,6 +238,11 @@ final class Group {
         || replica.replica.members().epoch() > members.epoch()) {
       return; // If it still has no seat, the replica will ask again.
     }
+    boolean copy = replica.replica.provenance().copy();
+    drop(members, copy ? Provenance.ORIGINAL.asCopy() : Provenance.ORIGINAL);
+  }
+
+  private void drop(Members members, Provenance afterwards) {
     close();
     held = null;
     context.spareMemory.release(number);
@@ -192,6 +251,7 @@ final class Group {
     shard.output.write(
         new Left(number, members),
         _ -> storeQueue.add(() -> context.ports.store().drop(number), () -> swappingStore = false));
+    setProvenance(afterwards);
   }
 
   /**
@@ -200,6 +260,10 @@ final class Group {
    */
   CompletableFuture<Runnable> checkpoint() {
     HostedReplica replica = held;
+    Provenance latest = replica == null ? provenance : replica.replica.provenance();
+    if (!latest.equals(Provenance.ORIGINAL)) {
+      setProvenance(latest);
+    }
     if (replica == null) {
       if (leftTo != null) {
         shard.output.write(new Left(number, leftTo), _ -> {});

@@ -1,5 +1,6 @@
 package dev.semel.host;
 
+import dev.semel.vsr.Divergence;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.vsr.Leadership;
 import dev.semel.vsr.Member;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     those that have caught up too
  * @param primary the primary's node, or -1 if none is known
  * @param newcomer the node that the primary is bringing up to date, or -1
+ * @param divergence why it has stopped, if it has
  */
 public record GroupStatus(
     int group,
@@ -30,7 +32,8 @@ public record GroupStatus(
     long op,
     long commit,
     long checkpoint,
-    @Nullable PrimaryReport report) {
+    @Nullable PrimaryReport report,
+    @Nullable Divergence divergence) {
   /** What the replica is doing. */
   public enum State {
     PRIMARY,
@@ -40,6 +43,12 @@ public record GroupStatus(
     /** It has booted and waits for its peers' answers. */
     RECOVERING,
     VIEW_CHANGE,
+    /** It has restarted, and its group may be waiting for one more member before it goes on. */
+    WAITING,
+    /** Its files were copied, and no primary has caught it up yet. */
+    COPY,
+    /** A commit was lost, and an operator must choose the log that goes on. */
+    DIVERGED,
     /** Fewer than a majority of the members are up, with their disks, and can be heard. */
     NO_MAJORITY,
     /** It has no vote: a newcomer, or a leaver that is still keeping its copy. */
@@ -49,7 +58,7 @@ public record GroupStatus(
   /** A group whose first snapshot is on its way. */
   static GroupStatus arriving(int group) {
     return new GroupStatus(
-        group, State.CATCHING_UP, 0, List.of(), List.of(), -1, -1, 0, 0, 0, null);
+        group, State.CATCHING_UP, 0, List.of(), List.of(), -1, -1, 0, 0, 0, null, null);
   }
 
   /** {@code report} is null unless the replica's engine is running. */
@@ -76,13 +85,20 @@ public record GroupStatus(
         log.lastOp(),
         log.commit(),
         log.checkpoint().op(),
-        report);
+        report,
+        replica.provenance().divergence());
   }
 
   private static State stateOf(
       Replica replica, boolean serving, boolean takingSnapshot, Outlook outlook) {
+    if (replica.provenance().divergence() != null) {
+      return State.DIVERGED;
+    }
     if (!outlook.hasMajorityUp(replica.members())) {
       return State.NO_MAJORITY;
+    }
+    if (replica.provenance().copy() && replica.members().contains(outlook.self())) {
+      return State.COPY;
     }
     if (takingSnapshot || replica.isBehind()) {
       return State.CATCHING_UP;
@@ -92,6 +108,9 @@ public record GroupStatus(
     }
     if (replica.isRecovering()) {
       return State.RECOVERING;
+    }
+    if (replica.awaitsAbsentMember()) {
+      return State.WAITING;
     }
     if (serving) {
       return State.PRIMARY;

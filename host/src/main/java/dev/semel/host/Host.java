@@ -1,5 +1,8 @@
 package dev.semel.host;
 
+import dev.semel.host.disk.Mark;
+import dev.semel.vsr.Provenance;
+import dev.semel.host.disk.Origin;
 import dev.semel.engine.Engine;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
@@ -40,7 +43,7 @@ public final class Host implements AutoCloseable {
 
   Host(Context context, Replay replay, boolean founding, SplittableRandom random) {
     this.context = context;
-    witness = new Witness(replay.marks());
+    witness = new Witness(replay.marks(), replay.restoredMillis());
     shards = new Shards(context, random);
     control = new Control(context, shards, witness, founding, random.split());
   }
@@ -56,17 +59,41 @@ public final class Host implements AutoCloseable {
       long cluster,
       int node,
       Birth birth,
+      Origin origin,
       Assignment assignment,
       Engine engine,
       HostSettings settings,
       HostPorts ports)
       throws DamagedDisk, IOException {
-    return new Boot(node, birth, settings, ports).run(cluster, assignment, engine);
+    return new Boot(node, birth, origin, settings, ports).run(cluster, assignment, engine);
   }
 
   /** This node and its disk. */
   public Member self() {
     return context.self;
+  }
+
+  /** How far this boot has durably written, or {@link Mark#NONE} until its record is durable. */
+  public Mark mark() {
+    return started ? context.mark() : Mark.NONE;
+  }
+
+  /**
+   * Lets a group go on from copied files, if this node is a copy that no primary is catching up.
+   *
+   * @param wallMillis the time of the operator's command, the same for every node
+   */
+  public void acceptCopy(int group, long wallMillis) {
+    control.onRestore(wallMillis);
+    shards.on(group, place -> place.acceptCopy(wallMillis));
+  }
+
+  /**
+   * Ends a stop for a lost commit, if this node's replica has stopped. The log of {@code keptNode}
+   * goes on; every other node drops its replica, and copies that log. The kept node comes last.
+   */
+  public void resolveDivergence(int group, int keptNode, long wallMillis) {
+    shards.on(group, place -> place.resolveDivergence(keptNode, wallMillis));
   }
 
   /** Answers exactly once: on the group's loop, or at once if too many requests wait for it. */
@@ -138,9 +165,15 @@ public final class Host implements AutoCloseable {
   }
 
   /** Called once the record of this boot is durable. */
-  void start(Map<Integer, StoredReplica> replicas, Map<Integer, Members> left) {
+  void start(Map<Integer, StoredReplica> replicas, Replay replay) {
+    for (int group = 0; group < shards.groupCount(); group++) {
+      Provenance provenance = replay.provenance(group);
+      if (!provenance.equals(Provenance.ORIGINAL)) {
+        shards.on(group, place -> place.rememberProvenance(provenance));
+      }
+    }
     replicas.forEach((group, stored) -> shards.on(group, place -> place.hold(stored)));
-    left.forEach((group, members) -> shards.on(group, place -> place.rememberLeaving(members)));
+    replay.left().forEach((group, members) -> shards.on(group, place -> place.rememberLeaving(members)));
     shards.forEach(Shard::start);
     control.start();
     started = true;

@@ -1,5 +1,6 @@
 package dev.semel.host;
 
+import dev.semel.vsr.Divergence;
 import dev.semel.vsr.Entry;
 
 /** What a host's owner must act on. Called from any of the host's threads. */
@@ -18,4 +19,7 @@ public interface HostListener {
 
   /** A replica has learnt that an entry is committed. For observers; a node need do nothing. */
   default void onCommit(int group, Entry entry) {}
+
+  /** A replica has stopped, because a commit was lost. For observers, like {@link #onCommit}. */
+  default void onDiverged(int group, Divergence proof) {}
 }

@@ -44,4 +44,8 @@ public record HostSettings(
           1 << 20,
           60_000_000,
           30_000);
+
+  public HostSettings with(ReplicaSettings other) {
+    return new HostSettings(other, logSizes, sealNanos, silenceNanos, checkpointNanos, checkpointBytes, spareBytes, reserveBytes, snapshotChunkBytes, snapshotBytesPerSecond, busyCallsPerSecond);
+  }
 }

@@ -1,5 +1,8 @@
 package dev.semel.host;
 
+import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.vsr.Divergence;
+import dev.semel.vsr.Provenance;
 import dev.semel.engine.Inheritance;
 import dev.semel.engine.Primary;
 import dev.semel.engine.port.GroupId;
@@ -49,7 +52,7 @@ final class HostedReplica implements ReplicaHost {
   /** Once the replica has left, events still on their way to it must write and send nothing. */
   private boolean closed;
 
-  HostedReplica(Group group, StoredReplica stored) {
+  HostedReplica(Group group, StoredReplica stored, Provenance provenance) {
     this.group = group;
     shard = group.shard;
     context = shard.context;
@@ -63,7 +66,7 @@ final class HostedReplica implements ReplicaHost {
     respite = new Respite(shard.clock, shard.random);
     replica =
         new Replica(
-            context.self, stored, shard.random.nextLong(), context.settings.replica(), this);
+            context.self, stored, provenance, shard.random.nextLong(), context.settings.replica(), this);
   }
 
   void submit(Request request, Consumer<Reply> then) {
@@ -194,6 +197,12 @@ final class HostedReplica implements ReplicaHost {
   }
 
   @Override
+  public boolean isReplaced(Member member) {
+    Outlook.Node node = context.outlook.up().get(member.node());
+    return node != null && !node.member().equals(member);
+  }
+
+  @Override
   public void send(Member to, Message message) {
     shard.output.send(to, group.number, message);
   }
@@ -206,6 +215,11 @@ final class HostedReplica implements ReplicaHost {
   @Override
   public long storeView(long view, long commit, long commitStamp) {
     return shard.output.write(new Entered(group.number, view, commit, commitStamp), whenDurable);
+  }
+
+  @Override
+  public void storeProvenance(Provenance provenance) {
+    shard.output.write(new Trust(group.number, provenance), whenDurable);
   }
 
   @Override
@@ -282,6 +296,19 @@ final class HostedReplica implements ReplicaHost {
   public void onRetired(Members members) {
     // Not at once: the replica is in the middle of a step, which may still write.
     shard.loop.execute(() -> group.leave(this, members));
+  }
+
+  @Override
+  public void onDiverged(Divergence proof) {
+    LOG.error(
+        "group {}: stopping, because a commit was lost: by op {}, node {} has committed entries that"
+            + " node {} has replaced; see `semel status`",
+        group.number,
+        proof.op(),
+        proof.olderNode(),
+        proof.newerNode());
+    lobby.close();
+    context.ports.listener().onDiverged(group.number, proof);
   }
 
   /** Every member that this replica knows of may be gone. Then only the assigned nodes can say. */

@@ -1,5 +1,6 @@
 package dev.semel.host;
 
+import dev.semel.host.disk.LogRecord.Restored;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.host.disk.LogRecord.Marks;
@@ -57,8 +58,19 @@ final class Neighbours {
         .removeIf(node -> !nodes.contains(node.getKey()) && !isAsking(node.getValue()));
   }
 
+  /** Learns of an operator's restore, from the command or from a neighbour. */
+  void onRestore(long wallMillis) {
+    if (wallMillis > witness.restoredMillis()) {
+      witness.forgetAtRestore(wallMillis);
+      context.append(List.of(new Restored(wallMillis)));
+    }
+  }
+
   void onHeartbeat(Envelope envelope, Heartbeat heartbeat) {
-    Mark remembered = heartbeat.remembered();
+    onRestore(heartbeat.restoredMillis());
+    // A node that missed a restore would prove every restored disk old.
+    Mark remembered =
+        heartbeat.restoredMillis() < witness.restoredMillis() ? Mark.NONE : heartbeat.remembered();
     boolean aboutUs = remembered.disk() == context.identity.disk();
     if (aboutUs && !context.identity.covers(remembered)) {
       context.life.endWithBadDisk(
@@ -136,6 +148,7 @@ final class Neighbours {
     new Heartbeat(
             witness.markOf(to.speaker.disk()),
             to.vouched,
+            witness.restoredMillis(),
             isHeard(to) ? to.speaker.boot() : 0,
             wanted.contains(node),
             context.assignment.version(),

@@ -152,11 +152,11 @@ final class Vitals {
       }
       ready &=
           switch (group.state()) {
-            case PRIMARY, BACKUP, VIEW_CHANGE, UNSEATED -> true;
+            case PRIMARY, BACKUP, VIEW_CHANGE, WAITING, UNSEATED, DIVERGED -> true;
             case CATCHING_UP -> !group.members().contains(context.self);
             // Later it is a newcomer's step into its seat, which says nothing about the node.
             case RECOVERING -> booted;
-            case NO_MAJORITY -> false;
+            case NO_MAJORITY, COPY -> false;
           };
     }
     booted |= ready && !groups.isEmpty();

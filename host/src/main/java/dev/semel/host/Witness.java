@@ -16,8 +16,22 @@ final class Witness {
 
   private final Map<Long, Admitted> disks = new ConcurrentSkipListMap<>();
 
-  Witness(Collection<Mark> remembered) {
+  private volatile long restoredMillis;
+
+  Witness(Collection<Mark> remembered, long restoredMillis) {
     remembered.forEach(this::remember);
+    this.restoredMillis = restoredMillis;
+  }
+
+  /** The time of the latest restore that this node knows of, or 0. */
+  long restoredMillis() {
+    return restoredMillis;
+  }
+
+  /** An operator has accepted older disks, so the marks from before prove nothing against them. */
+  void forgetAtRestore(long wallMillis) {
+    restoredMillis = wallMillis;
+    disks.clear();
   }
 
   /** Notes a frame's mark, and returns whether the frame may be acted on. */

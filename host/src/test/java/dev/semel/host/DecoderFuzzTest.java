@@ -1,5 +1,7 @@
 package dev.semel.host;
 
+import dev.semel.vsr.Provenance;
+import dev.semel.vsr.Divergence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.port.RateNote;
@@ -55,6 +57,10 @@ class DecoderFuzzTest {
           new LogRecord.Appended(2, ENTRIES.get(0), 40),
           new LogRecord.Appended(2, ENTRIES.get(1), 41),
           new LogRecord.Marks(List.of(MARK, Mark.NONE)),
+          new LogRecord.Copied(),
+          new LogRecord.Restored(1_800_000_000_000L),
+          new LogRecord.Trust(2, Provenance.ORIGINAL.asCopy()),
+          new LogRecord.Trust(3, new Provenance(false, VIEW, new Divergence(40, 1, 300), List.of(new Provenance.ViewStart(7, VIEW)))),
           new LogRecord.Left(63, MEMBERS));
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -70,12 +76,13 @@ class DecoderFuzzTest {
             new Message.Gap(VIEW, end, 1001),
             new Message.StartViewChange(VIEW, VIEW + 2),
             new Message.Announce(VIEW, 0b10110),
-            new Message.DoViewChange(VIEW, 42, VIEW - 1, true),
+            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4),
+ new Message.Abstain(VIEW), new Message.CommitPoint(VIEW, 40, VIEW - 1), new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
             new Message.GetEntries(VIEW, end),
             new Message.Entries(VIEW, ENTRIES),
             new Message.ViewRose(VIEW),
             new Message.Probe(VIEW, -1),
-            new Message.Standing(VIEW, -1, MEMBERS, true),
+            new Message.Standing(VIEW, -1, MEMBERS, true, false),
             new Message.GetCommitted(VIEW, 40),
             new Message.Committed(VIEW, ENTRIES),
             new Message.TakeSnapshot(VIEW, true));

@@ -1,5 +1,6 @@
 package dev.semel.node;
 
+import dev.semel.vsr.ReplicaSettings;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.semel.host.Assignment;
@@ -36,6 +37,9 @@ final class Hosting {
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A copy this recent, written over the files in place, does not show as a copy. */
+  private static final long STAMP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** A disk that spoils this many identities in one run is broken, and would only fill up. */
   private static final int MOST_BAD_DISKS = 3;
 
@@ -43,6 +47,7 @@ final class Hosting {
   record Parts(
       int id,
       DataFolder folder,
+      ReplicaSettings replicaSettings,
       Threads threads,
       Workshop workshop,
       Network network,
@@ -88,6 +93,7 @@ final class Hosting {
     } else {
       open(next);
       tidy();
+      stamp();
     }
   }
 
@@ -103,9 +109,10 @@ final class Hosting {
               HexFormat.fromHexDigitsToLong(current.cluster()),
               parts.id(),
               birth,
+              opened.origin,
               assignment(current),
               parts.workshop().engine(),
-              HostSettings.DEFAULTS,
+              HostSettings.DEFAULTS.with(parts.replicaSettings()),
               portsOn(opened));
       nextDisk = random.nextLong();
       LOG.info("node {} is up with disk identity {}", parts.id(), Long.toHexString(disk()));
@@ -135,6 +142,14 @@ final class Hosting {
     keepsOldFiles = true;
     LOG.warn("taking a new disk identity, because {}; the old files are in {}", why, aside);
     open(Objects.requireNonNull(map));
+  }
+
+  private void stamp() {
+    Host current = host;
+    if (disk != null && current != null) {
+      disk.stampSoon(current.mark());
+    }
+    parts.threads().keeper().schedule(STAMP_NANOS, this::stamp);
   }
 
   /** Old files may be the last copy of something, until every group here is whole without them. */

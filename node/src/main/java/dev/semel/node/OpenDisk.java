@@ -1,5 +1,12 @@
 package dev.semel.node;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.nio.file.Path;
+import dev.semel.node.data.Stamp;
+import dev.semel.host.disk.Origin;
+import dev.semel.host.disk.Mark;
 import dev.semel.node.data.DataFolder;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.FileDisk;
@@ -19,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The open files of one disk identity, and the threads that wait for them. */
 final class OpenDisk implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenDisk.class);
   private static final int READERS = 8;
   private static final int WRITERS = 2;
   private static final int HURRIED = 4;
@@ -26,7 +34,12 @@ final class OpenDisk implements Closeable {
 
   private final List<ExecutorService> pools = new ArrayList<>();
   private final FileDisk files;
+  private final Path logFolder;
+  private final Executor stamper = pool("log-stamper", 1, Thread.NORM_PRIORITY);
+  private final AtomicBoolean stamping = new AtomicBoolean();
+  private volatile Mark stamped = Mark.NONE;
 
+  final Origin origin;
   final StateStore store;
   final SharedLog.Ports log;
   final Executor readers = pool("store-reader", READERS, Thread.NORM_PRIORITY);
@@ -38,6 +51,8 @@ final class OpenDisk implements Closeable {
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
   OpenDisk(DataFolder folder, Ports ports) throws DamagedDisk, IOException {
+    logFolder = folder.log();
+    origin = Stamp.read(logFolder);
     store = ports.store(RocksStore.open(folder.store()));
     files = new FileDisk(folder.log());
     log =
@@ -47,6 +62,31 @@ final class OpenDisk implements Closeable {
             pool("log-keeper", 1, Thread.NORM_PRIORITY),
             System::nanoTime,
             new SecureRandom());
+    // A copy keeps its telltale stamp until the log has durably recorded that it is a copy.
+    if (!origin.copied()) {
+      renewStamp(origin.reached());
+    }
+  }
+
+  /** Renews the stamp in the background, if this boot's log has moved on to {@code reached}. */
+  void stampSoon(Mark reached) {
+    if (!reached.equals(Mark.NONE) && !reached.equals(stamped) && !stamping.getAndSet(true)) {
+      stamper.execute(
+          () -> {
+            renewStamp(reached);
+            stamping.set(false);
+          });
+    }
+  }
+
+  /** A full disk must not halt a node for this: the log's own writes decide that. */
+  private void renewStamp(Mark reached) {
+    try {
+      Stamp.renew(logFolder, reached);
+      stamped = reached;
+    } catch (IOException e) {
+      LOG.warn("cannot renew the stamp that tells this data folder from a copy: {}", e.toString());
+    }
   }
 
   /** Waits for the tasks that were begun, and drops later ones. No loop may still use the store. */

@@ -24,7 +24,7 @@ final class Answers {
   void sendStanding(Member to, long nonce) {
     Members members = seat.members();
     boolean settled = Members.epochOf(log.commitStamp()) == members.epoch();
-    seat.host.send(to, new Standing(seat.view(), nonce, members, settled));
+    seat.host.send(to, new Standing(seat.view(), nonce, members, settled, seat.isCopy()));
   }
 
   void onGetEntries(Member from, GetEntries request) {

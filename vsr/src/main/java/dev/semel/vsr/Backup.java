@@ -1,5 +1,7 @@
 package dev.semel.vsr;
 
+import dev.semel.vsr.Message.Standing;
+import dev.semel.vsr.Message.Probe;
 import dev.semel.vsr.Message.Gap;
 import dev.semel.vsr.Message.Prepare;
 import dev.semel.vsr.Message.PrepareOk;
@@ -23,8 +25,19 @@ final class Backup implements Role {
   /** When the group last committed, had nothing to commit, or had slow disks to blame. */
   private long progressNanos;
 
-  Backup(Seat seat) {
+  private final long nonce;
+  private final Cadence probes = new Cadence(Timeouts.RESEND_NANOS);
+
+  /**
+   * The primary has answered this boot, and so has found on this disk all that it was ever told is
+   * there. A copy cannot go by prepares alone, which may be older than its boot.
+   */
+  private boolean primaryAnswered;
+
+  /** The nonce is for a copy's probes of its primary, and differs from boot to boot. */
+  Backup(Seat seat, long nonce) {
     this.seat = seat;
+    this.nonce = nonce;
     progressNanos = seat.now();
   }
 
@@ -50,6 +63,10 @@ final class Backup implements Role {
     proceed();
   }
 
+  void onStanding(Member from, Standing standing) {
+    primaryAnswered |= standing.nonce() == nonce && from.equals(seat.primary());
+  }
+
   boolean isBehind() {
     return primaryCommit - seat.log.commit() > ReplicaLog.FAR_BEHIND_OPS;
   }
@@ -66,6 +83,21 @@ final class Backup implements Role {
       echoedRound = round;
       seat.host.send(seat.primary(), new PrepareOk(seat.view(), op, round));
     }
+    if (seat.isCopy() && !primaryAnswered) {
+      if (probes.take(seat.now())) {
+        seat.host.send(seat.primary(), new Probe(seat.view(), nonce));
+      }
+    } else if (isCaughtUp()) {
+      seat.onCaughtUp();
+    }
+  }
+
+  /** Whether this log holds all that the primary has committed, in a view that goes on. */
+  private boolean isCaughtUp() {
+    ReplicaLog log = seat.log;
+    return matchedOp >= primaryCommit
+        && Members.epochOf(seat.view()) == log.members().epoch()
+        && seat.hasViewCommitted();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.semel.vsr;
 
+import java.util.stream.Stream;
 import static java.util.Comparator.comparingLong;
 
 import dev.semel.vsr.Message.DoViewChange;
@@ -30,6 +31,9 @@ final class Candidacy {
   /** Members whose log was chosen, and who then answered no fetch. They count as unreachable. */
   private final Set<Member> deaf = new HashSet<>();
 
+  /** Members that run on copied files, and so will not report. */
+  private final Set<Member> abstaining = new HashSet<>();
+
   /** The log to continue. It stays once a part is fetched: entries of two logs are never mixed. */
   private Map.@Nullable Entry<Member, DoViewChange> best;
 
@@ -53,6 +57,11 @@ final class Candidacy {
     if (reports.putIfAbsent(from, report) == null && reports.size() == seat.members().majority()) {
       graceEndNanos = seat.now() + seat.settings.graceNanos();
     }
+    proceed();
+  }
+
+  void onAbstain(Member from) {
+    abstaining.add(from);
     proceed();
   }
 
@@ -108,16 +117,55 @@ final class Candidacy {
     return best != null && seat.log.holds(best.getValue().op(), best.getValue().stamp());
   }
 
+  /** The view to jump to, if an operator has let any of the reporting members go on; else 0. */
+  long restoreView() {
+    return reports.values().stream().mapToLong(DoViewChange::restoreView).max().orElse(0);
+  }
+
+  /** Whether an old disk among the reports could hide an entry that an absent member holds. */
+  boolean restsOnRestartedDisks() {
+    return reports.size() < seat.members().size() && unflaggedReports() < seat.members().majority();
+  }
+
   private boolean hasHeardEnough() {
     int majority = seat.members().majority();
     if (reports.size() < majority || !reports.containsKey(seat.self)) {
       return false;
     }
+    if (restoreView() != 0) {
+      // Copies differ in age, and the operator's command reaches them one by one.
+      return silentMembers().noneMatch(this::isUp) || seat.isRestartWaitOver();
+    }
+    if (needsOneMoreReport()) {
+      return false;
+    }
     // A flagged report may come from a rolled-back disk, so hear everyone who could contradict it.
-    return reports.values().stream().filter(report -> !report.flagged()).count() >= majority
+    return unflaggedReports() >= majority
         || seat.now() >= graceEndNanos
-        || seat.members().slots().stream()
-            .filter(member -> seat.looksAtLeast(Health.SLOW_DISK, member))
-            .allMatch(reports::containsKey);
+        || silentMembers().filter(this::isUp).allMatch(abstaining::contains);
+  }
+
+  /**
+   * A bare majority may share only one member with the holders of a committed entry. If no reporter
+   * was running to notice that member's disk go back in time, one more report is the only check.
+   */
+  private boolean needsOneMoreReport() {
+    return reports.size() == seat.members().majority()
+        && reports.values().stream().noneMatch(DoViewChange::vouches)
+        && !seat.isRestartWaitOver()
+        && silentMembers()
+            .anyMatch(member -> !abstaining.contains(member) && !seat.host.isReplaced(member));
+  }
+
+  private long unflaggedReports() {
+    return reports.values().stream().filter(report -> !report.flagged()).count();
+  }
+
+  private Stream<Member> silentMembers() {
+    return seat.members().slots().stream().filter(member -> !reports.containsKey(member));
+  }
+
+  private boolean isUp(Member member) {
+    return seat.looksAtLeast(Health.SLOW_DISK, member);
   }
 }

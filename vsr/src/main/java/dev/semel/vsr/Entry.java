@@ -14,7 +14,7 @@ public record Entry(long op, long stamp, long previousStamp, Kind kind, byte[] b
   public enum Kind {
     /** A batch of the engine's decisions, opaque to replication. */
     DECISIONS,
-    /** The first entry of each view: empty, or one byte if the view follows a restore. */
+    /** The first entry of each view: empty, or one byte if the view may have lost a commit. */
     VIEW_START,
     /** The members of the next epoch. */
     RECONFIGURATION
@@ -22,9 +22,12 @@ public record Entry(long op, long stamp, long previousStamp, Kind kind, byte[] b
 
   private static final Kind[] KINDS = Kind.values();
 
+  private static final byte FOLLOWS_RESTORE = 1;
+  private static final byte FOLLOWS_RESTARTS = 2;
+
   /** The first entry of a view, marked if an operator let the group go on from copies. */
   public static Entry viewStart(long op, long view, long previousStamp, boolean followsRestore) {
-    byte[] body = followsRestore ? new byte[] {1} : new byte[0];
+    byte[] body = followsRestore ? new byte[] {FOLLOWS_RESTORE} : new byte[0];
     return new Entry(op, view, previousStamp, Kind.VIEW_START, body);
   }
 
@@ -33,7 +36,22 @@ public record Entry(long op, long stamp, long previousStamp, Kind kind, byte[] b
    * committed, so an effect that is open here may have been sent, or even settled, since.
    */
   public boolean followsRestore() {
+    return isRiskyViewStart() && body[0] == FOLLOWS_RESTORE;
+  }
+
+  /** The first entry of a view that restarted replicas began without hearing from every member. */
+  static Entry viewStartAfterRestarts(long op, long view, long previousStamp) {
+    return new Entry(op, view, previousStamp, Kind.VIEW_START, new byte[] {FOLLOWS_RESTARTS});
+  }
+
+  /** Whether this entry starts a view whose log an old disk could have cut short. */
+  boolean isRiskyViewStart() {
     return kind == Kind.VIEW_START && body.length > 0;
+  }
+
+  /** Whether this is the first entry of the epoch that a restore jumped to. */
+  boolean followsEpochJump() {
+    return Members.epochOf(stamp) > Members.epochOf(previousStamp) + 1;
   }
 
   public void writeTo(ByteWriter out) {

@@ -26,6 +26,8 @@ public final class Leadership implements Role, Term {
   /** Acknowledgements below the view-start entry say nothing about what later views will keep. */
   private final long viewStartOp;
 
+  private final boolean restoring;
+
   /** The other members, then the newcomer if there is one. */
   private final List<Feed> feeds = new ArrayList<>();
 
@@ -46,7 +48,11 @@ public final class Leadership implements Role, Term {
   private @Nullable Member successor;
   private long handOverNanos = NEVER;
 
-  Leadership(Seat seat) {
+  /**
+   * @param restoreView if not 0, this view serves nobody, and only takes the group to that epoch
+   * @param afterRestarts the log was chosen among restarted disks, with a member absent
+   */
+  Leadership(Seat seat, long restoreView, boolean afterRestarts) {
     check(seat.isViewDurable(), "a view is durable before it is led");
     this.seat = seat;
     view = seat.view();
@@ -62,7 +68,16 @@ public final class Leadership implements Role, Term {
         feeds.add(new Feed(seat, member, log.lastOp()));
       }
     }
-    viewStartOp = log.append(view, Entry.Kind.VIEW_START, new byte[0]);
+    restoring = restoreView != 0;
+    viewStartOp =
+        log.append(
+            afterRestarts && !restoring
+                ? Entry.viewStartAfterRestarts(log.lastOp() + 1, view, log.lastStamp())
+                : Entry.viewStart(log.lastOp() + 1, view, log.lastStamp(), restoring));
+    // After an inherited reconfiguration, the next epoch's first primary does this instead.
+    if (restoring && reconfigurationOp == NEVER) {
+      reconfigure(seat.members().in(Members.epochOf(restoreView)));
+    }
     requestRound();
   }
 
@@ -159,10 +174,7 @@ public final class Leadership implements Role, Term {
   /** Ends the epoch, giving the leaver's slot to the newcomer. Nothing more may be appended. */
   public void swap(Member leaver, Member newcomer) {
     check(isServing(), "only a serving primary reconfigures");
-    ByteWriter body = new ByteWriter();
-    seat.members().swap(leaver, newcomer).writeTo(body);
-    reconfigurationOp = seat.log.append(view, Entry.Kind.RECONFIGURATION, body.toArray());
-    seat.host.requestFlush();
+    reconfigure(seat.members().swap(leaver, newcomer));
   }
 
   /** Ends the view in favour of a member, once the log has committed. Nothing more is appended. */
@@ -232,12 +244,22 @@ public final class Leadership implements Role, Term {
         : "the primary cannot hear a majority";
   }
 
+  private void reconfigure(Members next) {
+    ByteWriter body = new ByteWriter();
+    next.writeTo(body);
+    reconfigurationOp = seat.log.append(view, Entry.Kind.RECONFIGURATION, body.toArray());
+    seat.host.requestFlush();
+  }
+
   private void countVotes() {
     ReplicaLog log = seat.log;
     // Any majority of durable copies commits an entry, with or without the primary's own.
     long held = reachedByMajority(log.durableOp(), Feed::acknowledgedOp);
     long confirmed = reachedByMajority(round, Feed::echoedRound);
     long commit = held < viewStartOp ? log.commit() : Math.min(held, reconfigurationOp);
+    if (restoring && commit < reconfigurationOp) {
+      return; // A backup that saw this view commit would forget that the jump is still owed.
+    }
     if (commit <= log.commit() && confirmed <= confirmedRound) {
       return;
     }
@@ -245,8 +267,9 @@ public final class Leadership implements Role, Term {
     confirmedRound = Math.max(confirmedRound, confirmed);
     if (termStarted) {
       seat.host.onTermProgress();
-    } else if (log.commit() >= viewStartOp) {
+    } else if (log.commit() >= viewStartOp && !restoring) {
       termStarted = true;
+      seat.onCaughtUp();
       seat.host.onTermStart(this);
     }
     if (log.commit() == reconfigurationOp) {

@@ -53,6 +53,12 @@ public record Members(int epoch, List<Member> slots) {
     return new Members(epoch + 1, next);
   }
 
+  /** The same members in a later epoch, which a restore jumps to. */
+  Members in(int laterEpoch) {
+    Invariant.check(laterEpoch > epoch, "an epoch only rises");
+    return new Members(laterEpoch, slots);
+  }
+
   /** The members once {@code entry} has committed. */
   public Members after(Entry entry) {
     return entry.kind() == Entry.Kind.RECONFIGURATION

@@ -37,8 +37,22 @@ public sealed interface Message {
    * The end of the sender's durable log, for the view's primary.
    *
    * @param flagged the sender has held no entry of a new view since it booted
+   * @param vouches the sender has been up to date with a primary since it booted, so it has heard
+   *     from the disks that wrote since, and would have exposed one that came back old
+   * @param restoreView the view to jump to if an operator has let the sender go on; otherwise 0
    */
-  record DoViewChange(long view, long op, long stamp, boolean flagged) implements Message {}
+  record DoViewChange(
+      long view, long op, long stamp, boolean flagged, boolean vouches, long restoreView)
+      implements Message {}
+
+  /** The sender runs on copied files, so the view's primary need not wait for its report. */
+  record Abstain(long view) implements Message {}
+
+  /** The sender's last committed entry, for the recipient to check against its own log. */
+  record CommitPoint(long view, long op, long stamp) implements Message {}
+
+  /** The sender has stopped, because a commit was lost. The recipient stops too. */
+  record Diverged(long view, Divergence proof) implements Message {}
 
   /** The view's primary asks the holder of the best log for what it lacks. */
   record GetEntries(long view, LogEnd end) implements Message {}
@@ -56,8 +70,10 @@ public sealed interface Message {
    * The answer to a probe, or to any message from an earlier epoch.
    *
    * @param settled the epoch has committed an entry of its own, so it needs no leaver's copy
+   * @param copy the sender runs on copied files, and may have forgotten views
    */
-  record Standing(long view, long nonce, Members members, boolean settled) implements Message {}
+  record Standing(long view, long nonce, Members members, boolean settled, boolean copy)
+      implements Message {}
 
   /** A replica left behind in an earlier epoch asks for the committed entries after {@code op}. */
   record GetCommitted(long view, long op) implements Message {}

@@ -1,5 +1,8 @@
 package dev.semel.vsr;
 
+import dev.semel.vsr.Message.Diverged;
+import dev.semel.vsr.Message.CommitPoint;
+import dev.semel.vsr.Message.Abstain;
 import dev.semel.vsr.Message.Announce;
 import dev.semel.vsr.Message.Committed;
 import dev.semel.vsr.Message.DoViewChange;
@@ -35,7 +38,10 @@ public final class MessageCodec {
     STANDING,
     GET_COMMITTED,
     COMMITTED,
-    TAKE_SNAPSHOT;
+    TAKE_SNAPSHOT,
+    ABSTAIN,
+    COMMIT_POINT,
+    DIVERGED;
 
     ByteWriter start(ByteWriter out) {
       return out.int8(ordinal());
@@ -67,13 +73,16 @@ public final class MessageCodec {
       case StartViewChange m -> Tag.START_VIEW_CHANGE.start(out).varint(m.wanted());
       case Announce m -> Tag.ANNOUNCE.start(out).varint(m.slots());
       case DoViewChange m ->
-          Tag.DO_VIEW_CHANGE.start(out).varint(m.op()).varint(m.stamp()).bool(m.flagged());
+          Tag.DO_VIEW_CHANGE.start(out).varint(m.op()).varint(m.stamp()).bool(m.flagged()).bool(m.vouches()).varint(m.restoreView());
+      case Abstain _ -> Tag.ABSTAIN.start(out);
+      case CommitPoint m -> Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.stamp());
+      case Diverged m -> m.proof().writeTo(Tag.DIVERGED.start(out));
       case GetEntries m -> writeEnd(m.end(), Tag.GET_ENTRIES.start(out));
       case Entries m -> Tag.ENTRIES.start(out).list(m.entries(), Entry::writeTo);
       case ViewRose _ -> Tag.VIEW_ROSE.start(out);
       case Probe m -> Tag.PROBE.start(out).int64(m.nonce());
       case Standing m ->
-          m.members().writeTo(Tag.STANDING.start(out).int64(m.nonce()).bool(m.settled()));
+          m.members().writeTo(Tag.STANDING.start(out).int64(m.nonce()).bool(m.settled()).bool(m.copy()));
       case GetCommitted m -> Tag.GET_COMMITTED.start(out).varint(m.op());
       case Committed m -> Tag.COMMITTED.start(out).list(m.entries(), Entry::writeTo);
       case TakeSnapshot m -> Tag.TAKE_SNAPSHOT.start(out).bool(m.urgent());
@@ -90,7 +99,10 @@ public final class MessageCodec {
       case GAP -> new Gap(view, readEnd(in), in.varint());
       case START_VIEW_CHANGE -> new StartViewChange(view, in.varint());
       case ANNOUNCE -> new Announce(view, in.varint32());
-      case DO_VIEW_CHANGE -> new DoViewChange(view, in.varint(), in.varint(), in.bool());
+      case DO_VIEW_CHANGE -> new DoViewChange(view, in.varint(), in.varint(), in.bool(), in.bool(), in.varint());
+      case ABSTAIN -> new Abstain(view);
+      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint());
+      case DIVERGED -> new Diverged(view, Divergence.readFrom(in));
       case GET_ENTRIES -> new GetEntries(view, readEnd(in));
       case ENTRIES -> new Entries(view, in.list(Entry::readFrom));
       case VIEW_ROSE -> new ViewRose(view);
@@ -115,7 +127,8 @@ public final class MessageCodec {
   private static Standing readStanding(long view, ByteReader in) {
     long nonce = in.int64();
     boolean settled = in.bool();
-    return new Standing(view, nonce, Members.readFrom(in), settled);
+    boolean copy = in.bool();
+    return new Standing(view, nonce, Members.readFrom(in), settled, copy);
   }
 
   private static ByteWriter writeEnd(LogEnd end, ByteWriter out) {

@@ -15,6 +15,10 @@ final class Recovery implements Role {
   private final long nonce;
   private final Cadence probes = new Cadence(Timeouts.RESEND_NANOS);
   private final Set<Member> answered = new HashSet<>();
+
+  /** Those that have answered and are not copies. A majority of them knows every view. */
+  private final Set<Member> originals = new HashSet<>();
+
   private long highestView;
 
   /** When the rest have had their time, counted from the moment that a majority had answered. */
@@ -25,7 +29,7 @@ final class Recovery implements Role {
     this.seat = seat;
     this.nonce = nonce;
     highestView = seat.view();
-    answered.add(seat.self);
+    note(seat.self, seat.isCopy());
   }
 
   void onStanding(Member from, Standing standing) {
@@ -34,13 +38,14 @@ final class Recovery implements Role {
     }
     // A peer still in an earlier epoch has promised nothing in this one, which is an answer too.
     highestView = Math.max(highestView, standing.view());
-    if (answered.add(from) && answered.size() == seat.members().majority()) {
-      graceEndNanos = seat.now() + seat.settings.graceNanos();
-    }
+    note(from, standing.copy());
   }
 
   boolean isDone() {
-    return !seat.votes() || answered.size() == seat.members().size() || seat.now() >= graceEndNanos;
+    boolean allAnswered = answered.size() == seat.members().size();
+    return !seat.votes()
+        || (originals.size() >= seat.members().majority() && allAnswered)
+        || seat.now() >= graceEndNanos;
   }
 
   long highestView() {
@@ -52,7 +57,7 @@ final class Recovery implements Role {
     // A newcomer that asked would be told that it is no member, and give its snapshot up.
     if (seat.votes() && probes.take(seat.now())) {
       for (Member member : seat.members().slots()) {
-        if (!answered.contains(member)) {
+        if (!originals.contains(member) && !member.equals(seat.self)) {
           seat.host.send(member, new Probe(seat.view(), nonce));
         }
       }
@@ -62,5 +67,12 @@ final class Recovery implements Role {
   @Override
   public @Nullable String complaint() {
     return null;
+  }
+
+  private void note(Member member, boolean copy) {
+    answered.add(member);
+    if (!copy && originals.add(member) && originals.size() == seat.members().majority()) {
+      graceEndNanos = seat.now() + seat.settings.graceNanos();
+    }
   }
 }

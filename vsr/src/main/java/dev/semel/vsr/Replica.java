@@ -1,5 +1,9 @@
 package dev.semel.vsr;
 
+import dev.semel.vsr.ReplicaHost.Health;
+import dev.semel.vsr.Message.Diverged;
+import dev.semel.vsr.Message.CommitPoint;
+import dev.semel.vsr.Message.Abstain;
 import dev.semel.vsr.Message.Announce;
 import dev.semel.vsr.Message.Committed;
 import dev.semel.vsr.Message.DoViewChange;
@@ -25,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * boot → Recovery → ViewChange → Backup or Leadership
  *                       ↑______________|  a higher view, or a new epoch
  * </pre>
+ *
+ * <p>Any role ends in {@link Stopped} if a lost commit is proved.
  */
 public final class Replica {
   /** After so many views in a row without a commit, none is skipped: each member gets its turn. */
@@ -33,6 +39,7 @@ public final class Replica {
   private final Seat seat;
   private final ReplicaLog log;
   private final Answers answers;
+  private final DivergenceDetector detector;
   private final long bootNonce;
   private final Cadence fetches = new Cadence(Timeouts.RESEND_NANOS);
   private final Cadence unseatedProbes = new Cadence(Timeouts.UNSEATED_NANOS / 4);
@@ -50,10 +57,11 @@ public final class Replica {
 
   /** The nonce is random, and differs each time that a replica is made. */
   public Replica(
-      Member self, StoredReplica stored, long nonce, ReplicaSettings settings, ReplicaHost host) {
-    seat = new Seat(self, host, settings, stored);
+      Member self, StoredReplica stored, Provenance provenance, long nonce, ReplicaSettings settings, ReplicaHost host) {
+    seat = new Seat(self, host, settings, stored, provenance);
     log = seat.log;
     answers = new Answers(seat);
+    detector = new DivergenceDetector(seat);
     bootNonce = nonce | 1;
     // A crash may have come between writing an entry or a snapshot, and the view that it implied.
     if (seat.viewImpliedByLog() > seat.view()) {
@@ -62,6 +70,9 @@ public final class Replica {
     role = new Recovery(seat, bootNonce);
     wishes = new Wishes(seat);
     viewEnteredNanos = seat.now();
+    if (provenance.divergence() != null) {
+      role = new Stopped(seat, provenance.divergence());
+    }
   }
 
   public ReplicaLog log() {
@@ -74,6 +85,29 @@ public final class Replica {
 
   public long view() {
     return seat.view();
+  }
+
+  public Provenance provenance() {
+    return seat.provenance();
+  }
+
+  /** Whether this replica has restarted, and may hold a view change up for an absent member. */
+  public boolean awaitsAbsentMember() {
+    return role instanceof ViewChange
+        && !seat.vouches()
+        && !seat.isRestartWaitOver()
+        && members().slots().stream()
+            .anyMatch(it -> seat.host.healthOf(it) == Health.DOWN && !seat.host.isReplaced(it));
+  }
+
+  /**
+   * An operator accepts this log, although it may lack commits. It counts in view changes again,
+   * and the group next marks the restore in its log and jumps to {@code restoreView}.
+   */
+  public void restore(long restoreView) {
+    seat.setProvenance(seat.provenance().restoredAt(restoreView));
+    become(new Recovery(seat, bootNonce));
+    advance();
   }
 
   public boolean isRecovering() {
@@ -96,12 +130,18 @@ public final class Replica {
 
   /** Whether this replica would give {@code other} its entries or its snapshot. */
   public boolean serves(Member other) {
-    return seat.members().contains(other)
+    return (seat.members().contains(other) && !(role instanceof Stopped))
         || (role instanceof Leadership leadership && other.equals(leadership.newcomer()));
   }
 
   public void onMessage(Member from, Message message) {
+    if (role instanceof Stopped) {
+      return;
+    }
     switch (message) {
+      case CommitPoint point -> stopIfProved(detector.onCommitPoint(from, point));
+      // News that was sent before an operator chose this log must not stop it again.
+      case Diverged news -> stopIfProved(seat.pendingRestoreView() == 0 ? news.proof() : null);
       case Probe probe -> onProbe(from, probe);
       case Standing standing -> onStanding(from, standing);
       case GetCommitted request when serves(from) -> answers.onGetCommitted(from, request);
@@ -150,6 +190,12 @@ public final class Replica {
   /** To be called every few milliseconds. */
   public void tick() {
     role.proceed();
+    if (role instanceof Stopped) {
+      return;
+    }
+    if (role instanceof Recovery) {
+      detector.offer();
+    }
     if (!seat.votes()) {
       long fedNanos = role instanceof Backup backup ? backup.heardNanos() : viewEnteredNanos;
       if (seat.now() - fedNanos > Timeouts.UNSEATED_NANOS && unseatedProbes.take(seat.now())) {
@@ -192,6 +238,7 @@ public final class Replica {
       case StartViewChange wish when seat.votes() -> wishes.note(from, wish.wanted());
       case Announce announce when role instanceof ViewChange change -> change.onAnnounce(announce);
       case DoViewChange report when candidacy != null -> candidacy.onReport(from, report);
+      case Abstain _ when candidacy != null -> candidacy.onAbstain(from);
       case Entries entries when candidacy != null -> candidacy.onEntries(from, entries);
       case GetEntries request -> answers.onGetEntries(from, request);
       default -> {} // Meant for a role that this replica has left.
@@ -200,8 +247,16 @@ public final class Replica {
 
   private void onPrepare(Member from, Prepare prepare) {
     Invariant.check(from.equals(seat.primary()), "only a view's primary prepares");
+    if (detector.contradictsCommitted(prepare)) {
+      detector.offer();
+      return;
+    }
+    if (!log.holds(prepare.previousOp(), prepare.previousStamp())) {
+      detector.offer(); // The primary may answer the gap with a snapshot, which would hide a loss.
+    }
     if (role instanceof ViewChange) {
-      role = new Backup(seat);
+      // Under the boot's own nonce, the primary's answer would tell a newcomer to leave.
+      role = new Backup(seat, ~bootNonce | 2);
     }
     if (role instanceof Backup backup) {
       backup.onPrepare(prepare);
@@ -235,6 +290,17 @@ public final class Replica {
       fetchCommitted(from);
     } else if (role instanceof Recovery recovery) {
       recovery.onStanding(from, standing);
+    } else if (role instanceof Backup backup) {
+      backup.onStanding(from, standing);
+    }
+  }
+
+  private void stopIfProved(@Nullable Divergence proof) {
+    if (proof != null) {
+      seat.setProvenance(seat.provenance().stoppedBy(proof));
+      become(new Stopped(seat, proof));
+      seat.host.onDiverged(proof);
+      role.proceed();
     }
   }
 
@@ -244,6 +310,7 @@ public final class Replica {
     if (role instanceof Leadership) {
       standDown();
     }
+    detector.offer();
     if (fetches.take(seat.now())) {
       seat.host.send(source, new GetCommitted(seat.view(), log.commit()));
     }
@@ -255,6 +322,10 @@ public final class Replica {
         || entries.isEmpty()
         || entries.getFirst().op() > log.commit() + 1
         || entries.getLast().op() <= log.commit()) {
+      return;
+    }
+    if (detector.contradictsCommitted(entries)) {
+      detector.offer();
       return;
     }
     standDown();
@@ -271,14 +342,18 @@ public final class Replica {
 
   /** Makes whatever move the last event has made due. */
   private void advance() {
+    if (role instanceof Stopped) {
+      return;
+    }
     followLog();
     if (failedViews > 0 && seat.hasViewCommitted()) {
       failedViews = 0;
     }
     Candidacy candidacy = role.candidacy();
     if (candidacy != null && candidacy.isWon()) {
-      role = new Leadership(seat);
+      role = new Leadership(seat, candidacy.restoreView(), candidacy.restsOnRestartedDisks());
     } else if (role instanceof Recovery recovery && recovery.isDone()) {
+      seat.onRecovered();
       bootView = recovery.highestView();
       if (bootView > seat.view()) {
         seat.enter(bootView);
@@ -327,7 +402,7 @@ public final class Replica {
 
   /** Gives up what was learnt in this view, before the log changes from outside it. */
   private void standDown() {
-    if (!(role instanceof Recovery)) {
+    if (!(role instanceof Recovery || role instanceof Stopped)) {
       become(new ViewChange(seat, /* mayLead= */ false, bootView, failedViews));
     }
   }

@@ -11,6 +11,9 @@ public interface ReplicaHost {
   /** How a member's node looks from here. The replica asks about itself too. */
   Health healthOf(Member member);
 
+  /** Whether the member's node is up with another disk, so that the member is gone for good. */
+  boolean isReplaced(Member member);
+
   void send(Member to, Message message);
 
   /**
@@ -23,6 +26,9 @@ public interface ReplicaHost {
 
   /** Writes the view that the replica has entered, and returns a ticket as above. */
   long storeView(long view, long commit, long commitStamp);
+
+  /** Writes the replica's provenance, in order with its other writes. */
+  void storeProvenance(Provenance provenance);
 
   /** Whether memory and disk allow a backup to take more entries. */
   boolean hasRoom();
@@ -53,6 +59,9 @@ public interface ReplicaHost {
 
   /** The group has settled on these members and no longer needs this replica's copy. */
   void onRetired(Members members);
+
+  /** A lost commit has been proved, and the replica has stopped. */
+  void onDiverged(Divergence proof);
 
   /** What heartbeats say about a node, from worst to best. */
   enum Health {

@@ -1,5 +1,6 @@
 package dev.semel.vsr;
 
+import dev.semel.vsr.Provenance.ViewStart;
 import static dev.semel.vsr.Invariant.check;
 
 import dev.semel.vsr.Message.LogEnd;
@@ -16,6 +17,9 @@ public final class ReplicaLog {
 
   /** What an entry costs in memory beside its body. */
   private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+  /** A member that returns after more of them than this may diverge unnoticed. */
+  private static final int REMEMBERED_VIEW_STARTS = 16;
 
   private record Slot(Entry entry, long ticket, long bytesThrough) {}
 
@@ -46,8 +50,12 @@ public final class ReplicaLog {
   /** The members as of {@code commit}. */
   private Members members;
 
-  ReplicaLog(ReplicaHost host, StoredReplica stored) {
+  /** Oldest first. They outlast the entries, to check the log of a member that was long away. */
+  private final List<ViewStart> riskyViewStarts;
+
+  ReplicaLog(ReplicaHost host, StoredReplica stored, List<ViewStart> riskyViewStarts) {
     this.host = host;
+    this.riskyViewStarts = new ArrayList<>(riskyViewStarts);
     checkpoint = stored.checkpoint();
     members = checkpoint.members();
     baseOp = checkpoint.op();
@@ -149,6 +157,27 @@ public final class ReplicaLog {
     return op < baseOp || (op <= lastOp() && stampAt(op) == stamp);
   }
 
+  List<ViewStart> riskyViewStarts() {
+    return List.copyOf(riskyViewStarts);
+  }
+
+  /** The lowest stamp that a committed entry at {@code op} can have, given what committed here. */
+  long lowestCommittedStampAt(long op) {
+    if (op >= baseOp) {
+      return stampAt(Math.min(op, commit));
+    }
+    return riskyViewStarts.stream()
+        .filter(start -> start.op() <= op)
+        .mapToLong(ViewStart::view)
+        .max()
+        .orElse(0);
+  }
+
+  /** The highest stamp that a committed entry at {@code op} can have. */
+  long highestCommittedStampAt(long op) {
+    return op > commit ? Long.MAX_VALUE : stampAt(Math.max(op, baseOp));
+  }
+
   LogEnd end(long agreedOp) {
     return new LogEnd(Math.max(agreedOp, commit), lastOp(), lastStamp());
   }
@@ -176,8 +205,11 @@ public final class ReplicaLog {
   }
 
   long append(long view, Entry.Kind kind, byte[] body) {
-    check(view >= lastStamp(), "stamps never fall along a log");
-    Entry entry = new Entry(lastOp() + 1, view, lastStamp(), kind, body);
+    return append(new Entry(lastOp() + 1, view, lastStamp(), kind, body));
+  }
+
+  long append(Entry entry) {
+    check(entry.stamp() >= lastStamp(), "stamps never fall along a log");
     add(entry, host.store(entry, commit));
     return entry.op();
   }
@@ -211,6 +243,9 @@ public final class ReplicaLog {
       commit++;
       Entry entry = slot(commit).entry();
       members = members.after(entry);
+      if (entry.isRiskyViewStart() || entry.followsEpochJump()) {
+        remember(new ViewStart(entry.op(), entry.stamp()));
+      }
       host.onCommit(entry);
     }
     pack();
@@ -253,6 +288,15 @@ public final class ReplicaLog {
         "an entry follows on from the one before");
     long bytes = bytesThrough(lastOp()) + entry.body().length + ENTRY_OVERHEAD_BYTES;
     slots.add(new Slot(entry, ticket, bytes));
+  }
+
+  private void remember(ViewStart start) {
+    if (!riskyViewStarts.contains(start)) {
+      riskyViewStarts.add(start);
+      if (riskyViewStarts.size() > REMEMBERED_VIEW_STARTS) {
+        riskyViewStarts.removeFirst();
+      }
+    }
   }
 
   private void pack() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What a replica is doing in its current view. A role owns the state that ends with it, and sees
  * only messages of that view. {@link Replica} alone moves from one role to the next.
  */
-sealed interface Role permits Recovery, ViewChange, Backup, Leadership {
+sealed interface Role permits Recovery, ViewChange, Backup, Leadership, Stopped {
   /** Sends whatever is due, after a tick or after a write has become durable. */
   void proceed();
 

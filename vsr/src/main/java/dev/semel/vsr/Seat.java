@@ -18,11 +18,20 @@ final class Seat {
   private long viewTicket = Long.MIN_VALUE;
   private long durableTicket = Long.MIN_VALUE;
 
-  Seat(Member self, ReplicaHost host, ReplicaSettings settings, StoredReplica stored) {
+  private Provenance provenance;
+
+  /** Whether this replica has been up to date with a primary since it booted. */
+  private boolean hasCaughtUp;
+
+  /** When a majority had answered this replica's boot. */
+  private long recoveredNanos;
+
+  Seat(Member self, ReplicaHost host, ReplicaSettings settings, StoredReplica stored, Provenance provenance) {
+    this.provenance = provenance;
     this.self = self;
     this.host = host;
     this.settings = settings;
-    log = new ReplicaLog(host, stored);
+    log = new ReplicaLog(host, stored, provenance.riskyViewStarts());
     members = log.members();
     view = stored.view();
   }
@@ -42,6 +51,46 @@ final class Seat {
   /** False for a newcomer that is catching up, and for a leaver. */
   boolean votes() {
     return members.contains(self);
+  }
+
+  Provenance provenance() {
+    return provenance.with(log.riskyViewStarts());
+  }
+
+  void setProvenance(Provenance next) {
+    provenance = next;
+    host.storeProvenance(provenance());
+  }
+
+  boolean isCopy() {
+    return provenance.copy();
+  }
+
+  /** The view that a restore has yet to jump to, or 0. */
+  long pendingRestoreView() {
+    long restoreView = provenance.restoreView();
+    return Members.epochOf(restoreView) > members.epoch() ? restoreView : 0;
+  }
+
+  /** An operator who lets the group go on has accounted for every member, and so vouches too. */
+  boolean vouches() {
+    return hasCaughtUp || provenance.restoreView() != 0;
+  }
+
+  /** This replica holds all that a primary has committed in the current view. */
+  void onCaughtUp() {
+    hasCaughtUp = true;
+    if (provenance.copy() || provenance.restoreView() != 0) {
+      setProvenance(provenance.caughtUp());
+    }
+  }
+
+  void onRecovered() {
+    recoveredNanos = now();
+  }
+
+  boolean isRestartWaitOver() {
+    return now() - recoveredNanos >= settings.restartWaitNanos();
   }
 
   long now() {
@@ -67,7 +116,9 @@ final class Seat {
     }
     // The slot that appended the reconfiguration leads first, so everyone picks the same view.
     Member proposer = latest.primaryOf(log.commitStamp());
-    return latest.nextViewLedBy(proposer, latest.firstView() - 1);
+    long restoreView = provenance.restoreView();
+    long first = Members.epochOf(restoreView) == latest.epoch() ? restoreView : latest.firstView();
+    return latest.nextViewLedBy(proposer, first - 1);
   }
 
   /** Whether the view is on disk, and with it every entry written before it was entered. */

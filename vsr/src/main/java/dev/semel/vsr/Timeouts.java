@@ -36,5 +36,8 @@ final class Timeouts {
   /** Before a replica with no seat, and no primary that feeds it, asks whether it may leave. */
   static final long UNSEATED_NANOS = MILLISECONDS.toNanos(3_000);
 
+  /** Between offers of a commit point, and between repeats of the news that logs have diverged. */
+  static final long COMPARE_NANOS = MILLISECONDS.toNanos(250);
+
   private Timeouts() {}
 }

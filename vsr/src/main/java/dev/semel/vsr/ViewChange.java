@@ -1,5 +1,6 @@
 package dev.semel.vsr;
 
+import dev.semel.vsr.Message.Abstain;
 import dev.semel.vsr.Message.Announce;
 import dev.semel.vsr.Message.DoViewChange;
 import dev.semel.vsr.ReplicaHost.Health;
@@ -30,7 +31,7 @@ final class ViewChange implements Role {
     patienceNanos = Timeouts.VIEW_CHANGE_NANOS << Math.min(failures, 2);
     boolean lastResort = failures >= Replica.FAILURES_BEFORE_TAKING_TURNS;
     candidacy =
-        mayLead && seat.primary().equals(seat.self) ? new Candidacy(seat, lastResort) : null;
+        mayLead && !seat.isCopy() && seat.primary().equals(seat.self) ? new Candidacy(seat, lastResort) : null;
   }
 
   @Override
@@ -52,7 +53,11 @@ final class ViewChange implements Role {
     ReplicaLog log = seat.log;
     // A report describes only what a crash cannot take back.
     boolean durable = seat.isViewDurable() && log.durableOp() == log.lastOp();
-    if (seat.votes() && durable && repeats.take(seat.now())) {
+    if (seat.isCopy()) {
+      if (seat.votes() && !seat.primary().equals(seat.self) && repeats.take(seat.now())) {
+        seat.host.send(seat.primary(), new Abstain(seat.view()));
+      }
+    } else if (seat.votes() && durable && repeats.take(seat.now())) {
       deadlineNanos = Math.min(deadlineNanos, seat.now() + patienceNanos);
       announced |= 1 << seat.members().slots().indexOf(seat.self);
       seat.broadcast(new Announce(seat.view(), announced));
@@ -85,7 +90,7 @@ final class ViewChange implements Role {
   private void report() {
     ReplicaLog log = seat.log;
     DoViewChange report =
-        new DoViewChange(seat.view(), log.lastOp(), log.lastStamp(), log.lastStamp() <= bootView);
+        new DoViewChange(seat.view(), log.lastOp(), log.lastStamp(), log.lastStamp() <= bootView, seat.vouches(), seat.pendingRestoreView());
     if (candidacy != null) {
       candidacy.onReport(seat.self, report);
     } else if (!seat.primary().equals(seat.self)) {

@@ -18,6 +18,9 @@ final class ScriptedNode implements ReplicaHost {
   private long boots;
   private boolean flushWanted;
 
+  private Provenance provenance = Provenance.ORIGINAL;
+
+  ReplicaSettings settings = ReplicaSettings.DEFAULTS;
   Replica replica;
   Term term;
   boolean up = true;
@@ -51,7 +54,19 @@ final class ScriptedNode implements ReplicaHost {
     diskStalled = false;
     term = null;
     StoredReplica stored = new StoredReplica(origin, entries, commit, view);
-    replica = new Replica(self, stored, 2 * ++boots, ReplicaSettings.DEFAULTS, this);
+    replica = new Replica(self, stored, provenance, 4 * ++boots, settings, this);
+  }
+
+  /** Notes the disk as it is now. The result puts it back so, unnoticed, for the next boot. */
+  Runnable snapshotDisk() {
+    int length = synced;
+    return () -> synced = length;
+  }
+
+  /** Boots from files that can tell that they are copies. */
+  void restartAsCopy() {
+    provenance = provenance.asCopy();
+    restart();
   }
 
   /** Appends a decision as primary, and lets the group do all that it can without time passing. */
@@ -106,6 +121,19 @@ final class ScriptedNode implements ReplicaHost {
   public Health healthOf(Member member) {
     return script.canTalk(self, member) ? Health.SOUND : Health.DOWN;
   }
+
+  @Override
+  public boolean isReplaced(Member member) {
+    return false;
+  }
+
+  @Override
+  public void storeProvenance(Provenance next) {
+    provenance = next;
+  }
+
+  @Override
+  public void onDiverged(Divergence proof) {}
 
   @Override
   public void send(Member to, Message message) {

@@ -1,5 +1,6 @@
 package dev.semel.host.disk;
 
+import dev.semel.vsr.Provenance;
 import dev.semel.vsr.ByteReader;
 import dev.semel.vsr.ByteWriter;
 import dev.semel.vsr.Entry;
@@ -25,6 +26,21 @@ public sealed interface LogRecord {
    * must never act in an epoch before that of {@code members} again.
    */
   record Left(int group, Members members) implements LogRecord {}
+
+  /** How far the disk can be trusted in a group, whether or not it holds a replica of it. */
+  record Trust(int group, Provenance provenance) implements LogRecord {}
+
+  /**
+   * The disk has found that it is a copy. It forgets the marks of other disks, because copies that
+   * were taken at different moments would otherwise prove each other old, until none was left.
+   */
+  record Copied() implements LogRecord {}
+
+  /**
+   * The time of the latest restore that this disk knows of. The marks before the first such record
+   * may be from the future that the restore gave up, and are forgotten.
+   */
+  record Restored(long wallMillis) implements LogRecord {}
 
   /** The latest marks of other disks. */
   record Marks(List<Mark> marks) implements LogRecord {}
@@ -63,6 +79,9 @@ public sealed interface LogRecord {
           out.int8(1).varint(r.group()).varint(r.view()).varint(r.commit()).varint(r.commitStamp());
       case Left r -> r.members().writeTo(out.int8(2).varint(r.group()));
       case Marks r -> out.int8(3).list(r.marks(), Mark::writeTo);
+      case Trust r -> r.provenance().writeTo(out.int8(5).varint(r.group()));
+      case Copied _ -> out.int8(6);
+      case Restored r -> out.int8(7).varint(r.wallMillis());
       case Identity r ->
           out.int8(4)
               .varint(r.node())
@@ -84,6 +103,9 @@ public sealed interface LogRecord {
       case 2 -> new Left(in.varint32(), Members.readFrom(in));
       case 3 -> new Marks(in.list(Mark::readFrom));
       case 4 -> new Identity(in.varint32(), in.int64(), in.int64(), in.list(Mark::readFrom));
+      case 5 -> new Trust(in.varint32(), Provenance.readFrom(in));
+      case 6 -> new Copied();
+      case 7 -> new Restored(in.varint());
       default -> throw new ByteReader.Malformed("unknown log record " + tag);
     };
   }

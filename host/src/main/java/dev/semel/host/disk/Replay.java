@@ -1,5 +1,9 @@
 package dev.semel.host.disk;
 
+import dev.semel.host.disk.LogRecord.Restored;
+import dev.semel.host.disk.LogRecord.Copied;
+import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.vsr.Provenance;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Identity;
@@ -25,6 +29,8 @@ public final class Replay {
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final Map<Integer, Members> left = new TreeMap<>();
   private final Map<Long, Mark> marks = new LinkedHashMap<>();
+  private final Map<Integer, Provenance> provenances = new TreeMap<>();
+  private long restoredMillis;
   private @Nullable Identity identity;
 
   public Replay(Map<Integer, Checkpoint> checkpoints) {
@@ -33,7 +39,20 @@ public final class Replay {
 
   public void addChunk(byte[] chunk) {
     for (ByteReader in = new ByteReader(chunk); in.hasMore(); ) {
-      switch (LogRecord.readFrom(in)) {
+      add(LogRecord.readFrom(in));
+    }
+  }
+
+  public void add(LogRecord next) {
+      switch (next) {
+        case Trust record -> provenances.put(record.group(), record.provenance());
+        case Restored record -> {
+          if (record.wallMillis() > restoredMillis) {
+            restoredMillis = record.wallMillis();
+            marks.clear();
+          }
+        }
+        case Copied _ -> marks.clear();
         case Appended record -> group(record.group()).add(record);
         case Entered record -> {
           left.remove(record.group());
@@ -46,7 +65,6 @@ public final class Replay {
         case Marks record -> record.marks().forEach(mark -> marks.put(mark.disk(), mark));
         case Identity record -> identity = record;
       }
-    }
   }
 
   /** Null if the disk is blank. */
@@ -56,6 +74,15 @@ public final class Replay {
 
   public Collection<Mark> marks() {
     return marks.values();
+  }
+
+  /** The time of the latest restore that this disk knows of, or 0. */
+  public long restoredMillis() {
+    return restoredMillis;
+  }
+
+  public Provenance provenance(int group) {
+    return provenances.getOrDefault(group, Provenance.ORIGINAL);
   }
 
   /** The groups that this disk has left, and the members that it left them to. */

@@ -9,6 +9,7 @@ import dev.semel.vsr.ByteWriter;
  *
  * @param remembered the latest mark that the sender holds of the recipient's disk
  * @param vouched the recipient's {@code remembered}, once the sender has found it on its own disk
+ * @param restoredMillis the time of the latest restore that the sender knows of, or 0
  * @param heardBoot the recipient's boot, if the sender hears it and takes its messages; else 0
  * @param wantsReplies whether the sender needs the recipient's heartbeats
  * @param assignmentVersion the version of the assignment that the sender follows
@@ -16,6 +17,7 @@ import dev.semel.vsr.ByteWriter;
 public record Heartbeat(
     Mark remembered,
     Mark vouched,
+    long restoredMillis,
     long heardBoot,
     boolean wantsReplies,
     long assignmentVersion,
@@ -23,13 +25,14 @@ public record Heartbeat(
   public void writeTo(ByteWriter out) {
     remembered.writeTo(out);
     vouched.writeTo(out);
-    condition.writeTo(out.int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
+    condition.writeTo(out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
   }
 
   public static Heartbeat readFrom(ByteReader in) {
     return new Heartbeat(
         Mark.readFrom(in),
         Mark.readFrom(in),
+        in.varint(),
         in.int64(),
         in.bool(),
         in.varint(),

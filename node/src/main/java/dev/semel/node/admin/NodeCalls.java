@@ -82,6 +82,11 @@ public final class NodeCalls implements AutoCloseable {
     return call(node, HttpRequest.post(target, headers, new byte[0]), READ_MILLIS);
   }
 
+  CompletableFuture<?> recover(NodeEntry node, RecoveryRoutes.Decision decision) {
+    return call(
+        node, HttpRequest.post(RecoveryRoutes.RECOVER, headers, Json.write(decision)), CHANGE_MILLIS);
+  }
+
   /** Closes every connection. A later call makes a new one. */
   public void hangUp() {
     for (Address address : List.copyOf(clients.keySet())) {

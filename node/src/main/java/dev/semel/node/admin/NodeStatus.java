@@ -1,5 +1,6 @@
 package dev.semel.node.admin;
 
+import dev.semel.vsr.Divergence;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.wire.Condition;
@@ -51,12 +52,13 @@ public record NodeStatus(
   /**
    * One replica.
    *
-   * @param state primary, backup, catching-up, recovering, view-change, no-majority or unseated
+   * @param state primary, backup, catching-up, recovering, view-change, waiting, copy, diverged, no-majority or unseated
    * @param view present only if this node leads the group, has opened the view and hears a majority
    * @param primary the node that this one takes for the primary, if any
    * @param members the nodes that vote, in the order in which they lead
    * @param sound those of them that are up with their data; at the primary, also caught up
    * @param report present if this node has opened the view
+   * @param divergence present if the replica has stopped because a commit was lost
    */
   public record Group(
       int group,
@@ -67,7 +69,13 @@ public record NodeStatus(
       List<Integer> sound,
       long op,
       long commit,
-      @Nullable PrimaryReport report) {}
+      @Nullable PrimaryReport report,
+      @Nullable Divergence divergence) {
+    /** Whether its files were copied, and no primary has caught it up yet. */
+    public boolean copied() {
+      return state.equals("copy");
+    }
+  }
 
   /**
    * The process's use of its machine. Counts run from its start.

@@ -1,5 +1,6 @@
 package dev.semel.node.admin;
 
+import java.util.Collection;
 import static java.util.Comparator.comparingLong;
 
 import dev.semel.http.Transport;
@@ -188,6 +189,17 @@ public final class Operator implements AutoCloseable {
         .toList()
         .forEach(CompletableFuture::join);
     return next;
+  }
+
+  /** Gives a decision to each of these nodes, in this order. */
+  void tell(ClusterMap map, Collection<Integer> nodes, RecoveryRoutes.Decision decision)
+      throws IOException {
+    for (int node : nodes) {
+      // The file knows better where a node is, if the map is as old as the copy that it is from.
+      NodeEntry address =
+          file.nodes().stream().filter(it -> it.id() == node).findAny().or(() -> map.node(node)).orElseThrow();
+      result(calls.recover(address, decision));
+    }
   }
 
   @Override

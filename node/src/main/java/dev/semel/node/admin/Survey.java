@@ -1,8 +1,10 @@
 package dev.semel.node.admin;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import dev.semel.vsr.Divergence;
 import dev.semel.node.cluster.ClusterMap;
 import dev.semel.node.cluster.NodeEntry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +28,8 @@ public record Survey(
    * @param primary the node that has opened the highest view, if any has
    * @param sound the members that answer, have their data and have caught up
    * @param moves how many of the nodes that the map wants in the group are not members yet
+   * @param copies the members that answer, but run on copied files and have no vote yet
+   * @param stall what it waits for, if that is more than a view change or a majority
    * @param trouble why it has no primary
    */
   public record Group(
@@ -35,6 +39,8 @@ public record Survey(
       List<Integer> members,
       List<Integer> sound,
       int moves,
+      List<Integer> copies,
+      @Nullable Stall stall,
       @Nullable String trouble) {
 
     /** Whether it serves with every member that it should have. */
@@ -44,14 +50,24 @@ public record Survey(
   }
 
   public List<Group> groups() {
-    List<List<NodeStatus.Group>> replicas =
+    List<SortedMap<Integer, NodeStatus.Group>> replicas =
         IntStream.range(0, map.groups())
-            .<List<NodeStatus.Group>>mapToObj(_ -> new ArrayList<>())
+            .<SortedMap<Integer, NodeStatus.Group>>mapToObj(_ -> new TreeMap<>())
             .toList();
     for (NodeStatus node : answers.values()) {
-      node.groups().forEach(replica -> replicas.get(replica.group()).add(replica));
+      node.groups().forEach(replica -> replicas.get(replica.group()).put(node.node(), replica));
     }
     return IntStream.range(0, map.groups()).mapToObj(it -> judge(it, replicas.get(it))).toList();
+  }
+
+  /** The groups that are held up for this reason. */
+  public List<Group> stalledBy(Stall stall) {
+    return groups().stream().filter(group -> group.stall() == stall).toList();
+  }
+
+  /** What an operator should do about each kind of stall that there is. */
+  public List<String> advice() {
+    return groups().stream().map(Group::stall).filter(Objects::nonNull).distinct().map(Stall::advice).toList();
   }
 
   /** How many groups the node leads in an opened view. */
@@ -115,29 +131,53 @@ public record Survey(
     }
   }
 
-  private Group judge(int group, List<NodeStatus.Group> replicas) {
+  private Group judge(int group, SortedMap<Integer, NodeStatus.Group> replicas) {
     List<Integer> wanted = map.placement().get(group);
     NodeStatus.Group best = null;
-    for (NodeStatus.Group replica : replicas) {
+    for (NodeStatus.Group replica : replicas.values()) {
       if (best == null || isBetterWitness(replica, best)) {
         best = replica;
       }
     }
     if (best == null || best.members().isEmpty()) {
-      return new Group(group, null, null, wanted, List.of(), 0, "none of its replicas answers");
+      return new Group(group, null, null, wanted, List.of(), 0, List.of(), null, "none of its replicas answers");
     }
     List<Integer> members = best.members();
-    List<Integer> sound = best.sound().stream().filter(this::isServing).toList();
+    List<Integer> up = best.sound().stream().filter(this::isServing).toList();
+    List<Integer> copies =
+        up.stream().filter(node -> replicas.containsKey(node) && replicas.get(node).copied()).toList();
+    List<Integer> sound = up.stream().filter(node -> !copies.contains(node)).toList();
     int moves = (int) wanted.stream().filter(node -> !members.contains(node)).count();
-    if (best.view() != null) {
-      return new Group(group, best.primary(), best.view(), members, sound, moves, null);
+    Divergence lost =
+        replicas.values().stream()
+            .map(NodeStatus.Group::divergence)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (best.view() != null && lost == null) {
+      return new Group(group, best.primary(), best.view(), members, sound, moves, copies, null, null);
     }
-    String trouble =
-        sound.size() <= members.size() / 2
-            ? "only %d of its %d members are up with their data"
-                .formatted(sound.size(), members.size())
-            : "it is choosing a primary";
-    return new Group(group, null, null, members, sound, moves, trouble);
+    int half = members.size() / 2;
+    Stall stall = null;
+    String trouble = "it is choosing a primary";
+    if (lost != null) {
+      stall = Stall.LOST_COMMIT;
+      trouble =
+          "a commit was lost: by op %d, node %d has committed entries that node %d has replaced"
+              .formatted(lost.op(), lost.olderNode(), lost.newerNode());
+    } else if (up.size() <= half) {
+      trouble = "only %d of its %d members are up with their data".formatted(up.size(), members.size());
+    } else if (sound.size() <= half) {
+      stall = Stall.COPIES;
+      trouble = "the data folders of nodes %s are copies, which may be out of date".formatted(copies);
+    } else if (sound.size() == half + 1
+        && replicas.values().stream().filter(it -> it.state().equals("waiting")).count() > half) {
+      stall = Stall.RESTARTED;
+      trouble =
+          "its members have all restarted, and wait for one of nodes %s"
+              .formatted(members.stream().filter(node -> !up.contains(node)).toList());
+    }
+    return new Group(group, null, null, members, sound, moves, copies, stall, trouble);
   }
 
   private boolean isServing(int node) {

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * What a stopped node's data folder holds, read as the node would read it, but changing nothing.
  * The map, the log and the store's catalog are checked; the store's rows are not.
  *
+ * @param copy whether the files are copies that no node has started on yet
  * @param damage why the node would not trust these files
  */
 public record Inspection(
     @Nullable Integer node,
     @Nullable String disk,
     @Nullable ClusterMap map,
+    boolean copy,
     List<Replica> replicas,
     List<String> setAside,
     List<String> damage) {
@@ -46,10 +48,12 @@ public record Inspection(
       damage.add(String.valueOf(e.getMessage()));
     }
     LogRecord.Identity identity = null;
+    boolean copy = false;
     List<Replica> replicas = List.of();
     try {
       Replay replay = replay(folder);
       identity = replay.identity();
+      copy = identity != null && Stamp.read(folder.log()).showsCopyOf(identity);
       replicas = replicas(replay);
     } catch (DamagedDisk | ByteReader.Malformed e) {
       damage.add(String.valueOf(e.getMessage()));
@@ -60,6 +64,7 @@ public record Inspection(
         identity == null ? null : identity.node(),
         identity == null ? null : HexFormat.of().toHexDigits(identity.disk()),
         map,
+        copy,
         replicas,
         folder.setAside().stream().map(Path::toString).toList(),
         damage);

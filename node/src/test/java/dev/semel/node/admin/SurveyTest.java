@@ -59,7 +59,7 @@ class SurveyTest {
   private void answer(int node, Long view, List<Integer> sound) {
     List<NodeStatus.Group> held =
         MEMBERS.contains(node)
-            ? List.of(new NodeStatus.Group(0, "", view, node, MEMBERS, sound, 1, 1, null))
+            ? List.of(new NodeStatus.Group(0, "", view, node, MEMBERS, sound, 1, 1, null, null))
             : List.of();
     answers.put(
         node,

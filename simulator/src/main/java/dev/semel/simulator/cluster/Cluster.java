@@ -40,6 +40,7 @@ public final class Cluster {
   private final List<Tap> taps = new ArrayList<>();
   private final List<Members> founders;
   private Assignment assignment;
+  private boolean mayDiverge;
 
   public Cluster(
       World world, History history, Shape shape, Supplier<Engine> engines, Services services) {
@@ -91,6 +92,15 @@ public final class Cluster {
     assignment = new Assignment(assignment.version() + 1, groups, draining);
     world.trace(assignment::toString);
     world.dice().pick(machines).follow(assignment);
+  }
+
+  /** For scripts that go beyond what is promised, to see a group stop for a lost commit. */
+  public void allowDivergence() {
+    mayDiverge = true;
+  }
+
+  boolean mayDiverge() {
+    return mayDiverge;
   }
 
   /** Adds a tap, and returns what removes it. */

@@ -1,5 +1,7 @@
 package dev.semel.simulator.cluster;
 
+import dev.semel.host.disk.Mark;
+import dev.semel.host.disk.Origin;
 import dev.semel.host.Assignment;
 import dev.semel.host.Birth;
 import dev.semel.simulator.history.Event;
@@ -33,6 +35,9 @@ public final class Machine implements Front.Door {
 
   /** The data has been harmed, so the node has the right to give it up. */
   private boolean tampered;
+
+  /** The files show that they are copies. A node renews its stamp once its log records that. */
+  private boolean copied;
 
   private boolean destroyed;
 
@@ -118,6 +123,7 @@ public final class Machine implements Front.Door {
     birth = new Birth(world.dice().nextLong() | 1, List.of());
     member = new Member(node, birth.disk());
     tampered = false;
+    copied = false;
   }
 
   /** Kills the process and gives it harmed data, of the same identity. */
@@ -125,6 +131,18 @@ public final class Machine implements Front.Door {
     kill();
     data = harmed;
     tampered = true;
+  }
+
+  /**
+   * Kills the process and gives it a copy of its data, made file by file.
+   *
+   * @param old whether the copy may lack writes, so that peers have the right to expose it
+   */
+  public void putBack(DataFolder copy, boolean old) {
+    kill();
+    data = copy;
+    copied = true;
+    tampered |= old;
   }
 
   /** Flips a bit in the store under the running process. */
@@ -152,7 +170,16 @@ public final class Machine implements Front.Door {
     return assignment;
   }
 
-  long wallMillis() {
+  Origin origin() {
+    return new Origin(copied, Mark.NONE);
+  }
+
+  /** The process speaks only once the record of its boot is durable. */
+  void onSpoken() {
+    copied = false;
+  }
+
+  public long wallMillis() {
     return WALL_ORIGIN_MILLIS + world.now() / World.MILLI + wallErrorMillis;
   }
 

@@ -1,5 +1,6 @@
 package dev.semel.simulator.cluster;
 
+import dev.semel.vsr.Divergence;
 import static dev.semel.simulator.world.World.MICRO;
 import static dev.semel.simulator.world.World.MILLI;
 
@@ -95,6 +96,14 @@ public final class NodeProcess implements HostListener {
   }
 
   @Override
+  public void onDiverged(int group, Divergence proof) {
+    if (life.isAlive() && !cluster.mayDiverge()) {
+      cluster.history.fail(
+          new Violation("no group stops for a lost commit", "group " + group + ": " + proof));
+    }
+  }
+
+  @Override
   public void onBadDisk(String why) {
     world.trace(() -> machine + " gives up its disk: " + why);
     withHost(Host::close);
@@ -127,6 +136,7 @@ public final class NodeProcess implements HostListener {
               Cluster.IDENTITY,
               machine.node(),
               birth,
+              machine.origin(),
               assignment,
               cluster.engines.get(),
               cluster.shape.host(),
@@ -171,6 +181,7 @@ public final class NodeProcess implements HostListener {
     if (life.isAlive()) {
       if (track == Network.HEARTBEAT_TRACK) {
         lastHeartbeats.put(node, frame);
+        machine.onSpoken();
       }
       cluster.send(machine, node, track, frame);
     }

@@ -27,12 +27,13 @@ final class Batch {
    */
   record Header(long salt, long start, int length, int checksum) {
     static final int BYTES = 29;
+    private static final int VERSION = 1;
     private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
     /** The header at this offset, or null if there is no sound one with this salt. */
     static @Nullable Header readFrom(byte[] array, int offset, long salt) {
       ByteReader in = new ByteReader(array, offset, BYTES);
-      if (in.int8() != Index.VERSION || in.int64() != salt) {
+      if (in.int8() != VERSION || in.int64() != salt) {
         return null;
       }
       Header header = new Header(salt, in.int64(), in.int32(), in.int32());
@@ -43,7 +44,7 @@ final class Batch {
 
     void writeTo(byte[] array) {
       ByteBuffer out = ByteBuffer.wrap(array);
-      out.put((byte) Index.VERSION).putLong(salt).putLong(start).putInt(length).putInt(checksum);
+      out.put((byte) VERSION).putLong(salt).putLong(start).putInt(length).putInt(checksum);
       out.putInt(Envelope.checksum(array, 0, CHECKED_BYTES));
     }
   }

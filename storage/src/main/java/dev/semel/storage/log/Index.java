@@ -16,7 +16,9 @@ import java.util.List;
 record Index(int blockBytes, long start, List<Slot> slots) {
   static final String NAME = "log.index";
   static final String NEXT_NAME = "log.index.next";
-  static final int VERSION = 1;
+
+  /** It covers the records in the log too. Version 2 added kinds of record, and changed none. */
+  static final int VERSION = 2;
 
   /** One use of one segment file, which was made with {@code size} bytes. */
   record Slot(long number, long size, long salt) {

@@ -1,0 +1,79 @@
+package dev.semel.node.data;
+
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.semel.host.disk.Mark;
+import dev.semel.host.disk.Origin;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Envelope;
+import dev.semel.vsr.ByteReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A file beside the log that holds its own inode number and time of birth, which no copy of it
+ * shares. A rename, a remount or a change of owner alters neither. The node keeps replacing the
+ * file with a new one, so that old contents do not fit even if they are written over it in place.
+ */
+public final class Stamp {
+  private static final String NAME = "stamp";
+  private static final int FORMAT = 1;
+
+  /** {@code birthNanos} is 0 on a file system that does not record births. */
+  private record FileId(long inode, long birthNanos) {
+    static FileId of(Path file) throws IOException {
+      Map<String, Object> found = Files.readAttributes(file, "unix:ino,creationTime");
+      if (found.get("ino") instanceof Long inode
+          && found.get("creationTime") instanceof FileTime birth) {
+        return new FileId(inode, birth.to(TimeUnit.NANOSECONDS));
+      }
+      throw new IOException("the file system does not tell the inode number of " + file);
+    }
+
+    boolean isStill(FileId now) {
+      return inode == now.inode && (birthNanos == 0 || birthNanos == now.birthNanos);
+    }
+  }
+
+  private Stamp() {}
+
+  /** What the stamp in a log's folder shows. Release 1.0.0 left none, which shows nothing. */
+  public static Origin read(Path logFolder) throws IOException {
+    Path file = logFolder.resolve(NAME);
+    if (!Files.exists(file)) {
+      return Origin.UNKNOWN;
+    }
+    FileId now = FileId.of(file);
+    try {
+      return Envelope.unwrap(
+          file.toString(), Files.readAllBytes(file), FORMAT, in -> compare(in, now));
+    } catch (DamagedDisk unreadable) {
+      return new Origin(true, Mark.NONE); // A copy that was cut short looks like this too.
+    }
+  }
+
+  /** Replaces the stamp atomically. A crash may bring back the one before, which is as valid. */
+  public static void renew(Path logFolder, Mark reached) throws IOException {
+    Path next = logFolder.resolve(NAME + ".next");
+    Files.deleteIfExists(next);
+    Files.createFile(next);
+    // Where there is no time of birth, Java gives this one in its place.
+    Files.setLastModifiedTime(next, FileTime.fromMillis(0));
+    FileId id = FileId.of(next);
+    byte[] contents =
+        Envelope.wrap(FORMAT, out -> reached.writeTo(out.int64(id.inode()).int64(id.birthNanos())));
+    Files.write(next, contents, WRITE, SYNC);
+    Files.move(next, logFolder.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Origin compare(ByteReader in, FileId now) {
+    FileId written = new FileId(in.int64(), in.int64());
+    return new Origin(!written.isStill(now), Mark.readFrom(in));
+  }
+}
