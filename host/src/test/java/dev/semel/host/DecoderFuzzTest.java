@@ -116,7 +116,7 @@ class DecoderFuzzTest {
             List.of(new RateNote("sms", true, 3, 13)));
 
     fuzz(
-        List.of(new Heartbeat(MARK, Mark.NONE, -3, true, 12, condition)),
+        List.of(new Heartbeat(MARK, Mark.NONE, 1_800_000_000_000L, -3, true, 12, condition)),
         Heartbeat::writeTo,
         Heartbeat::readFrom);
   }

@@ -83,7 +83,8 @@ final class Reporter {
         replica.soundMembers().stream().map(Member::node).toList(),
         replica.op(),
         replica.commit(),
-        opened);
+        opened,
+        replica.divergence());
   }
 
   private List<String> warnings(HostStatus now, @Nullable ClusterMap map) {
@@ -104,6 +105,12 @@ final class Reporter {
         .forEach(warnings::add);
     if (Instant.now().plus(EXPIRY_NOTICE).isAfter(certificateExpiry)) {
       warnings.add("its certificate is valid only until " + certificateExpiry);
+    }
+    if (now.groups().stream().anyMatch(group -> group.state() == GroupStatus.State.COPY)) {
+      warnings.add("its data folder is a copy, with no vote until a primary catches it up");
+    }
+    if (now.groups().stream().anyMatch(group -> group.divergence() != null)) {
+      warnings.add("it has stopped a group, because a commit was lost");
     }
     if (hosting.keepsOldFiles()) {
       warnings.add("its disk was old or damaged; it keeps those files until its groups are whole");

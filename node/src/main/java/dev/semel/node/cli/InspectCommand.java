@@ -50,6 +50,9 @@ final class InspectCommand implements Callable<Integer> {
             ? "No cluster map\n"
             : "Cluster %s, map version %d, with %d nodes and %d groups\n"
                 .formatted(map.cluster(), map.version(), map.nodes().size(), map.groups()));
+    if (found.copy()) {
+      text.append("These files are copies: a node that starts on them has no vote at first\n");
+    }
     found.setAside().forEach(path -> text.append("Set aside: ").append(path).append('\n'));
     found.damage().forEach(what -> text.append("Damaged: ").append(what).append('\n'));
     Columns table = new Columns("GROUP", "VIEW", "CHECKPOINT", "COMMIT", "OP", "MEMBERS");

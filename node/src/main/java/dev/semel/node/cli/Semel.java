@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       StatusCommand.class,
       NodesCommand.class,
+      RecoverCommand.class,
       InspectCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,

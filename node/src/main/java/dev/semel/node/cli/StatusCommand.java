@@ -1,5 +1,6 @@
 package dev.semel.node.cli;
 
+import static java.util.stream.Collectors.joining;
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.node.admin.NodeStatus;
 import dev.semel.node.admin.Operator;
@@ -40,6 +41,7 @@ final class StatusCommand implements Callable<Integer> {
       boolean serving,
       boolean healthy,
       List<Survey.Group> groups,
+      List<String> advice,
       Map<Integer, NodeStatus> nodes,
       Map<Integer, String> unreachable) {}
 
@@ -54,17 +56,19 @@ final class StatusCommand implements Callable<Integer> {
               survey.serving(),
               survey.healthy(),
               survey.groups(),
+              survey.advice(),
               survey.answers(),
               survey.silences());
       output.result(
           result,
-          "Cluster %s, map version %d\n%s%s%s\n%s"
+          "Cluster %s, map version %d\n%s%s%s\n%s%s"
               .formatted(
                   result.cluster(),
                   result.mapVersion(),
                   nodes(survey),
                   destinations(survey),
                   groups(result.groups()),
+                  result.advice().stream().map(advice -> advice + "\n\n").collect(joining()),
                   survey.summary()));
       return result.healthy() ? 0 : result.serving() ? DEGRADED : 1;
     }

@@ -1,5 +1,6 @@
 package dev.semel.node.config;
 
+import dev.semel.vsr.ReplicaSettings;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -38,6 +39,7 @@ public record ClusterFile(
     int groups,
     int loops,
     Limits limits,
+    ReplicaSettings replicaSettings,
     List<NodeEntry> nodes,
     List<Path> applications,
     Map<String, Map<String, String>> settings,
@@ -47,6 +49,7 @@ public record ClusterFile(
 
   private static final int MAX_LOOPS = 64;
   private static final String RETENTION = "idempotency-retention";
+  private static final String RESTART_WAIT = "restart-wait";
 
   /** Throws a {@link BadSetting} that names the file and the setting at fault. */
   public static ClusterFile read(Path file) throws IOException {
@@ -97,6 +100,7 @@ public record ClusterFile(
         top.number("groups", 1, ClusterMap.MAX_GROUPS, DEFAULT_GROUPS),
         top.number("loops", 1, MAX_LOOPS, defaultLoops),
         limits(top),
+        replicaSettings(top),
         nodes(top),
         top.paths("applications"),
         settings(top.table("settings")),
@@ -110,6 +114,18 @@ public record ClusterFile(
       throw top.bad(RETENTION, "must be from 1s to 3650d");
     }
     return Limits.DEFAULT.withIdempotencyRetention(retention);
+  }
+
+  private static ReplicaSettings replicaSettings(Table top) {
+    ReplicaSettings usual = ReplicaSettings.DEFAULTS;
+    if (top.text(RESTART_WAIT, "").equals("forever")) {
+      return usual.withRestartWait(ReplicaSettings.FOR_EVER);
+    }
+    Duration wait = top.duration(RESTART_WAIT, Duration.ofNanos(usual.restartWaitNanos()));
+    if (wait.toSeconds() < 1 || wait.toDays() > 365) {
+      throw top.bad(RESTART_WAIT, "must be from 1s to 365d, or \"forever\"");
+    }
+    return usual.withRestartWait(wait.toNanos());
   }
 
   private static List<NodeEntry> nodes(Table top) {

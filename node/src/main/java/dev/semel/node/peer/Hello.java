@@ -9,7 +9,7 @@ import dev.semel.vsr.ByteWriter;
  */
 record Hello(String cluster, int from, int to, int track) {
   /** Covers this handshake, the framing, and the host's messages within the frames. */
-  static final int PROTOCOL = 1;
+  static final int PROTOCOL = 2;
 
   /** No frame of the handshake is longer, so a stranger cannot make a node buffer more. */
   static final int MAX_BYTES = 1024;

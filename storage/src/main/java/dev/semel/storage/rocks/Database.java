@@ -68,12 +68,16 @@ final class Database implements AutoCloseable {
         : new UncheckedIOException(what, new IOException(failure));
   }
 
-  /** RocksDB reports a missing file as an I/O error, and only its text tells it from the others. */
+  /**
+   * RocksDB reports a missing file as an I/O error with the subcode PathNotFound, which its Java
+   * binding calls Undefined. The other subcodes that it cannot name need options that are not set
+   * here. The error's text is no help, since it is in the machine's language.
+   */
   static boolean isDamage(RocksDBException failure) {
     Status status = failure.getStatus();
     return status != null
         && (status.getCode() == Status.Code.Corruption
-            || String.valueOf(failure.getMessage()).contains("No such file or directory"));
+            || (status.getCode() == Status.Code.IOError && status.getSubCode() == Status.SubCode.Undefined));
   }
 
   Tuning tuning() {

@@ -1,5 +1,7 @@
 package dev.semel.storage.rocks;
 
+import org.rocksdb.Status;
+import org.rocksdb.RocksDBException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +82,26 @@ class RocksStoreDamageTest {
       Files.write(cut.resolve(file), Arrays.copyOf(bytes, bytes.length * 3 / 4));
       assertThatThrownBy(() -> RocksStore.open(cut), "%s", file).isInstanceOf(DamagedDisk.class);
     }
+  }
+
+  @Test
+  void damageIsToldByAnErrorsCodeAndNotByItsWords() {
+    assertThat(Database.isDamage(ioError(Status.SubCode.Undefined, "Datei nicht gefunden"))).isTrue();
+    assertThat(Database.isDamage(ioError(Status.SubCode.NoSpace, "/No such file or directory/1.sst")))
+        .isFalse();
+  }
+
+  @Test
+  void aFileThatCannotBeOpenedForAnotherReasonIsNoDamage() throws Exception {
+    Path data = copy();
+    Files.deleteIfExists(data.resolve("rocksdb/LOCK"));
+    Files.createDirectory(data.resolve("rocksdb/LOCK"));
+
+    assertThatThrownBy(() -> RocksStore.open(data)).isExactlyInstanceOf(IOException.class);
+  }
+
+  private static RocksDBException ioError(Status.SubCode subCode, String text) {
+    return new RocksDBException(text, new Status(Status.Code.IOError, subCode, text));
   }
 
   @ParameterizedTest
