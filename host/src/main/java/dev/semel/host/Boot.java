@@ -1,12 +1,10 @@
 package dev.semel.host;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.semel.host.disk.Origin;
 import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Identity;
+import dev.semel.host.disk.Origin;
 import dev.semel.host.disk.Replay;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
@@ -23,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns a disk into a running {@link Host}: replay, found if blank, record the boot, start. */
 final class Boot implements SharedLog.Listener {

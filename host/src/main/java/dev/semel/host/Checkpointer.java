@@ -1,7 +1,7 @@
 package dev.semel.host;
 
-import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.LogRecord.Marks;
+import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.port.Loop;
 import java.util.ArrayList;
 import java.util.List;

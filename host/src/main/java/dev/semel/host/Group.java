@@ -1,11 +1,5 @@
 package dev.semel.host;
 
-import dev.semel.vsr.Replica;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.semel.host.disk.LogRecord.Trust;
-import dev.semel.vsr.RestoreViews;
-import dev.semel.vsr.Provenance;
 import dev.semel.engine.Engine;
 import dev.semel.engine.Folded;
 import dev.semel.engine.request.Reply;
@@ -13,6 +7,7 @@ import dev.semel.engine.request.Request;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Left;
+import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.host.port.Network;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.SnapshotMessage;
@@ -23,12 +18,17 @@ import dev.semel.vsr.Entry;
 import dev.semel.vsr.Member;
 import dev.semel.vsr.Members;
 import dev.semel.vsr.Message;
+import dev.semel.vsr.Provenance;
+import dev.semel.vsr.Replica;
 import dev.semel.vsr.ReplicaLog;
+import dev.semel.vsr.RestoreViews;
 import dev.semel.vsr.StoredReplica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One group's place on this node, and its data there: a replica arrives by snapshot, checkpoints
@@ -167,7 +167,10 @@ final class Group {
       return; // It is meant for the replica that was here.
     }
     if (leftTo != null && Members.epochOf(message.view()) < leftTo.epoch()) {
-      shard.output.send(from, number, new Message.Standing(leftTo.firstView(), 0, leftTo, true, provenance.copy()));
+      shard.output.send(
+          from,
+          number,
+          new Message.Standing(leftTo.firstView(), 0, leftTo, true, provenance.copy()));
     } else {
       // The sender counts on this disk. It refuses the snapshot if that is no longer so.
       takeSnapshot(from, /* urgent= */ false);
@@ -204,7 +207,9 @@ final class Group {
       // The votes that this disk cast in earlier epochs were dropped with its copy.
       return !swappingStore && (leftTo == null || checkpoint.members().epoch() >= leftTo.epoch());
     }
-    return held.replica.leadership() == null && held.replica.provenance().divergence() == null && checkpoint.op() > held.replica.log().commit();
+    return held.replica.leadership() == null
+        && held.replica.provenance().divergence() == null
+        && checkpoint.op() > held.replica.log().commit();
   }
 
   void install(StateStore.Install install, Checkpoint checkpoint) {

@@ -1,7 +1,7 @@
 package dev.semel.host;
 
-import dev.semel.vsr.Divergence;
 import dev.semel.engine.report.PrimaryReport;
+import dev.semel.vsr.Divergence;
 import dev.semel.vsr.Leadership;
 import dev.semel.vsr.Member;
 import dev.semel.vsr.Members;

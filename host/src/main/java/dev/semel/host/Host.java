@@ -1,11 +1,10 @@
 package dev.semel.host;
 
-import dev.semel.host.disk.Mark;
-import dev.semel.vsr.Provenance;
-import dev.semel.host.disk.Origin;
 import dev.semel.engine.Engine;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
+import dev.semel.host.disk.Mark;
+import dev.semel.host.disk.Origin;
 import dev.semel.host.disk.Replay;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
@@ -13,9 +12,9 @@ import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.ByteReader;
 import dev.semel.vsr.Member;
-import dev.semel.vsr.Members;
 import dev.semel.vsr.Message;
 import dev.semel.vsr.MessageCodec;
+import dev.semel.vsr.Provenance;
 import dev.semel.vsr.StoredReplica;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -173,7 +172,9 @@ public final class Host implements AutoCloseable {
       }
     }
     replicas.forEach((group, stored) -> shards.on(group, place -> place.hold(stored)));
-    replay.left().forEach((group, members) -> shards.on(group, place -> place.rememberLeaving(members)));
+    replay
+        .left()
+        .forEach((group, members) -> shards.on(group, place -> place.rememberLeaving(members)));
     shards.forEach(Shard::start);
     control.start();
     started = true;

@@ -46,6 +46,17 @@ public record HostSettings(
           30_000);
 
   public HostSettings with(ReplicaSettings other) {
-    return new HostSettings(other, logSizes, sealNanos, silenceNanos, checkpointNanos, checkpointBytes, spareBytes, reserveBytes, snapshotChunkBytes, snapshotBytesPerSecond, busyCallsPerSecond);
+    return new HostSettings(
+        other,
+        logSizes,
+        sealNanos,
+        silenceNanos,
+        checkpointNanos,
+        checkpointBytes,
+        spareBytes,
+        reserveBytes,
+        snapshotChunkBytes,
+        snapshotBytesPerSecond,
+        busyCallsPerSecond);
   }
 }

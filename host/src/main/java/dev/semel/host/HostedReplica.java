@@ -1,8 +1,5 @@
 package dev.semel.host;
 
-import dev.semel.host.disk.LogRecord.Trust;
-import dev.semel.vsr.Divergence;
-import dev.semel.vsr.Provenance;
 import dev.semel.engine.Inheritance;
 import dev.semel.engine.Primary;
 import dev.semel.engine.port.GroupId;
@@ -10,13 +7,16 @@ import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
+import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.vsr.Cadence;
 import dev.semel.vsr.Checkpoint;
+import dev.semel.vsr.Divergence;
 import dev.semel.vsr.Entry;
 import dev.semel.vsr.Leadership;
 import dev.semel.vsr.Member;
 import dev.semel.vsr.Members;
 import dev.semel.vsr.Message;
+import dev.semel.vsr.Provenance;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.ReplicaHost;
 import dev.semel.vsr.StoredReplica;
@@ -66,7 +66,12 @@ final class HostedReplica implements ReplicaHost {
     respite = new Respite(shard.clock, shard.random);
     replica =
         new Replica(
-            context.self, stored, provenance, shard.random.nextLong(), context.settings.replica(), this);
+            context.self,
+            stored,
+            provenance,
+            shard.random.nextLong(),
+            context.settings.replica(),
+            this);
   }
 
   void submit(Request request, Consumer<Reply> then) {

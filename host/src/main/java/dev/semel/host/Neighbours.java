@@ -1,9 +1,9 @@
 package dev.semel.host;
 
-import dev.semel.host.disk.LogRecord.Restored;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.host.disk.LogRecord.Marks;
+import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.Mark;
 import dev.semel.host.port.Network;
 import dev.semel.host.wire.Condition;

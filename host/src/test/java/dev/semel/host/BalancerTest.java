@@ -200,7 +200,18 @@ class BalancerTest {
   private static GroupStatus led(int group, List<Member> members, List<Member> sound) {
     PrimaryReport report = new PrimaryReport(group, 1, true, null, 0, 0, 0, List.of());
     return new GroupStatus(
-        group, GroupStatus.State.PRIMARY, 0, members, sound, SELF.node(), -1, 0, 0, 0, report, null);
+        group,
+        GroupStatus.State.PRIMARY,
+        0,
+        members,
+        sound,
+        SELF.node(),
+        -1,
+        0,
+        0,
+        0,
+        report,
+        null);
   }
 
   private static Outlook outlook(long otherLoad) {

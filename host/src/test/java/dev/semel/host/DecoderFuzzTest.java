@@ -1,7 +1,5 @@
 package dev.semel.host;
 
-import dev.semel.vsr.Provenance;
-import dev.semel.vsr.Divergence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.port.RateNote;
@@ -19,11 +17,13 @@ import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.ByteReader;
 import dev.semel.vsr.ByteWriter;
 import dev.semel.vsr.Checkpoint;
+import dev.semel.vsr.Divergence;
 import dev.semel.vsr.Entry;
 import dev.semel.vsr.Member;
 import dev.semel.vsr.Members;
 import dev.semel.vsr.Message;
 import dev.semel.vsr.MessageCodec;
+import dev.semel.vsr.Provenance;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,7 +60,13 @@ class DecoderFuzzTest {
           new LogRecord.Copied(),
           new LogRecord.Restored(1_800_000_000_000L),
           new LogRecord.Trust(2, Provenance.ORIGINAL.asCopy()),
-          new LogRecord.Trust(3, new Provenance(false, VIEW, new Divergence(40, 1, 300), List.of(new Provenance.ViewStart(7, VIEW)))),
+          new LogRecord.Trust(
+              3,
+              new Provenance(
+                  false,
+                  VIEW,
+                  new Divergence(40, 1, 300),
+                  List.of(new Provenance.ViewStart(7, VIEW)))),
           new LogRecord.Left(63, MEMBERS));
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -77,7 +83,9 @@ class DecoderFuzzTest {
             new Message.StartViewChange(VIEW, VIEW + 2),
             new Message.Announce(VIEW, 0b10110),
             new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4),
- new Message.Abstain(VIEW), new Message.CommitPoint(VIEW, 40, VIEW - 1), new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
+            new Message.Abstain(VIEW),
+            new Message.CommitPoint(VIEW, 40, VIEW - 1),
+            new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
             new Message.GetEntries(VIEW, end),
             new Message.Entries(VIEW, ENTRIES),
             new Message.ViewRose(VIEW),

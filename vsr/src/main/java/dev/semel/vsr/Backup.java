@@ -1,10 +1,10 @@
 package dev.semel.vsr;
 
-import dev.semel.vsr.Message.Standing;
-import dev.semel.vsr.Message.Probe;
 import dev.semel.vsr.Message.Gap;
 import dev.semel.vsr.Message.Prepare;
 import dev.semel.vsr.Message.PrepareOk;
+import dev.semel.vsr.Message.Probe;
+import dev.semel.vsr.Message.Standing;
 import dev.semel.vsr.ReplicaHost.Health;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.semel.vsr;
 
-import java.util.stream.Stream;
 import static java.util.Comparator.comparingLong;
 
 import dev.semel.vsr.Message.DoViewChange;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

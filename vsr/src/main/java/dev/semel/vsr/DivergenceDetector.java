@@ -1,8 +1,8 @@
 package dev.semel.vsr;
 
-import java.util.List;
 import dev.semel.vsr.Message.CommitPoint;
 import dev.semel.vsr.Message.Prepare;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package dev.semel.vsr;
 
-import dev.semel.vsr.Message.Diverged;
-import dev.semel.vsr.Message.CommitPoint;
 import dev.semel.vsr.Message.Abstain;
 import dev.semel.vsr.Message.Announce;
+import dev.semel.vsr.Message.CommitPoint;
 import dev.semel.vsr.Message.Committed;
+import dev.semel.vsr.Message.Diverged;
 import dev.semel.vsr.Message.DoViewChange;
 import dev.semel.vsr.Message.Entries;
 import dev.semel.vsr.Message.Gap;
@@ -73,7 +73,13 @@ public final class MessageCodec {
       case StartViewChange m -> Tag.START_VIEW_CHANGE.start(out).varint(m.wanted());
       case Announce m -> Tag.ANNOUNCE.start(out).varint(m.slots());
       case DoViewChange m ->
-          Tag.DO_VIEW_CHANGE.start(out).varint(m.op()).varint(m.stamp()).bool(m.flagged()).bool(m.vouches()).varint(m.restoreView());
+          Tag.DO_VIEW_CHANGE
+              .start(out)
+              .varint(m.op())
+              .varint(m.stamp())
+              .bool(m.flagged())
+              .bool(m.vouches())
+              .varint(m.restoreView());
       case Abstain _ -> Tag.ABSTAIN.start(out);
       case CommitPoint m -> Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.stamp());
       case Diverged m -> m.proof().writeTo(Tag.DIVERGED.start(out));
@@ -82,7 +88,8 @@ public final class MessageCodec {
       case ViewRose _ -> Tag.VIEW_ROSE.start(out);
       case Probe m -> Tag.PROBE.start(out).int64(m.nonce());
       case Standing m ->
-          m.members().writeTo(Tag.STANDING.start(out).int64(m.nonce()).bool(m.settled()).bool(m.copy()));
+          m.members()
+              .writeTo(Tag.STANDING.start(out).int64(m.nonce()).bool(m.settled()).bool(m.copy()));
       case GetCommitted m -> Tag.GET_COMMITTED.start(out).varint(m.op());
       case Committed m -> Tag.COMMITTED.start(out).list(m.entries(), Entry::writeTo);
       case TakeSnapshot m -> Tag.TAKE_SNAPSHOT.start(out).bool(m.urgent());
@@ -99,7 +106,8 @@ public final class MessageCodec {
       case GAP -> new Gap(view, readEnd(in), in.varint());
       case START_VIEW_CHANGE -> new StartViewChange(view, in.varint());
       case ANNOUNCE -> new Announce(view, in.varint32());
-      case DO_VIEW_CHANGE -> new DoViewChange(view, in.varint(), in.varint(), in.bool(), in.bool(), in.varint());
+      case DO_VIEW_CHANGE ->
+          new DoViewChange(view, in.varint(), in.varint(), in.bool(), in.bool(), in.varint());
       case ABSTAIN -> new Abstain(view);
       case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint());
       case DIVERGED -> new Diverged(view, Divergence.readFrom(in));

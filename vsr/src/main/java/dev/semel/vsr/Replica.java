@@ -1,11 +1,10 @@
 package dev.semel.vsr;
 
-import dev.semel.vsr.ReplicaHost.Health;
-import dev.semel.vsr.Message.Diverged;
-import dev.semel.vsr.Message.CommitPoint;
 import dev.semel.vsr.Message.Abstain;
 import dev.semel.vsr.Message.Announce;
+import dev.semel.vsr.Message.CommitPoint;
 import dev.semel.vsr.Message.Committed;
+import dev.semel.vsr.Message.Diverged;
 import dev.semel.vsr.Message.DoViewChange;
 import dev.semel.vsr.Message.Entries;
 import dev.semel.vsr.Message.Gap;
@@ -18,6 +17,7 @@ import dev.semel.vsr.Message.Standing;
 import dev.semel.vsr.Message.StartViewChange;
 import dev.semel.vsr.Message.TakeSnapshot;
 import dev.semel.vsr.Message.ViewRose;
+import dev.semel.vsr.ReplicaHost.Health;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,12 @@ public final class Replica {
 
   /** The nonce is random, and differs each time that a replica is made. */
   public Replica(
-      Member self, StoredReplica stored, Provenance provenance, long nonce, ReplicaSettings settings, ReplicaHost host) {
+      Member self,
+      StoredReplica stored,
+      Provenance provenance,
+      long nonce,
+      ReplicaSettings settings,
+      ReplicaHost host) {
     seat = new Seat(self, host, settings, stored, provenance);
     log = seat.log;
     answers = new Answers(seat);

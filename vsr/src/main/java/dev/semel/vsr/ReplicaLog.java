@@ -1,9 +1,9 @@
 package dev.semel.vsr;
 
-import dev.semel.vsr.Provenance.ViewStart;
 import static dev.semel.vsr.Invariant.check;
 
 import dev.semel.vsr.Message.LogEnd;
+import dev.semel.vsr.Provenance.ViewStart;
 import java.util.ArrayList;
 import java.util.List;
 

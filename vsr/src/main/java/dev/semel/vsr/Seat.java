@@ -26,7 +26,12 @@ final class Seat {
   /** When a majority had answered this replica's boot. */
   private long recoveredNanos;
 
-  Seat(Member self, ReplicaHost host, ReplicaSettings settings, StoredReplica stored, Provenance provenance) {
+  Seat(
+      Member self,
+      ReplicaHost host,
+      ReplicaSettings settings,
+      StoredReplica stored,
+      Provenance provenance) {
     this.provenance = provenance;
     this.self = self;
     this.host = host;

@@ -31,7 +31,9 @@ final class ViewChange implements Role {
     patienceNanos = Timeouts.VIEW_CHANGE_NANOS << Math.min(failures, 2);
     boolean lastResort = failures >= Replica.FAILURES_BEFORE_TAKING_TURNS;
     candidacy =
-        mayLead && !seat.isCopy() && seat.primary().equals(seat.self) ? new Candidacy(seat, lastResort) : null;
+        mayLead && !seat.isCopy() && seat.primary().equals(seat.self)
+            ? new Candidacy(seat, lastResort)
+            : null;
   }
 
   @Override
@@ -90,7 +92,13 @@ final class ViewChange implements Role {
   private void report() {
     ReplicaLog log = seat.log;
     DoViewChange report =
-        new DoViewChange(seat.view(), log.lastOp(), log.lastStamp(), log.lastStamp() <= bootView, seat.vouches(), seat.pendingRestoreView());
+        new DoViewChange(
+            seat.view(),
+            log.lastOp(),
+            log.lastStamp(),
+            log.lastStamp() <= bootView,
+            seat.vouches(),
+            seat.pendingRestoreView());
     if (candidacy != null) {
       candidacy.onReport(seat.self, report);
     } else if (!seat.primary().equals(seat.self)) {

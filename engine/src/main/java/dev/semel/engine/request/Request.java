@@ -1,6 +1,5 @@
 package dev.semel.engine.request;
 
-import dev.semel.engine.report.EffectReport.State;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.report.EffectReport;

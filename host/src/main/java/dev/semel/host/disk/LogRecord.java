@@ -1,10 +1,10 @@
 package dev.semel.host.disk;
 
-import dev.semel.vsr.Provenance;
 import dev.semel.vsr.ByteReader;
 import dev.semel.vsr.ByteWriter;
 import dev.semel.vsr.Entry;
 import dev.semel.vsr.Members;
+import dev.semel.vsr.Provenance;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,19 +1,19 @@
 package dev.semel.host.disk;
 
-import dev.semel.host.disk.LogRecord.Restored;
-import dev.semel.host.disk.LogRecord.Copied;
-import dev.semel.host.disk.LogRecord.Trust;
-import dev.semel.vsr.Provenance;
 import dev.semel.host.disk.LogRecord.Appended;
+import dev.semel.host.disk.LogRecord.Copied;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Identity;
 import dev.semel.host.disk.LogRecord.Left;
 import dev.semel.host.disk.LogRecord.Marks;
+import dev.semel.host.disk.LogRecord.Restored;
+import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.ByteReader;
 import dev.semel.vsr.Checkpoint;
 import dev.semel.vsr.Entry;
 import dev.semel.vsr.Members;
+import dev.semel.vsr.Provenance;
 import dev.semel.vsr.StoredReplica;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,27 +44,27 @@ public final class Replay {
   }
 
   public void add(LogRecord next) {
-      switch (next) {
-        case Trust record -> provenances.put(record.group(), record.provenance());
-        case Restored record -> {
-          if (record.wallMillis() > restoredMillis) {
-            restoredMillis = record.wallMillis();
-            marks.clear();
-          }
+    switch (next) {
+      case Trust record -> provenances.put(record.group(), record.provenance());
+      case Restored record -> {
+        if (record.wallMillis() > restoredMillis) {
+          restoredMillis = record.wallMillis();
+          marks.clear();
         }
-        case Copied _ -> marks.clear();
-        case Appended record -> group(record.group()).add(record);
-        case Entered record -> {
-          left.remove(record.group());
-          group(record.group()).add(record);
-        }
-        case Left record -> {
-          groups.remove(record.group());
-          left.put(record.group(), record.members());
-        }
-        case Marks record -> record.marks().forEach(mark -> marks.put(mark.disk(), mark));
-        case Identity record -> identity = record;
       }
+      case Copied _ -> marks.clear();
+      case Appended record -> group(record.group()).add(record);
+      case Entered record -> {
+        left.remove(record.group());
+        group(record.group()).add(record);
+      }
+      case Left record -> {
+        groups.remove(record.group());
+        left.put(record.group(), record.members());
+      }
+      case Marks record -> record.marks().forEach(mark -> marks.put(mark.disk(), mark));
+      case Identity record -> identity = record;
+    }
   }
 
   /** Null if the disk is blank. */

@@ -25,7 +25,8 @@ public record Heartbeat(
   public void writeTo(ByteWriter out) {
     remembered.writeTo(out);
     vouched.writeTo(out);
-    condition.writeTo(out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
+    condition.writeTo(
+        out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
   }
 
   public static Heartbeat readFrom(ByteReader in) {

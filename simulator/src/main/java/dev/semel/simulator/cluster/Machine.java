@@ -1,9 +1,9 @@
 package dev.semel.simulator.cluster;
 
-import dev.semel.host.disk.Mark;
-import dev.semel.host.disk.Origin;
 import dev.semel.host.Assignment;
 import dev.semel.host.Birth;
+import dev.semel.host.disk.Mark;
+import dev.semel.host.disk.Origin;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.workload.Front;
 import dev.semel.simulator.world.Drive;

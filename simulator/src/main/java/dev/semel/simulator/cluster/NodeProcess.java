@@ -1,6 +1,5 @@
 package dev.semel.simulator.cluster;
 
-import dev.semel.vsr.Divergence;
 import static dev.semel.simulator.world.World.MICRO;
 import static dev.semel.simulator.world.World.MILLI;
 
@@ -20,6 +19,7 @@ import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.log.SharedLog;
+import dev.semel.vsr.Divergence;
 import dev.semel.vsr.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -77,7 +77,8 @@ final class Database implements AutoCloseable {
     Status status = failure.getStatus();
     return status != null
         && (status.getCode() == Status.Code.Corruption
-            || (status.getCode() == Status.Code.IOError && status.getSubCode() == Status.SubCode.Undefined));
+            || (status.getCode() == Status.Code.IOError
+                && status.getSubCode() == Status.SubCode.Undefined));
   }
 
   Tuning tuning() {

@@ -1,7 +1,5 @@
 package dev.semel.storage.rocks;
 
-import org.rocksdb.Status;
-import org.rocksdb.RocksDBException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 @Timeout(300)
 class RocksStoreDamageTest {
@@ -86,8 +86,10 @@ class RocksStoreDamageTest {
 
   @Test
   void damageIsToldByAnErrorsCodeAndNotByItsWords() {
-    assertThat(Database.isDamage(ioError(Status.SubCode.Undefined, "Datei nicht gefunden"))).isTrue();
-    assertThat(Database.isDamage(ioError(Status.SubCode.NoSpace, "/No such file or directory/1.sst")))
+    assertThat(Database.isDamage(ioError(Status.SubCode.Undefined, "Datei nicht gefunden")))
+        .isTrue();
+    assertThat(
+            Database.isDamage(ioError(Status.SubCode.NoSpace, "/No such file or directory/1.sst")))
         .isFalse();
   }
 
