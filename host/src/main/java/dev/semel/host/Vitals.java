@@ -57,9 +57,6 @@ final class Vitals {
   private long reachedAsWellNanos;
   private long restedNanos = WARM_UP_NANOS;
 
-  /** Set for good: only a restart changes the configuration. */
-  private @Nullable String conflict;
-
   Vitals(Context context, RunClock clock, boolean founding) {
     this.context = context;
     this.clock = clock;
@@ -115,7 +112,7 @@ final class Vitals {
       reachedAsWellNanos = now;
     }
     // Founders all start unready. Were that to count, chance would pick the first primaries.
-    boolean ready = inspect(groups) || (founding && now < WARM_UP_NANOS);
+    boolean ready = couldLeadAll(groups) || (founding && now < WARM_UP_NANOS);
     Exit exit = exit(now);
     if (exit != null || !ready) {
       restedNanos = Math.max(restedNanos, now + (exit != null ? COOL_DOWN_NANOS : WARM_UP_NANOS));
@@ -143,13 +140,10 @@ final class Vitals {
     return context.engine.exchangeRateNotes(context.self.node(), notes, context.nanoTime());
   }
 
-  /** Notes any conflict, and returns whether every replica could lead. */
-  private boolean inspect(List<GroupStatus> groups) {
+  /** Whether every replica could lead. */
+  private boolean couldLeadAll(List<GroupStatus> groups) {
     boolean ready = true;
     for (GroupStatus group : groups) {
-      if (group.report() != null && group.report().conflict() != null) {
-        conflict = group.report().conflict();
-      }
       ready &=
           switch (group.state()) {
             case PRIMARY, BACKUP, VIEW_CHANGE, WAITING, UNSEATED, DIVERGED -> true;
@@ -176,9 +170,6 @@ final class Vitals {
     }
     if (context.assignment.draining().contains(context.self.node())) {
       return new Exit("this node is being drained", false);
-    }
-    if (conflict != null) {
-      return new Exit(conflict, false);
     }
     // Only while it stays slow: when every disk recovers, none should flee to the first that does.
     if (slow && slowScore > SLOW_SCORE - DOUBTFUL_SCORE) {

@@ -53,6 +53,11 @@ public final class CommittedLogs implements Checker {
     return points.get(group);
   }
 
+  /** The group's committed entries after {@code op}. */
+  public List<Entry> entriesAfter(int group, long op) {
+    return entries.get(group).subList((int) op, entries.get(group).size());
+  }
+
   public int groups() {
     return points.size();
   }
@@ -100,12 +105,11 @@ public final class CommittedLogs implements Checker {
     }
   }
 
-  /** Empty view starts that directly follow a reconfiguration may stay in the next epoch's log. */
+  /** View starts that directly follow a reconfiguration may stay in the next epoch's log. */
   private static boolean trailsReconfiguration(Entry entry, Point last) {
     return entry.kind() == Entry.Kind.VIEW_START
-        && entry.body().length == 0
         && entry.stamp() > last.stamp()
-        && Members.epochOf(entry.stamp()) == last.members().epoch() - 1;
+        && Members.epochOf(entry.stamp()) < last.members().epoch();
   }
 
   /** One entry may hold several decisions of a key, of which only the last shows in its head. */
@@ -119,6 +123,9 @@ public final class CommittedLogs implements Checker {
   }
 
   private void count(Entry entry, Members before, Members after) {
+    if (entry.followsRestore()) {
+      world.reached(Rare.RESTORED_FROM_COPIES);
+    }
     if (entry.kind() == Entry.Kind.VIEW_START) {
       world.reached(Rare.VIEW_STARTED);
     }

@@ -58,7 +58,7 @@ public record Shape(
   private static HostSettings drawHost(Dice dice) {
     return new HostSettings(
         new ReplicaSettings(
-            dice.millis(400, 1000), (int) dice.scaled(400, 100_000), dice.millis(1_000, 30_000)),
+            dice.millis(400, 1000), (int) dice.scaled(400, 100_000), dice.millis(4_000, 30_000)),
         new SharedLog.Sizes(LogImage.BLOCK_BYTES, 1024, 8192, (int) dice.scaled(256, 8192)),
         dice.millis(0.1, 20),
         dice.between(150, 400) * MILLI,

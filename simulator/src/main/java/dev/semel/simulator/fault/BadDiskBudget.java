@@ -19,6 +19,8 @@ final class BadDiskBudget {
   /** When each member's disk went bad. */
   private final Map<Member, Long> lostNanos = new HashMap<>();
 
+  private boolean allAreCopies;
+
   BadDiskBudget(Stage stage, CommittedLogs logs) {
     this.stage = stage;
     this.logs = logs;
@@ -31,11 +33,23 @@ final class BadDiskBudget {
             .filter(lost -> !lost.getKey().equals(victim.member()))
             .filter(lost -> isStillNeeded(lost.getKey(), lost.getValue()))
             .count();
-    if (!stage.mayHarm(victim) || others >= stage.cluster.shape().groupSize() / 2) {
+    if (allAreCopies || !stage.mayHarm(victim) || others >= stage.cluster.shape().groupSize() / 2) {
       return false;
     }
     lostNanos.put(victim.member(), stage.world.now());
     return true;
+  }
+
+  /** Whether no disk is bad or awaits its swap. */
+  boolean isUnspent() {
+    return !allAreCopies
+        && lostNanos.entrySet().stream().noneMatch(lost -> isStillNeeded(lost.getKey(), lost.getValue()));
+  }
+
+  /** Counts every disk as bad, and returns what ends that. */
+  Runnable spendAll() {
+    allAreCopies = true;
+    return () -> allAreCopies = false;
   }
 
   private boolean isStillNeeded(Member member, long sinceNanos) {

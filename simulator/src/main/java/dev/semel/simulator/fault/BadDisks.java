@@ -19,9 +19,9 @@ import java.util.function.Consumer;
 /**
  * Disks that come back empty, damaged or old.
  *
- * <p>No protocol can notice an old disk if nobody who saw its lost writes can be reached. So a
- * rollback either has a witness, whose link to the victim is kept whole, or happens while every
- * other node is reachable.
+ * <p>A copy made file by file can tell, and may come back under any other faults. A disk that is
+ * rolled back whole cannot. So a rollback either has a witness, whose link to the victim is kept
+ * whole, or happens in a power cut, after which the other nodes boot within the restart wait.
  */
 final class BadDisks {
   private static final long CALM_NANOS = 4 * SECOND;
@@ -45,7 +45,11 @@ final class BadDisks {
         new Fault(
             "roll back", victim -> backUp(victim, stage.span(), old -> rollBack(victim, old))),
         new Fault("roll back behind a split", this::rollBackBehindSplit),
-        new Fault("roll back a little in a power cut", this::rollBackInPowerCut));
+        new Fault("roll back a little in a power cut", this::rollBackInPowerCut),
+        new Fault("roll back with the other holders late", this::rollBackWithHoldersLate),
+        new Fault("move the data folder", this::moveFolder),
+        new Fault("put an old copy back", victim -> backUp(victim, stage.span(), old -> putBack(victim, old))),
+        new Fault("put an old copy back behind a split", this::putBackBehindSplit));
   }
 
   /** Whether an unwitnessed rollback forbids all other faults just now. */
@@ -166,6 +170,68 @@ final class BadDisks {
             machines.forEach(machine -> stage.after(stage.dice.millis(1, 50), machine::start));
           }
         });
+  }
+
+  /**
+   * Some members are down while the victim acknowledges commands. After a power cut it has
+   * forgotten them, and boots with those that were down: a majority that has no witness.
+   */
+  private void rollBackWithHoldersLate(Machine victim) {
+    List<Machine> machines = stage.cluster.machines();
+    if (!stage.isQuiet() || !machines.stream().allMatch(stage::mayHarm) || !hasSpoken(victim)
+        || machines.stream().anyMatch(Machine::isTampered) || !budget.spendOn(victim)) {
+      return;
+    }
+    List<Machine> early = stage.around(victim, stage.cluster.shape().groupSize() / 2 + 1);
+    long forgottenNanos = stage.dice.millis(400, 1_500);
+    long lateNanos = stage.dice.nextLong(stage.cluster.shape().host().replica().restartWaitNanos() / 2);
+    calmUntilNanos = stage.world.now() + forgottenNanos + lateNanos + CALM_NANOS;
+    stage.after(calmUntilNanos - stage.world.now(), stage.cluster.network().shield((_, _, _) -> true));
+    early.subList(1, early.size()).forEach(Machine::kill);
+    DataFolder old = victim.data().copy();
+    stage.after(
+        forgottenNanos,
+        () -> {
+          stage.world.reached(Rare.ROLLED_BACK_WITH_HOLDERS_LATE);
+          machines.forEach(Machine::cutPower);
+          victim.tamper(old);
+          machines.forEach(machine -> stage.after(early.contains(machine) ? MILLI : lateNanos, machine::start));
+        });
+  }
+
+  /** Nothing is lost, so the disk must keep its identity. */
+  private void moveFolder(Machine victim) {
+    if (hasSpoken(victim) && !victim.drive().isFailing() && budget.spendOn(victim)) {
+      victim.kill();
+      victim.putBack(victim.data(), /* old= */ false);
+      stage.after(stage.span(), victim::start);
+    }
+  }
+
+  private void putBack(Machine victim, DataFolder old) {
+    if (budget.spendOn(victim)) {
+      stage.world.reached(Rare.OLD_COPY_PUT_BACK);
+      victim.putBack(old, /* old= */ true);
+      stage.after(stage.dice.millis(1, 200), victim::start);
+    }
+  }
+
+  /** As {@link #rollBackBehindSplit}, but the two that miss its writes miss its heartbeats too. */
+  private void putBackBehindSplit(Machine victim) {
+    List<Machine> three = stage.around(victim, 3);
+    long nanos = stage.dice.millis(400, 1_500);
+    stage.split(three.subList(1, 3), nanos);
+    long headStartNanos = stage.dice.millis(20, 300);
+    stage.after(
+        headStartNanos,
+        () ->
+            backUp(
+                victim,
+                nanos - headStartNanos,
+                old -> {
+                  stage.split(three, stage.dice.millis(2_000, 6_000));
+                  putBack(victim, old);
+                }));
   }
 
   /**

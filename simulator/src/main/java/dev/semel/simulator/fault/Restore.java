@@ -1,0 +1,113 @@
+package dev.semel.simulator.fault;
+
+import static dev.semel.simulator.world.World.MILLI;
+
+import dev.semel.host.GroupStatus;
+import dev.semel.host.GroupStatus.State;
+import dev.semel.simulator.check.CommittedLogs;
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.Violation;
+import dev.semel.vsr.Entry;
+import dev.semel.vsr.Members;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Every node comes back on a copy, and an operator lets the groups go on while other faults
+ * continue. The copies lack nothing, so every other checker still applies. Besides, no group may
+ * commit before the operator's command, nor serve without its mark and its jump of epochs.
+ */
+final class Restore {
+  private static final Set<State> SETTLED = Set.of(State.PRIMARY, State.BACKUP);
+
+  private final Stage stage;
+  private final BadDiskBudget budget;
+  private final CommittedLogs logs;
+  private final List<Machine> machines;
+  private List<Long> lastOps = List.of();
+
+  Restore(Stage stage, BadDiskBudget budget, CommittedLogs logs) {
+    this.stage = stage;
+    this.budget = budget;
+    this.logs = logs;
+    machines = stage.cluster.machines();
+  }
+
+  void begin() {
+    if (!budget.isUnspent() || !machines.stream().allMatch(this::canBeCopied)) {
+      return;
+    }
+    Runnable refund = budget.spendAll();
+    machines.forEach(Machine::kill);
+    lastOps = lastOps();
+    for (Machine machine : machines) {
+      machine.putBack(machine.data(), /* old= */ false);
+      stage.after(stage.dice.millis(1, 500), machine::start);
+    }
+    stage.after(
+        stage.dice.millis(500, 3_000),
+        () -> {
+          if (!lastOps().equals(lastOps)) {
+            fail("P7 copies wait for an operator", lastOps + " became " + lastOps());
+          }
+          repeatCommand(machines.getFirst().wallMillis(), refund);
+        });
+  }
+
+  private boolean canBeCopied(Machine machine) {
+    return stage.mayHarm(machine) && machine.process() != null && machine.process().hasSpoken();
+  }
+
+  private void repeatCommand(long wallMillis, Runnable refund) {
+    if (machines.stream().allMatch(this::isSettled)) {
+      IntStream.range(0, logs.groups()).forEach(this::checkMarked);
+      // A node that loses power before its record of catching up is durable is a copy again.
+      stage.after(3_000 * MILLI, refund);
+      return;
+    }
+    for (int group = 0; group < logs.groups(); group++) {
+      for (Machine machine : machines) {
+        int number = group;
+        if (machine.process() != null && !hasPrimary(group) && stage.dice.chance(0.7)) {
+          machine.process().withHost(host -> host.acceptCopy(number, wallMillis));
+        }
+      }
+    }
+    stage.after(stage.dice.millis(20, 400), () -> repeatCommand(wallMillis, refund));
+  }
+
+  private void checkMarked(int group) {
+    int epochBefore = logs.of(group).get(Math.toIntExact(lastOps.get(group))).members().epoch();
+    boolean marked = false;
+    for (Entry entry : logs.entriesAfter(group, lastOps.get(group))) {
+      marked |= entry.followsRestore();
+    }
+    int epoch = Members.epochOf(logs.of(group).getLast().stamp());
+    if (!marked || epoch <= epochBefore + 1) {
+      fail("a restore is marked, and jumps", "group " + group + " serves in epoch " + epoch);
+    }
+  }
+
+  private boolean isSettled(Machine machine) {
+    return machine.process() != null
+        && machine.process().hasSpoken()
+        && IntStream.range(0, logs.groups()).allMatch(this::hasPrimary)
+        && Cluster.statusOf(machine).stream().map(GroupStatus::state).allMatch(SETTLED::contains);
+  }
+
+  private boolean hasPrimary(int group) {
+    return machines.stream()
+        .flatMap(machine -> Cluster.statusOf(machine).stream())
+        .anyMatch(status -> status.group() == group && status.state() == State.PRIMARY);
+  }
+
+  private List<Long> lastOps() {
+    return IntStream.range(0, logs.groups()).mapToObj(it -> logs.of(it).getLast().op()).toList();
+  }
+
+  private void fail(String rule, String evidence) {
+    stage.history.fail(new Violation(rule, evidence));
+  }
+}
