@@ -1,5 +1,7 @@
 package dev.semel.node.admin;
 
+import java.util.Objects;
+import dev.semel.node.cluster.MapChanges;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
 import dev.semel.host.port.Loop;
@@ -93,6 +95,9 @@ public final class MapKeeper {
     CompletableFuture<Optional<ClusterMap>> done = new CompletableFuture<>();
     loop.execute(
         () -> {
+          if (map == null) {
+            LOG.warn("an operator founds cluster {} with {} nodes and {} groups", first.cluster(), first.nodes().size(), first.groups());
+          }
           consider(first);
           done.complete(Optional.ofNullable(map));
         });
@@ -103,6 +108,7 @@ public final class MapKeeper {
    * Submits the next map to the authority, which this node must lead, and takes it if it commits.
    */
   void propose(ClusterMap next, Consumer<Reply> then) {
+    LOG.warn("an operator proposed version {} of the map: {}", next.version(), MapChanges.describe(Objects.requireNonNull(map), next));
     owner.submitOwn(
         MapAuthority.groupIn(next),
         MapAuthority.proposal(next),
