@@ -247,6 +247,28 @@ paths:
         "204": { description: The fetch has started. }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/cluster/recover:
+    post:
+      operationId: recoverGroups
+      tags: [Node]
+      summary: Let groups go on at this node although commits may be lost
+      description: Used by `semel recover`, which gives every node the same decision. A replica that does not wait for it ignores it.
+      security: [{ operatorToken: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [groups, atMillis]
+              properties:
+                groups: { type: array, minItems: 1, items: { type: integer, minimum: 0 } }
+                keep: { type: integer, description: The node whose log ends a stop for a lost commit. Absent to go on from copies. }
+                atMillis: { type: integer, format: int64, description: "When the decision was taken, since 1970. Within 10 minutes of the node's clock." }
+      responses:
+        "204": { description: The replicas have been told. }
+        default: { $ref: "#/components/responses/Problem" }
+
 components:
   securitySchemes:
     monitorToken: { type: http, scheme: bearer }

@@ -1,5 +1,6 @@
 package dev.semel.node;
 
+import dev.semel.node.admin.RecoveryRoutes;
 import dev.semel.engine.Rehearsal;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
@@ -77,6 +78,7 @@ public final class Node {
             new Hosting.Parts(
                 self.id(),
                 folder,
+                options.file().replicaSettings(),
                 threads,
                 workshop,
                 ports.network(network),
@@ -160,6 +162,7 @@ public final class Node {
                     credentials.monitorToken()));
     new Api(gate, credentials == null ? null : credentials.clientTls()).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
+    new RecoveryRoutes(hosting::host, maps::map, System::currentTimeMillis).addTo(router);
     HttpServer.start(
         threads.workers(),
         address,

@@ -103,10 +103,13 @@ class FrozenDataTest {
     }
   }
 
-  /** Leaves out RocksDB's diary, which is no part of the format. */
+  /**
+   * Leaves out RocksDB's diary, which is no part of the format, and the stamp. That would show the
+   * files to be a copy, and this test is about a node that is upgraded on its own files.
+   */
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> tree = Files.walk(from)) {
-      for (Path source : tree.filter(path -> !path.endsWith("LOG")).toList()) {
+      for (Path source : tree.filter(path -> !path.endsWith("LOG") && !path.endsWith("stamp")).toList()) {
         Path target = to.resolve(from.relativize(source).toString());
         if (Files.isDirectory(source)) {
           Files.createDirectories(target);

@@ -1,5 +1,6 @@
 package dev.semel.node.api;
 
+import dev.semel.node.admin.RecoveryRoutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,6 +33,7 @@ class OpenApiTest {
     Router router = new Router(new Tokens(null, null));
     new Api(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
+    new RecoveryRoutes(null, null, null).addTo(router);
     new Monitor(() -> null, new Counters(), Runnable::run).watch(router);
     Map<String, Access> served = router.routes();
     served.keySet().removeAll(PAGE);
