@@ -196,6 +196,7 @@ paths:
       operationId: status
       tags: [Node]
       summary: This node's state, replicas, backlogs and warnings
+      security: [{ monitorToken: [] }]
       responses:
         "200":
           description: What this node says of itself. It is not a linearizable read.

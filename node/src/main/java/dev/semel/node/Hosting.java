@@ -1,6 +1,5 @@
 package dev.semel.node;
 
-import dev.semel.vsr.ReplicaSettings;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.semel.host.Assignment;
@@ -15,6 +14,7 @@ import dev.semel.node.cluster.ClusterMap;
 import dev.semel.node.cluster.NodeEntry;
 import dev.semel.node.data.DataFolder;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.vsr.ReplicaSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

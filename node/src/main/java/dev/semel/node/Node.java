@@ -1,6 +1,5 @@
 package dev.semel.node;
 
-import dev.semel.node.admin.RecoveryRoutes;
 import dev.semel.engine.Rehearsal;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
@@ -11,6 +10,7 @@ import dev.semel.node.admin.MapAuthority;
 import dev.semel.node.admin.MapKeeper;
 import dev.semel.node.admin.NodeCalls;
 import dev.semel.node.admin.NodeStatus;
+import dev.semel.node.admin.RecoveryRoutes;
 import dev.semel.node.api.Api;
 import dev.semel.node.api.Cluster;
 import dev.semel.node.api.Router;

@@ -1,13 +1,9 @@
 package dev.semel.node;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.nio.file.Path;
-import dev.semel.node.data.Stamp;
-import dev.semel.host.disk.Origin;
 import dev.semel.host.disk.Mark;
+import dev.semel.host.disk.Origin;
 import dev.semel.node.data.DataFolder;
+import dev.semel.node.data.Stamp;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.FileDisk;
 import dev.semel.storage.StateStore;
@@ -15,6 +11,7 @@ import dev.semel.storage.log.SharedLog;
 import dev.semel.storage.rocks.RocksStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +20,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The open files of one disk identity, and the threads that wait for them. */
 final class OpenDisk implements Closeable {

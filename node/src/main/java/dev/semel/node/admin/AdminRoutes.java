@@ -34,7 +34,7 @@ public final class AdminRoutes {
 
   public void addTo(Router router) {
     router.add("GET", "/healthz", Access.OPEN, (_, out) -> later(out, this::health));
-    router.add("GET", STATUS, Access.CLIENT, (_, out) -> later(out, () -> ok(status.get())));
+    router.add("GET", STATUS, Access.MONITOR, (_, out) -> later(out, () -> ok(status.get())));
     router.add("GET", MAP, Access.CLIENT, this::read);
     router.add("POST", MAP, Access.OPERATOR, this::propose);
     router.add("POST", REFRESH, Access.OPERATOR, this::refresh);

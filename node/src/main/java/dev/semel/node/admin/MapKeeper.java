@@ -1,14 +1,14 @@
 package dev.semel.node.admin;
 
-import java.util.Objects;
-import dev.semel.node.cluster.MapChanges;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
 import dev.semel.host.port.Loop;
 import dev.semel.node.cluster.ClusterMap;
 import dev.semel.node.cluster.Json;
+import dev.semel.node.cluster.MapChanges;
 import dev.semel.node.cluster.NodeEntry;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -96,7 +96,11 @@ public final class MapKeeper {
     loop.execute(
         () -> {
           if (map == null) {
-            LOG.warn("an operator founds cluster {} with {} nodes and {} groups", first.cluster(), first.nodes().size(), first.groups());
+            LOG.warn(
+                "an operator founds cluster {} with {} nodes and {} groups",
+                first.cluster(),
+                first.nodes().size(),
+                first.groups());
           }
           consider(first);
           done.complete(Optional.ofNullable(map));
@@ -108,7 +112,10 @@ public final class MapKeeper {
    * Submits the next map to the authority, which this node must lead, and takes it if it commits.
    */
   void propose(ClusterMap next, Consumer<Reply> then) {
-    LOG.warn("an operator proposed version {} of the map: {}", next.version(), MapChanges.describe(Objects.requireNonNull(map), next));
+    LOG.warn(
+        "an operator proposed version {} of the map: {}",
+        next.version(),
+        MapChanges.describe(Objects.requireNonNull(map), next));
     owner.submitOwn(
         MapAuthority.groupIn(next),
         MapAuthority.proposal(next),

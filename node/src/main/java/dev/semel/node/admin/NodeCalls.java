@@ -84,7 +84,9 @@ public final class NodeCalls implements AutoCloseable {
 
   CompletableFuture<?> recover(NodeEntry node, RecoveryRoutes.Decision decision) {
     return call(
-        node, HttpRequest.post(RecoveryRoutes.RECOVER, headers, Json.write(decision)), CHANGE_MILLIS);
+        node,
+        HttpRequest.post(RecoveryRoutes.RECOVER, headers, Json.write(decision)),
+        CHANGE_MILLIS);
   }
 
   /** Closes every connection. A later call makes a new one. */

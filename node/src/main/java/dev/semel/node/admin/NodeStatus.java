@@ -1,10 +1,10 @@
 package dev.semel.node.admin;
 
-import dev.semel.vsr.Divergence;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.wire.Condition;
 import dev.semel.node.cluster.NodeEntry;
+import dev.semel.vsr.Divergence;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,8 @@ public record NodeStatus(
   /**
    * One replica.
    *
-   * @param state primary, backup, catching-up, recovering, view-change, waiting, copy, diverged, no-majority or unseated
+   * @param state primary, backup, catching-up, recovering, view-change, waiting, copy, diverged,
+   *     no-majority or unseated
    * @param view present only if this node leads the group, has opened the view and hears a majority
    * @param primary the node that this one takes for the primary, if any
    * @param members the nodes that vote, in the order in which they lead

@@ -1,6 +1,5 @@
 package dev.semel.node.admin;
 
-import java.util.Collection;
 import static java.util.Comparator.comparingLong;
 
 import dev.semel.http.Transport;
@@ -12,6 +11,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +197,11 @@ public final class Operator implements AutoCloseable {
     for (int node : nodes) {
       // The file knows better where a node is, if the map is as old as the copy that it is from.
       NodeEntry address =
-          file.nodes().stream().filter(it -> it.id() == node).findAny().or(() -> map.node(node)).orElseThrow();
+          file.nodes().stream()
+              .filter(it -> it.id() == node)
+              .findAny()
+              .or(() -> map.node(node))
+              .orElseThrow();
       result(calls.recover(address, decision));
     }
   }

@@ -91,7 +91,8 @@ public final class Recovery {
   }
 
   private static int check(NodeStatus.Group replica, int node) {
-    if (!replica.members().contains(node) || replica.sound().size() <= replica.members().size() / 2) {
+    if (!replica.members().contains(node)
+        || replica.sound().size() <= replica.members().size() / 2) {
       throw new IllegalArgumentException(
           "the log of node %s cannot go on in group %s: of the members %s that it names, only %s are up with the same disk"
               .formatted(node, replica.group(), replica.members(), replica.sound()));

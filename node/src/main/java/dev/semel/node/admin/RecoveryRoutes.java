@@ -24,7 +24,9 @@ public final class RecoveryRoutes {
 
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
 
-  /** Views are made from the decision's time and never fall, so a wild one would do lasting harm. */
+  /**
+   * Views are made from the decision's time and never fall, so a wild one would do lasting harm.
+   */
   private static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofMinutes(10);
 
   /**
@@ -33,14 +35,17 @@ public final class RecoveryRoutes {
    * @param keep the node whose log ends a stop for a lost commit; absent to go on from copies
    * @param atMillis when it was taken, since 1970
    */
-  record Decision(@Nullable List<@Nullable Integer> groups, @Nullable Integer keep, @Nullable Long atMillis) {}
+  record Decision(
+      @Nullable List<@Nullable Integer> groups, @Nullable Integer keep, @Nullable Long atMillis) {}
 
   private final Supplier<@Nullable Host> hosts;
   private final Supplier<@Nullable ClusterMap> maps;
   private final LongSupplier wallMillis;
 
   public RecoveryRoutes(
-      Supplier<@Nullable Host> hosts, Supplier<@Nullable ClusterMap> maps, LongSupplier wallMillis) {
+      Supplier<@Nullable Host> hosts,
+      Supplier<@Nullable ClusterMap> maps,
+      LongSupplier wallMillis) {
     this.hosts = hosts;
     this.maps = maps;
     this.wallMillis = wallMillis;
@@ -77,7 +82,8 @@ public final class RecoveryRoutes {
     out.respond(HttpResponse.text(204, ""));
   }
 
-  private static List<Integer> checkedGroups(@Nullable List<@Nullable Integer> groups, ClusterMap map) {
+  private static List<Integer> checkedGroups(
+      @Nullable List<@Nullable Integer> groups, ClusterMap map) {
     if (groups == null || groups.isEmpty()) {
       throw Problem.MALFORMED.raise("groups must list at least one group");
     }

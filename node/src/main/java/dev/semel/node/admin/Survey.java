@@ -1,14 +1,14 @@
 package dev.semel.node.admin;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import dev.semel.vsr.Divergence;
 import dev.semel.node.cluster.ClusterMap;
 import dev.semel.node.cluster.NodeEntry;
+import dev.semel.vsr.Divergence;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,12 @@ public record Survey(
 
   /** What an operator should do about each kind of stall that there is. */
   public List<String> advice() {
-    return groups().stream().map(Group::stall).filter(Objects::nonNull).distinct().map(Stall::advice).toList();
+    return groups().stream()
+        .map(Group::stall)
+        .filter(Objects::nonNull)
+        .distinct()
+        .map(Stall::advice)
+        .toList();
   }
 
   /** How many groups the node leads in an opened view. */
@@ -140,12 +145,15 @@ public record Survey(
       }
     }
     if (best == null || best.members().isEmpty()) {
-      return new Group(group, null, null, wanted, List.of(), 0, List.of(), null, "none of its replicas answers");
+      return new Group(
+          group, null, null, wanted, List.of(), 0, List.of(), null, "none of its replicas answers");
     }
     List<Integer> members = best.members();
     List<Integer> up = best.sound().stream().filter(this::isServing).toList();
     List<Integer> copies =
-        up.stream().filter(node -> replicas.containsKey(node) && replicas.get(node).copied()).toList();
+        up.stream()
+            .filter(node -> replicas.containsKey(node) && replicas.get(node).copied())
+            .toList();
     List<Integer> sound = up.stream().filter(node -> !copies.contains(node)).toList();
     int moves = (int) wanted.stream().filter(node -> !members.contains(node)).count();
     Divergence lost =
@@ -155,7 +163,8 @@ public record Survey(
             .findFirst()
             .orElse(null);
     if (best.view() != null && lost == null) {
-      return new Group(group, best.primary(), best.view(), members, sound, moves, copies, null, null);
+      return new Group(
+          group, best.primary(), best.view(), members, sound, moves, copies, null, null);
     }
     int half = members.size() / 2;
     Stall stall = null;
@@ -166,10 +175,12 @@ public record Survey(
           "a commit was lost: by op %d, node %d has committed entries that node %d has replaced"
               .formatted(lost.op(), lost.olderNode(), lost.newerNode());
     } else if (up.size() <= half) {
-      trouble = "only %d of its %d members are up with their data".formatted(up.size(), members.size());
+      trouble =
+          "only %d of its %d members are up with their data".formatted(up.size(), members.size());
     } else if (sound.size() <= half) {
       stall = Stall.COPIES;
-      trouble = "the data folders of nodes %s are copies, which may be out of date".formatted(copies);
+      trouble =
+          "the data folders of nodes %s are copies, which may be out of date".formatted(copies);
     } else if (sound.size() == half + 1
         && replicas.values().stream().filter(it -> it.state().equals("waiting")).count() > half) {
       stall = Stall.RESTARTED;

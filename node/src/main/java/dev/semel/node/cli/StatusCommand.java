@@ -1,6 +1,7 @@
 package dev.semel.node.cli;
 
 import static java.util.stream.Collectors.joining;
+
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.node.admin.NodeStatus;
 import dev.semel.node.admin.Operator;

@@ -1,6 +1,5 @@
 package dev.semel.node.config;
 
-import dev.semel.vsr.ReplicaSettings;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -14,6 +13,7 @@ import dev.semel.node.security.Credentials;
 import dev.semel.node.settings.BadSetting;
 import dev.semel.node.settings.Table;
 import dev.semel.node.settings.TextFile;
+import dev.semel.vsr.ReplicaSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.text.Normalizer;

@@ -35,7 +35,8 @@ class SurveyTest {
     answer(3, null, MEMBERS);
 
     assertThat(survey.groups())
-        .containsExactly(new Survey.Group(0, 2, 6L, MEMBERS, List.of(2, 3), 0, null));
+        .containsExactly(
+            new Survey.Group(0, 2, 6L, MEMBERS, List.of(2, 3), 0, List.of(), null, null));
     assertThat(survey.healthy()).isFalse();
   }
 

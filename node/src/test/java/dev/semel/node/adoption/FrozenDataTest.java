@@ -109,7 +109,8 @@ class FrozenDataTest {
    */
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> tree = Files.walk(from)) {
-      for (Path source : tree.filter(path -> !path.endsWith("LOG") && !path.endsWith("stamp")).toList()) {
+      for (Path source :
+          tree.filter(path -> !path.endsWith("LOG") && !path.endsWith("stamp")).toList()) {
         Path target = to.resolve(from.relativize(source).toString());
         if (Files.isDirectory(source)) {
           Files.createDirectories(target);

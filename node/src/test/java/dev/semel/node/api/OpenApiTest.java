@@ -1,11 +1,11 @@
 package dev.semel.node.api;
 
-import dev.semel.node.admin.RecoveryRoutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.engine.report.Counters;
 import dev.semel.node.admin.AdminRoutes;
+import dev.semel.node.admin.RecoveryRoutes;
 import dev.semel.node.monitor.Monitor;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.nio.file.Files;

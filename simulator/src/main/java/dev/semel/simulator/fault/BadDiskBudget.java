@@ -43,7 +43,8 @@ final class BadDiskBudget {
   /** Whether no disk is bad or awaits its swap. */
   boolean isUnspent() {
     return !allAreCopies
-        && lostNanos.entrySet().stream().noneMatch(lost -> isStillNeeded(lost.getKey(), lost.getValue()));
+        && lostNanos.entrySet().stream()
+            .noneMatch(lost -> isStillNeeded(lost.getKey(), lost.getValue()));
   }
 
   /** Counts every disk as bad, and returns what ends that. */

@@ -48,7 +48,9 @@ final class BadDisks {
         new Fault("roll back a little in a power cut", this::rollBackInPowerCut),
         new Fault("roll back with the other holders late", this::rollBackWithHoldersLate),
         new Fault("move the data folder", this::moveFolder),
-        new Fault("put an old copy back", victim -> backUp(victim, stage.span(), old -> putBack(victim, old))),
+        new Fault(
+            "put an old copy back",
+            victim -> backUp(victim, stage.span(), old -> putBack(victim, old))),
         new Fault("put an old copy back behind a split", this::putBackBehindSplit));
   }
 
@@ -178,15 +180,20 @@ final class BadDisks {
    */
   private void rollBackWithHoldersLate(Machine victim) {
     List<Machine> machines = stage.cluster.machines();
-    if (!stage.isQuiet() || !machines.stream().allMatch(stage::mayHarm) || !hasSpoken(victim)
-        || machines.stream().anyMatch(Machine::isTampered) || !budget.spendOn(victim)) {
+    if (!stage.isQuiet()
+        || !machines.stream().allMatch(stage::mayHarm)
+        || !hasSpoken(victim)
+        || machines.stream().anyMatch(Machine::isTampered)
+        || !budget.spendOn(victim)) {
       return;
     }
     List<Machine> early = stage.around(victim, stage.cluster.shape().groupSize() / 2 + 1);
     long forgottenNanos = stage.dice.millis(400, 1_500);
-    long lateNanos = stage.dice.nextLong(stage.cluster.shape().host().replica().restartWaitNanos() / 2);
+    long lateNanos =
+        stage.dice.nextLong(stage.cluster.shape().host().replica().restartWaitNanos() / 2);
     calmUntilNanos = stage.world.now() + forgottenNanos + lateNanos + CALM_NANOS;
-    stage.after(calmUntilNanos - stage.world.now(), stage.cluster.network().shield((_, _, _) -> true));
+    stage.after(
+        calmUntilNanos - stage.world.now(), stage.cluster.network().shield((_, _, _) -> true));
     early.subList(1, early.size()).forEach(Machine::kill);
     DataFolder old = victim.data().copy();
     stage.after(
@@ -195,7 +202,8 @@ final class BadDisks {
           stage.world.reached(Rare.ROLLED_BACK_WITH_HOLDERS_LATE);
           machines.forEach(Machine::cutPower);
           victim.tamper(old);
-          machines.forEach(machine -> stage.after(early.contains(machine) ? MILLI : lateNanos, machine::start));
+          machines.forEach(
+              machine -> stage.after(early.contains(machine) ? MILLI : lateNanos, machine::start));
         });
   }
 

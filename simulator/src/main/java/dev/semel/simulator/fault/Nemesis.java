@@ -65,7 +65,8 @@ public final class Nemesis {
                 new MachineFaults(stage).all(),
                 serviceFaults.all(),
                 badDisks.all(),
-                List.of(new Fault("restore every node", _ -> new Restore(stage, budget, logs).begin())),
+                List.of(
+                    new Fault("restore every node", _ -> new Restore(stage, budget, logs).begin())),
                 new Moves(stage, budget).all())
             .flatMap(List::stream)
             .toList();
