@@ -153,7 +153,7 @@ class PeerNetworkTest {
         .contains("the caller is of cluster 0123456789ab");
     assertThat(answerTo(framed(new Hello(map.cluster(), 1, 3, 0).encode())))
         .contains("wants node 3, and this is node 2");
-    assertThat(answerTo(framed(newer))).contains("speaks protocol 2");
+    assertThat(answerTo(framed(newer))).contains("speaks protocol " + (Hello.PROTOCOL + 1));
     assertThat(answerTo("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8))).isEmpty();
     assertThat(two.arrivals).isEmpty();
   }

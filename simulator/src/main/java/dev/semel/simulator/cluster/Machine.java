@@ -174,11 +174,6 @@ public final class Machine implements Front.Door {
     return new Origin(copied, Mark.NONE);
   }
 
-  /** The process speaks only once the record of its boot is durable. */
-  void onSpoken() {
-    copied = false;
-  }
-
   public long wallMillis() {
     return WALL_ORIGIN_MILLIS + world.now() / World.MILLI + wallErrorMillis;
   }
@@ -205,6 +200,7 @@ public final class Machine implements Front.Door {
     if (process == null) {
       return false;
     }
+    copied &= !process.hasBooted();
     process.life().end();
     process = null;
     drive.setTrap(0, null);

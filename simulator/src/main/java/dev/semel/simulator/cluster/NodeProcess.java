@@ -1,5 +1,6 @@
 package dev.semel.simulator.cluster;
 
+import dev.semel.host.disk.Mark;
 import static dev.semel.simulator.world.World.MICRO;
 import static dev.semel.simulator.world.World.MILLI;
 
@@ -62,6 +63,11 @@ public final class NodeProcess implements HostListener {
   /** Null while it boots. */
   public @Nullable Host host() {
     return host;
+  }
+
+  /** Whether the record of its boot is durable. */
+  public boolean hasBooted() {
+    return host != null && !host.mark().equals(Mark.NONE);
   }
 
   /** Whether it has got as far as sending heartbeats. */
@@ -181,7 +187,6 @@ public final class NodeProcess implements HostListener {
     if (life.isAlive()) {
       if (track == Network.HEARTBEAT_TRACK) {
         lastHeartbeats.put(node, frame);
-        machine.onSpoken();
       }
       cluster.send(machine, node, track, frame);
     }

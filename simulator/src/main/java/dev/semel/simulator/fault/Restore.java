@@ -57,7 +57,7 @@ final class Restore {
   }
 
   private boolean canBeCopied(Machine machine) {
-    return stage.mayHarm(machine) && machine.process() != null && machine.process().hasSpoken();
+    return stage.mayHarm(machine) && machine.process() != null && machine.process().hasBooted();
   }
 
   private void repeatCommand(long wallMillis, Runnable refund) {
@@ -66,6 +66,9 @@ final class Restore {
       // A node that loses power before its record of catching up is durable is a copy again.
       stage.after(3_000 * MILLI, refund);
       return;
+    }
+    if (stage.isOver()) {
+      machines.forEach(machine -> machine.follow(stage.cluster.assignment()));
     }
     for (int group = 0; group < logs.groups(); group++) {
       for (Machine machine : machines) {
@@ -92,9 +95,14 @@ final class Restore {
 
   private boolean isSettled(Machine machine) {
     return machine.process() != null
-        && machine.process().hasSpoken()
+        && machine.process().hasBooted()
+        && Cluster.statusOf(machine).size() == groupsAssignedTo(machine)
         && IntStream.range(0, logs.groups()).allMatch(this::hasPrimary)
         && Cluster.statusOf(machine).stream().map(GroupStatus::state).allMatch(SETTLED::contains);
+  }
+
+  private long groupsAssignedTo(Machine machine) {
+    return stage.cluster.assignment().groups().stream().filter(nodes -> nodes.contains(machine.node())).count();
   }
 
   private boolean hasPrimary(int group) {
