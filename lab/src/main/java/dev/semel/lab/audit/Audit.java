@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +26,8 @@ public final class Audit implements AutoCloseable {
   private static final long IDLE_MILLIS = 50;
   private static final long START_NOTICE_MICROS = 300_000;
   private static final long COMPARE_CLOCKS_MICROS = 5_000_000;
+
+  /** Two clocks that differ in speed by 400 in a million part by this between comparisons. */
   private static final long CLOCK_DRIFT_MICROS = 2000;
 
   /** No stream is read further than this ahead of the others, which bounds the open orders. */
@@ -83,8 +84,8 @@ public final class Audit implements AutoCloseable {
     }
   }
 
-  /** Checks the run to its end. {@code wasCutOff} is asked then, with each ledger's name. */
-  public Findings follow(Run run, Progress progress, Predicate<String> wasCutOff)
+  /** Checks the run to its end. */
+  public Findings follow(Run run, Progress progress)
       throws IOException, InterruptedException {
     Checks checks = new Checks(run);
     int shown = 0;
@@ -105,7 +106,7 @@ public final class Audit implements AutoCloseable {
       }
     }
     drain(checks);
-    return checks.finish(wasCutOff);
+    return checks.finish();
   }
 
   /** Has the loads offer a multiple of their rate. Any thread may call. */

@@ -17,10 +17,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,15 +26,19 @@ import java.util.stream.IntStream;
  * but in any order among themselves, and checks the shards in parallel.
  */
 final class Checks {
-  private static final long LEAST_TRANSIT_MICROS = 50_000;
+  /** A client saw a view, while the clocks of two processes were known to within the slack. */
+  private record Sighting(ViewChange seen, long slackMicros) {
+    boolean isSurelyBefore(long micros) {
+      return seen.micros() + slackMicros < micros;
+    }
+  }
 
   private final Run run;
   private final Violations violations = new Violations();
   private final List<Shard> shards = new ArrayList<>();
   private final Map<String, FenceCheck> fences = new ConcurrentHashMap<>();
-  private final List<ViewChange> seenByClients = new ArrayList<>();
+  private final List<Sighting> seenByClients = new ArrayList<>();
   private long slackMicros;
-  private long lateInCongestion;
 
   Checks(Run run) {
     this.run = run;
@@ -78,28 +80,32 @@ final class Checks {
     return shards.stream().mapToLong(Shard::ordersOwingCalls).sum() + doubt().unsettled();
   }
 
-  /** Judges what is left. {@code wasCutOff} excuses a ledger that new primaries could not reach. */
-  Findings finish(Predicate<String> wasCutOff) {
+  /** Judges what is left. */
+  Findings finish() {
     Timeline timeline = newTimeline();
     for (Shard shard : shards) {
       shard.finish();
       timeline.add(shard.timeline());
     }
-    List<ViewChange> sightings = new ArrayList<>(seenByClients);
+    List<ViewChange> sightings = new ArrayList<>();
+    seenByClients.forEach(sighting -> sightings.add(sighting.seen()));
     for (FenceCheck fence : fences.values()) {
       if (fence.doubt().unsettled() > 0) {
         violations.add(LOST, "effects in doubt at " + fence.ledger() + " were never closed");
       }
       for (Reign reign : fence.reigns()) {
         sightings.add(new ViewChange(reign.group(), reign.view(), reign.fromMicros()));
-        if (!wasCutOff.test(fence.ledger())) {
-          checkAgainstClients(fence, reign, timeline);
-        }
+        checkAgainstClients(fence.ledger(), reign);
       }
     }
-    long staleRejected = fences.values().stream().mapToLong(FenceCheck::staleRejected).sum();
     return new Findings(
-        violations, timeline, changes(sightings), doubt(), staleRejected, lateInCongestion);
+        violations,
+        timeline,
+        changes(sightings),
+        doubt(),
+        fences.values().stream().mapToLong(FenceCheck::staleRejected).sum(),
+        fences.values().stream().mapToLong(FenceCheck::leaseRejected).sum(),
+        seenByClients.stream().mapToLong(Sighting::slackMicros).max().orElse(0));
   }
 
   /** Checks a ledger's views, and sorts the calls that it accepted by shard. */
@@ -127,39 +133,26 @@ final class Checks {
       case ClientRecord.Ended ended -> shard.onEnded(ended);
       case ClientRecord.SawView saw -> {
         synchronized (seenByClients) {
-          seenByClients.add(new ViewChange(saw.group(), saw.view(), saw.micros()));
+          seenByClients.add(new Sighting(new ViewChange(saw.group(), saw.view(), saw.micros()), slackMicros));
         }
       }
     }
   }
 
-  /**
-   * A ledger shows when a call arrived, not when it was sent. So the call is taken to have been on
-   * its way for as long as slow calls to that service were just before, or for 50 ms if that is
-   * longer.
-   */
-  private void checkAgainstClients(FenceCheck fence, Reign reign, Timeline timeline) {
-    Optional<ViewChange> successor =
-        seenByClients.stream()
-            .filter(seen -> seen.group() == reign.group() && seen.view() > reign.view())
-            .min(Comparator.comparingLong(ViewChange::micros));
-    if (successor.isEmpty()) {
-      return;
-    }
-    ViewChange seen = successor.get();
-    long lateMicros = reign.lastAcceptedMicros() - seen.micros() - slackMicros;
-    if (lateMicros <= LEAST_TRANSIT_MICROS) {
-      return;
-    }
-    if (lateMicros <= timeline.slowDispatchMicrosBefore(seen.micros(), fence.actions())) {
-      lateInCongestion++;
-      return;
-    }
-    violations.add(
-        STALE_VIEW_ACCEPT,
-        "%s accepted a call of group %d in view %d, %d ms after a client saw view %d"
-            .formatted(
-                fence.ledger(), reign.group(), reign.view(), lateMicros / 1000, seen.view()));
+  /** Once any client has seen a higher view, no service accepts a call, whenever it was sent. */
+  private void checkAgainstClients(String ledger, Reign reign) {
+    seenByClients.stream()
+        .filter(sighting -> sighting.isSurelyBefore(reign.lastAcceptedMicros()))
+        .map(Sighting::seen)
+        .filter(seen -> seen.group() == reign.group() && seen.view() > reign.view())
+        .min(Comparator.comparingLong(ViewChange::micros))
+        .ifPresent(seen -> violations.add(STALE_VIEW_ACCEPT, describe(ledger, reign, seen)));
+  }
+
+  private static String describe(String ledger, Reign reign, ViewChange seen) {
+    long lateMillis = (reign.lastAcceptedMicros() - seen.micros()) / 1000;
+    return "%s accepted a call of group %d in view %d, %d ms after a client saw view %d"
+        .formatted(ledger, reign.group(), reign.view(), lateMillis, seen.view());
   }
 
   /** The first sighting of each view but a group's lowest, in order of time. */

@@ -2,14 +2,11 @@ package dev.semel.lab.audit;
 
 import static dev.semel.lab.audit.Violations.Kind.STALE_VIEW_ACCEPT;
 
-import dev.semel.lab.record.Action;
 import dev.semel.lab.record.LedgerRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the views in one ledger: its fence, and the effects that each take-over inherits. */
@@ -33,11 +30,11 @@ final class FenceCheck {
   private final Violations violations;
   private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
   private final List<Reign> pastReigns = new ArrayList<>();
-  private final Set<Action> actions = EnumSet.noneOf(Action.class);
   private long inDoubt;
   private long longestDoubtMicros;
   private long sentAgain;
   private long staleRejected;
+  private long leaseRejected;
 
   FenceCheck(String ledger, Violations violations) {
     this.ledger = ledger;
@@ -63,17 +60,13 @@ final class FenceCheck {
         group.acceptedInView = null;
       }
       case STALE_VIEW -> staleRejected++;
+      case LEASE_EXPIRED -> leaseRejected++;
       case UNAVAILABLE -> {}
     }
   }
 
   String ledger() {
     return ledger;
-  }
-
-  /** What this service has been seen to do. */
-  Set<Action> actions() {
-    return actions;
   }
 
   List<Reign> reigns() {
@@ -92,6 +85,10 @@ final class FenceCheck {
     return staleRejected;
   }
 
+  long leaseRejected() {
+    return leaseRejected;
+  }
+
   private void accepted(Group group, LedgerRecord record) {
     if (record.view() < group.view) {
       violations.add(
@@ -101,7 +98,6 @@ final class FenceCheck {
       return;
     }
     store(group, record);
-    actions.add(record.action());
     group.lastAcceptedMicros = Math.max(group.lastAcceptedMicros, record.arrivedMicros());
     if (group.acceptedInView != null) {
       group.acceptedInView.add(call(record));

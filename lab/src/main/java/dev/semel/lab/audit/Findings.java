@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param viewChanges each view after a group's first, when a client or a service first saw it
  * @param staleRejected calls that services turned away for their view
- * @param lateInCongestion old views whose calls arrived over 50 ms after a client saw a newer view,
- *     while other calls were as slow, so that they may well have been sent before
+ * @param leaseRejected calls that services turned away because their lease had run out
+ * @param clockSlackMicros the most by which an old view's call was allowed to follow a client's
+ *     sight of a higher view, for the error in comparing two processes' clocks
  */
 public record Findings(
     Violations violations,
@@ -16,7 +17,8 @@ public record Findings(
     List<ViewChange> viewChanges,
     Doubt doubt,
     long staleRejected,
-    long lateInCongestion) {
+    long leaseRejected,
+    long clockSlackMicros) {
 
   /** A group was seen in a new view. */
   public record ViewChange(int group, long view, long micros) {}

@@ -113,7 +113,7 @@ final class Order {
     for (LedgerRecord call : calls) {
       if (call != null && (bit(call.action()) & (APPROVALS | FULFILMENT | CHANNELS)) != 0) {
         long cause = (bit(call.action()) & APPROVALS) != 0 ? sent.micros() : approvedMicros;
-        timeline.dispatched(call.action(), cause, call.arrivedMicros() - cause);
+        timeline.dispatched(cause, call.arrivedMicros() - cause);
       }
     }
   }

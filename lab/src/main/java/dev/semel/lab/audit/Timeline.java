@@ -1,12 +1,9 @@
 package dev.semel.lab.audit;
 
-import dev.semel.lab.record.Action;
 import dev.semel.lab.record.ClientRecord.Ended;
 import dev.semel.lab.record.ClientRecord.Kind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.HdrHistogram.Histogram;
 
 /** A run's figures, second by second from its start, as they follow from the records. */
@@ -21,17 +18,7 @@ public final class Timeline {
     public long calls;
     public final Histogram waitMicros = new Histogram(2);
 
-    /** Of the calls that arrived in it. */
-    final Histogram dispatchMicros = new Histogram(1);
-
-    /** The longest of those, by action. */
-    final long[] longestDispatchMicros = new long[Action.values().length];
-
     void add(Second other) {
-      Arrays.setAll(
-          longestDispatchMicros,
-          i -> Math.max(longestDispatchMicros[i], other.longestDispatchMicros[i]));
-      dispatchMicros.add(other.dispatchMicros);
       offered += other.offered;
       requests += other.requests;
       unanswered += other.unanswered;
@@ -118,25 +105,7 @@ public final class Timeline {
     at(micros).calls++;
   }
 
-  /**
-   * How long slow calls were taking to arrive, in the last whole second before this time. It is no
-   * longer than any call for one of these actions took, so one service's backlog excuses no other.
-   */
-  long slowDispatchMicrosBefore(long micros, Set<Action> actions) {
-    Second second = at(micros - 1_000_000);
-    long longest =
-        actions.stream()
-            .mapToLong(it -> second.longestDispatchMicros[it.ordinal()])
-            .max()
-            .orElse(0);
-    return Math.min(longest, second.dispatchMicros.getValueAtPercentile(99));
-  }
-
-  void dispatched(Action action, long causeMicros, long delayMicros) {
-    Second second = at(causeMicros + delayMicros);
-    second.dispatchMicros.recordValue(Math.max(0, delayMicros));
-    long[] longest = second.longestDispatchMicros;
-    longest[action.ordinal()] = Math.max(longest[action.ordinal()], delayMicros);
+  void dispatched(long causeMicros, long delayMicros) {
     if (isMeasured(causeMicros)) {
       measuredDispatch.recordValue(Math.max(0, delayMicros));
     }

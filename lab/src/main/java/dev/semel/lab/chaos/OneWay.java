@@ -66,7 +66,6 @@ final class OneWay implements Scenario {
   private static void noRouteToAService(Drill drill) throws Exception {
     int node = drill.busiest(1).getFirst();
     drill.stage.mark("node " + node + " alone cannot reach the payment service");
-    drill.stage.wasCutOff(Service.PAYMENT);
     drill.nodes.afflict(node, faults -> faults.cutOffFrom.add(Service.PAYMENT.destination()));
     drill.awaitService("it hands its groups over", drill.nodes.runningExcept(List.of(node)));
     Survey stable = drill.awaitStable("primaries settle without that node", drill.sized(5, 1));

@@ -27,7 +27,6 @@ final class Outage implements Scenario {
   public void play(Drill drill) throws Exception {
     int backlog = drill.sized(2_000_000, 1500);
     long othersBefore = open(drill.survey(), false);
-    drill.stage.wasCutOff(SERVICE);
 
     drill.stage.mark("the notification service answers 503");
     drill.outside.set(SERVICE, "outage", Conditions.Outage.UNAVAILABLE);

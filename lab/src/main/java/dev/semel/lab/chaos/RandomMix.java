@@ -6,7 +6,6 @@ import dev.semel.lab.services.Service;
 import dev.semel.node.admin.Survey;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -125,12 +124,8 @@ final class RandomMix implements Scenario {
             Duration.ofDays(random.nextInt(1, 40)).toMillis() * (random.nextBoolean() ? 1 : -1);
         nodes.afflict(node, faults -> faults.wallClockAheadMillis = millis);
       }
-      case NO_ROUTE -> {
-        drill.stage.wasCutOff(service);
-        nodes.afflict(node, faults -> faults.cutOffFrom.add(service.destination()));
-      }
+      case NO_ROUTE -> nodes.afflict(node, faults -> faults.cutOffFrom.add(service.destination()));
       case LOST_FENCES -> {
-        Arrays.stream(Service.values()).forEach(drill.stage::wasCutOff);
         nodes.afflict(nodes.all(), (_, faults) -> faults.losesFences = true);
         nodes.kill(node);
       }
@@ -147,7 +142,6 @@ final class RandomMix implements Scenario {
       drill.outside.set(service, "holdReplies", true);
       return;
     }
-    drill.stage.wasCutOff(service);
     if (fault == Fault.SERVICE_CRASH) {
       drill.outside.crash(service);
     } else {

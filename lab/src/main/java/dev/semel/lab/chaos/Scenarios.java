@@ -14,6 +14,7 @@ public final class Scenarios {
     ALL.put("kill-two", KillTwo::new);
     ALL.put("power-cut", PowerCut::new);
     ALL.put("pause-primary", PausePrimary::new);
+    ALL.put("unfenced-service", UnfencedService::new);
     ALL.put("split", Split::new);
     ALL.put("one-way", OneWay::new);
     ALL.put("in-doubt", InDoubt::new);

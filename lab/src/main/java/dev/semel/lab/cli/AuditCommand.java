@@ -17,7 +17,6 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -58,13 +57,6 @@ final class AuditCommand implements Callable<Integer> {
       description = "The cluster file, to report the nodes' CPU, bytes, memory and hand-overs.")
   private @Nullable Path config;
 
-  @Option(
-      names = "--cut-off",
-      split = ",",
-      paramLabel = "SERVICE",
-      description = "Services that new primaries could not reach, and so could not fence.")
-  private List<String> cutOff = new ArrayList<>();
-
   @Option(names = "--keep-records", description = "Do not delete records once they are checked.")
   private boolean keepRecords;
 
@@ -90,8 +82,7 @@ final class AuditCommand implements Callable<Integer> {
         Findings findings =
             audit.follow(
                 run,
-                Summary.progressTo(out),
-                ledger -> cutOff.stream().anyMatch(ledger::startsWith));
+                Summary.progressTo(out));
         report = new Reporter(run, findings).report(gauges, List.of(), Map.of());
       }
       audit.release();

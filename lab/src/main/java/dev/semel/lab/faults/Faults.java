@@ -32,6 +32,12 @@ public final class Faults {
   /** How long its calls spend on their way out. */
   public long callDelayMillis;
 
+  /**
+   * The destinations to which its effect calls are held up. Those with an even sequence wait until
+   * the fault ends, and the others for a random time of up to two seconds. Fences pass at once.
+   */
+  public Set<String> jammedTo = new TreeSet<>();
+
   /** How long each effect call holds up its event loop, as on a slower processor. */
   public long callCostMicros;
 

@@ -10,6 +10,7 @@ import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import java.util.HashSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** One loop's calls to outside services: unrouted, lost, late or costly. */
 final class FaultySender implements Sender {
   private static final long LOST_TIMEOUT_MILLIS = 1000;
+  private static final long LONGEST_JAM_MILLIS = 2000;
+  private static final long JAM_POLL_MILLIS = 50;
   private static final long LEAST_SLEEP_NANOS = MILLISECONDS.toNanos(1);
 
   private record Fence(int group, int destination, long view) {}
@@ -39,7 +42,15 @@ final class FaultySender implements Sender {
   @Override
   public void send(Channel channel, EffectCall effect, Consumer<Result.OfSend> then) {
     payFor(saboteur.faults().callCostMicros);
-    route(channel, then, () -> real.send(channel, effect, then));
+    Runnable call = () -> route(channel, then, () -> real.send(channel, effect, then));
+    if (!isJammed(channel)) {
+      call.run();
+    } else if (effect.sequence() % 2 == 0) {
+      saboteur.count(Toll.HELD_CALLS, 1);
+      afterTheJam(channel, call);
+    } else {
+      loop.schedule(call, ThreadLocalRandom.current().nextLong(LONGEST_JAM_MILLIS), MILLISECONDS);
+    }
   }
 
   @Override
@@ -64,6 +75,18 @@ final class FaultySender implements Sender {
   public void closed(
       Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
     route(channel, then, () -> real.closed(channel, ranges, acceptedAbove, then));
+  }
+
+  private boolean isJammed(Channel channel) {
+    return saboteur.faults().jammedTo.contains(channel.destination().name());
+  }
+
+  private void afterTheJam(Channel channel, Runnable call) {
+    if (isJammed(channel)) {
+      loop.schedule(() -> afterTheJam(channel, call), JAM_POLL_MILLIS, MILLISECONDS);
+    } else {
+      call.run();
+    }
   }
 
   private void route(Channel channel, Consumer<? super Result.Failed> then, Runnable call) {

@@ -7,7 +7,7 @@ import java.util.HexFormat;
  * One line of a service's ledger: a request that it received, what it answered and what it did. A
  * group's records are all in one ledger of that service, in the order of the decisions.
  *
- * @param arrivedMicros when the request arrived, by {@link WallClock}
+ * @param arrivedMicros when the service took the request up, just before deciding it, by {@link WallClock}
  * @param delayMillis how long after arriving the reply is due to leave
  * @param view the view that the request carried
  * @param order see {@link #orderNumber}; 0 where there is no order
@@ -37,12 +37,14 @@ public record LedgerRecord(
     REPEAT,
     /** Rejected for its view. */
     STALE_VIEW,
-    /** Turned away unread with 503 or 429. The view was not stored. */
+    /** Turned away with 503 or 429, or because the store is not the one that the sender knows. */
     UNAVAILABLE,
     /** A fence raised the view. The amount counts the group's effects taken and not yet closed. */
     FENCED,
     /** Every effect counted by the group's earlier fences has now been closed. */
-    DOUBT_SETTLED
+    DOUBT_SETTLED,
+    /** Rejected because its sender's lease had run out. No higher view was stored. */
+    LEASE_EXPIRED
   }
 
   /** A record about a view rather than an order. */

@@ -59,7 +59,8 @@ public record Report(
       long staleViewAccepts,
       long nonlinearizable,
       long staleViewRejects,
-      long lateInCongestion,
+      long expiredLeaseRejects,
+      double clockSlackMs,
       List<String> examples) {
 
     /** A run in which no order was acknowledged has shown nothing. */

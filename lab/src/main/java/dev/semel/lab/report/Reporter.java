@@ -130,7 +130,8 @@ public final class Reporter {
         violations.count(Kind.STALE_VIEW_ACCEPT),
         violations.count(Kind.NONLINEARIZABLE),
         findings.staleRejected(),
-        findings.lateInCongestion(),
+        findings.leaseRejected(),
+        findings.clockSlackMicros() / 1000.0,
         violations.examples());
   }
 

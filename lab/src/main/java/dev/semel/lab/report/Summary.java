@@ -91,11 +91,11 @@ public final class Summary {
               doubt.count(), doubt.settleMs(), doubt.sentAgain()));
     }
     Report.Verdict audit = r.audit();
-    if (audit.lateInCongestion() > 0) {
+    if (audit.staleViewRejects() + audit.expiredLeaseRejects() > 0) {
       lines.add(
           text(
-              "Congested  %d times, an old view's calls were still arriving after a client saw the next",
-              audit.lateInCongestion()));
+              "Rejected   %,d calls for their view and %,d for their lease; clocks known to %.1f ms",
+              audit.staleViewRejects(), audit.expiredLeaseRejects(), audit.clockSlackMs()));
     }
     audit.examples().forEach(example -> lines.add("           " + example));
     lines.add(

@@ -34,8 +34,8 @@ final class Desk implements HttpHandler {
   private record Clerk(SplittableRandom random, DelayedReplies replies) {}
 
   /** A call as it arrived, with the delay that was drawn for its reply. */
-  private record Arrival(Call call, Job job, long micros, int delayMillis) {
-    LedgerRecord line(LedgerRecord.Answer answer) {
+  private record Arrival(Call call, Job job, int delayMillis) {
+    LedgerRecord line(long micros, LedgerRecord.Answer answer) {
       return new LedgerRecord(
           micros,
           delayMillis,
@@ -96,7 +96,6 @@ final class Desk implements HttpHandler {
 
   @Override
   public void handle(HttpRequest request, Responder responder) {
-    long arrivedMicros = WallClock.micros();
     Conditions now = conditions;
     if (now.outage() == Outage.SILENT) {
       return;
@@ -110,29 +109,29 @@ final class Desk implements HttpHandler {
     }
     if (call instanceof Call.Effect effect) {
       Job job = Job.read(service.actionAt(request.path()), request.body());
-      onEffect(effect, job, arrivedMicros, now, responder);
+      onEffect(effect, job, now, responder);
     } else if (now.outage() == Outage.UNAVAILABLE) {
       responder.respond(UNAVAILABLE);
     } else {
       decide(
-          new Arrival(call, Job.NONE, arrivedMicros, 0),
+          new Arrival(call, Job.NONE, 0),
           now,
           answer -> responder.respond(PendingReply.response(FencedHttp.reply(call, answer))));
     }
   }
 
   private void onEffect(
-      Call.Effect call, Job job, long arrivedMicros, Conditions now, Responder responder) {
+      Call.Effect call, Job job, Conditions now, Responder responder) {
     Clerk clerk = clerk(responder.loop());
     HttpResponse fault = fault(call, now, clerk.random());
     if (fault != null) {
       synchronized (ledger) {
-        ledger.add(new Arrival(call, job, arrivedMicros, 0).line(LedgerRecord.Answer.UNAVAILABLE));
+        ledger.add(new Arrival(call, job, 0).line(WallClock.micros(), LedgerRecord.Answer.UNAVAILABLE));
         journal.whenDurable(() -> responder.respond(fault));
       }
       return;
     }
-    Arrival arrival = new Arrival(call, job, arrivedMicros, now.drawDelayMillis(clerk.random()));
+    Arrival arrival = new Arrival(call, job, now.drawDelayMillis(clerk.random()));
     PendingReply reply = new PendingReply(responder);
     Answer answer = decide(arrival, now, reply);
     boolean lost =
@@ -160,13 +159,15 @@ final class Desk implements HttpHandler {
     synchronized (ledger) {
       TakeOvers.Watch watch = takeOvers.of(call.source());
       long[] inDoubt = watch.inDoubtAt(call);
+      // The audit dates an acceptance by this time, so no wait for the lock may follow it.
+      long micros = WallClock.micros();
       Answer answer = receiver.transact(call, () -> arrival.job().outcome(now), reply);
       LedgerRecord.Answer kind = inLedgerTerms(answer);
       if (kind != LedgerRecord.Answer.STALE_VIEW && kind != LedgerRecord.Answer.UNAVAILABLE) {
-        watch.onAdmitted(call, inDoubt, arrival.micros());
+        watch.onAdmitted(call, inDoubt, micros);
       }
       if (call instanceof Call.Effect || kind == LedgerRecord.Answer.STALE_VIEW) {
-        ledger.add(arrival.line(kind));
+        ledger.add(arrival.line(micros, kind));
       }
       return answer;
     }
@@ -179,7 +180,8 @@ final class Desk implements HttpHandler {
               ? LedgerRecord.Answer.DONE
               : LedgerRecord.Answer.DECLINED;
       case Answer.StaleView _ -> LedgerRecord.Answer.STALE_VIEW;
-      case Refusal.WRONG_STORE, Refusal.UNAVAILABLE -> LedgerRecord.Answer.UNAVAILABLE;
+      case Refusal.LEASE_EXPIRED -> LedgerRecord.Answer.LEASE_EXPIRED;
+      case Refusal.WRONG_STORE, Refusal.RESTORED, Refusal.UNAVAILABLE -> LedgerRecord.Answer.UNAVAILABLE;
       default -> LedgerRecord.Answer.REPEAT;
     };
   }

@@ -29,7 +29,7 @@ import java.util.concurrent.TimeUnit;
 public final class RunningService implements AutoCloseable {
   /** Calls since this process started, and the replies that it now holds back. */
   public record Counters(
-      long accepted, long repeats, long staleViews, long turnedAway, int held, Doubt doubt) {}
+      long accepted, long repeats, long staleViews, long expiredLeases, long turnedAway, int held, Doubt doubt) {}
 
   /**
    * The effects that were taken and not closed when their group's view rose, by what they are now.
@@ -81,6 +81,7 @@ public final class RunningService implements AutoCloseable {
         ledger.count(Answer.DONE) + ledger.count(Answer.DECLINED),
         ledger.count(Answer.REPEAT),
         ledger.count(Answer.STALE_VIEW),
+        ledger.count(Answer.LEASE_EXPIRED),
         ledger.count(Answer.UNAVAILABLE),
         desk.heldReplies(),
         desk.doubt());

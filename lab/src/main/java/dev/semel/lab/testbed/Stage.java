@@ -5,7 +5,6 @@ import dev.semel.lab.record.Run;
 import dev.semel.lab.record.WallClock;
 import dev.semel.lab.report.Gauges;
 import dev.semel.lab.report.Reporter.Mark;
-import dev.semel.lab.services.Service;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -14,8 +13,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** What a {@link Trial.Script} acts on, and how it tells the report what it did. */
@@ -27,7 +24,6 @@ public final class Stage {
   private final PrintWriter out;
   private final List<Mark> marks = new CopyOnWriteArrayList<>();
   private final Map<String, Object> notes = Collections.synchronizedMap(new LinkedHashMap<>());
-  private final Set<Service> cutOff = ConcurrentHashMap.newKeySet();
 
   Stage(Testbed bed, Run run, Audit audit, Gauges gauges, PrintWriter out) {
     this.audit = audit;
@@ -75,20 +71,11 @@ public final class Stage {
     notes.put(name, value);
   }
 
-  /** Tells the audit that new primaries could not reach this service, and so could not fence it. */
-  public void wasCutOff(Service service) {
-    cutOff.add(service);
-  }
-
   List<Mark> marks() {
     return marks;
   }
 
   Map<String, Object> notes() {
     return notes;
-  }
-
-  boolean excuses(String ledger) {
-    return cutOff.stream().anyMatch(service -> ledger.startsWith(service.destination()));
   }
 }

@@ -68,7 +68,7 @@ public final class Trial {
       try (gauges) {
         Audit.Progress progress = Summary.progressTo(out);
         Thread.ofPlatform().name("script").daemon().start(playing);
-        Findings findings = audit.follow(run, progress, stage::excuses);
+        Findings findings = audit.follow(run, progress);
         playing.get();
         return new Reporter(stage.run(), findings).report(gauges, stage.marks(), stage.notes());
       } catch (ExecutionException e) {

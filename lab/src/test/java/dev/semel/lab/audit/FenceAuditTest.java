@@ -38,47 +38,80 @@ class FenceAuditTest {
   }
 
   @Test
-  void acceptAfterAClientSawAHigherViewIsStale() {
-    long order = run.placed(0);
-    run.done(order, CHARGE, RESERVE_STOCK);
-    finishWellAfterANewViewWasSeen(order);
+  void acceptJustAfterAClientSawAHigherViewIsStaleAtAServiceThatWasNeverFenced() {
+    long order = lackingItsLastCall();
+    run.clientSees(6);
+    run.done(order, CONFIRM);
 
     assertThat(run.violations()).containsOnlyKeys(STALE_VIEW_ACCEPT);
   }
 
   @Test
-  void serviceThatWasCutOffIsExcused() {
-    run.wasCutOff = "payment"::equals;
-    long order = run.placed(0);
-    run.done(order, CHARGE, RESERVE_STOCK);
-    finishWellAfterANewViewWasSeen(order);
+  void lateAcceptIsStaleAlthoughTheFenceFollows() {
+    long order = lackingItsLastCall();
+    run.clientSees(6);
+    run.done(order, CONFIRM);
+    run.ledgerNotes(Answer.FENCED, 6, 0);
 
-    assertThat(run.violations()).isEmpty();
+    assertThat(run.violations()).containsOnlyKeys(STALE_VIEW_ACCEPT);
   }
 
   @Test
-  void callAlreadyOnItsWayIsExcused() {
+  void lateRefusalOfACardIsAnAcceptToo() {
     long order = run.placed(0);
-    run.done(order, CHARGE, RESERVE_STOCK);
     run.clientSees(6);
+    run.call(order, CHARGE, Answer.DECLINED);
+
+    assertThat(run.violations()).containsKey(STALE_VIEW_ACCEPT);
+  }
+
+  @Test
+  void lateCallAmongEquallySlowOnesIsStale() {
+    long order = run.placed(0);
+    run.pass(500);
+    run.done(order, CHARGE, RESERVE_STOCK);
+    run.pass(600);
+    run.clientSees(6);
+    run.pass(200);
     run.done(order, BOOK_COURIER, OPEN_TICKET, CONFIRM);
 
-    assertThat(run.violations()).isEmpty();
-  }
-
-  @Test
-  void lateCallAmongEquallySlowOnesIsReportedApart() {
-    finishWellAfterANewViewWasSeen(orderWithSlowFirstCalls());
-    assertThat(run.audit().lateInCongestion()).isEqualTo(1);
-    assertThat(run.violations()).isEmpty();
-  }
-
-  @Test
-  void slowCallsToAnotherServiceExcuseNothing() {
-    run.ledgerOf = action -> action == CHARGE || action == RESERVE_STOCK ? "slow" : "prompt";
-    finishWellAfterANewViewWasSeen(orderWithSlowFirstCalls());
-
     assertThat(run.violations()).containsOnlyKeys(STALE_VIEW_ACCEPT);
+  }
+
+  @Test
+  void onlyTheErrorOfTheClocksIsAllowed() {
+    long order = lackingItsLastCall();
+    run.clientSees(6);
+    run.done(order, CONFIRM);
+
+    run.clockSlackMicros = 10_000;
+    assertThat(run.violations()).isEmpty();
+    assertThat(run.audit().clockSlackMicros()).isEqualTo(10_000);
+    run.clockSlackMicros = 9_999;
+    assertThat(run.violations()).containsOnlyKeys(STALE_VIEW_ACCEPT);
+  }
+
+  @Test
+  void higherViewOfAnotherGroupOrAtALaterTimeIsNoFault() {
+    long order = lackingItsLastCall();
+    run.clientSees(1, 6);
+    run.done(order, CONFIRM);
+    run.clientSees(6);
+
+    assertThat(run.violations()).isEmpty();
+  }
+
+  @Test
+  void callRejectedForItsLeaseIsCountedAndIsNoAction() {
+    long order = lackingItsLastCall();
+    run.clientSees(6);
+    run.call(order, CONFIRM, Answer.LEASE_EXPIRED);
+    assertThat(run.violations()).containsOnlyKeys(LOST);
+
+    run.view = 6;
+    run.done(order, CONFIRM);
+    assertThat(run.violations()).isEmpty();
+    assertThat(run.audit().leaseRejected()).isEqualTo(1);
   }
 
   @Test
@@ -105,17 +138,9 @@ class FenceAuditTest {
     assertThat(run.violations()).containsOnlyKeys(LOST);
   }
 
-  private long orderWithSlowFirstCalls() {
+  private long lackingItsLastCall() {
     long order = run.placed(0);
-    run.pass(500);
-    run.done(order, CHARGE, RESERVE_STOCK);
-    run.pass(600);
+    run.done(order, CHARGE, RESERVE_STOCK, BOOK_COURIER, OPEN_TICKET);
     return order;
-  }
-
-  private void finishWellAfterANewViewWasSeen(long order) {
-    run.clientSees(6);
-    run.pass(200);
-    run.done(order, BOOK_COURIER, OPEN_TICKET, CONFIRM);
   }
 }

@@ -16,7 +16,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Writes the records of a made-up run of one customer, 10 ms apart, and audits them. */
 final class Records {
@@ -33,7 +32,7 @@ final class Records {
   private int version;
   long view = 5;
   Function<Action, String> ledgerOf = _ -> "payment";
-  Predicate<String> wasCutOff = _ -> false;
+  long clockSlackMicros;
 
   long newOrder() {
     return OrderNumber.of(0, ++orders);
@@ -80,7 +79,11 @@ final class Records {
   }
 
   void clientSees(long newView) {
-    add(new ClientRecord.SawView(tick(), 0, newView));
+    clientSees(0, newView);
+  }
+
+  void clientSees(int group, long newView) {
+    add(new ClientRecord.SawView(tick(), group, newView));
   }
 
   void done(long order, Action... actions) {
@@ -128,6 +131,7 @@ final class Records {
 
   private Findings audit(List<Object> records) {
     Checks checks = new Checks(new Run(Run.Phase.DONE, 1, 10, 0, 60, 1, 1, false, 1, List.of()));
+    checks.setClockSlack(clockSlackMicros);
     for (Object record : records) {
       ByteBuffer bytes = ByteBuffer.allocate(64);
       if (record instanceof ClientRecord line) {
@@ -139,7 +143,7 @@ final class Records {
         checks.take(Map.of(), Map.of(ledgerOf.apply(line.action()), List.of(line)));
       }
     }
-    return checks.finish(wasCutOff);
+    return checks.finish();
   }
 
   private static Map<Violations.Kind, Long> count(Findings findings) {

@@ -112,6 +112,25 @@ class ServiceTest {
   }
 
   @Test
+  void callIsTakenOnlyWithinItsLease() throws Exception {
+    String now = String.valueOf(control("fence", 1, "").headers().get("semel-clock"));
+    int dot = now.indexOf('.');
+    String inAnHour = now.substring(0, dot + 1) + (Long.parseLong(now.substring(dot + 1)) + 3_600_000);
+
+    assertThat(charge(1, 1, "tok", Headers.of("semel-lease", now)).join().headers().get("semel-result"))
+        .isEqualTo("lease-expired");
+    assertThat(charge(1, 1, "tok", Headers.of("semel-lease", inAnHour)).join().status()).isEqualTo(200);
+    assertThat(charge(2, 1, "tok", Headers.of("semel-acknowledged", "9")).join().headers().get("semel-result"))
+        .isEqualTo("restored");
+    control("fence", 1, "");
+
+    assertThat(ledger())
+        .extracting(LedgerRecord::answer)
+        .containsExactly(Answer.FENCED, Answer.LEASE_EXPIRED, Answer.DONE, Answer.UNAVAILABLE);
+    assertThat(json(get("/v1/counters")).path("expiredLeases").intValue()).isEqualTo(1);
+  }
+
+  @Test
   void killedMidStreamItActsOnEveryCallExactlyOnce() throws Exception {
     int count = 0;
     int unanswered = 0;
@@ -184,10 +203,14 @@ class ServiceTest {
   }
 
   private CompletableFuture<HttpResponse> charge(long number, long view, String card) {
+    return charge(number, view, card, new Headers());
+  }
+
+  private CompletableFuture<HttpResponse> charge(long number, long view, String card, Headers headers) {
     String body =
         "{\"order\":\"%s\",\"customer\":\"zoë\",\"cents\":4250,\"address\":\"a\",\"card\":\"%s\"}"
             .formatted(HexFormat.of().toHexDigits(number), card);
-    return post("/charge", view, Headers.of("semel-effect", SOURCE + "-" + number), body);
+    return post("/charge", view, headers.add("semel-effect", SOURCE + "-" + number), body);
   }
 
   private HttpResponse control(String name, long view, String body) {

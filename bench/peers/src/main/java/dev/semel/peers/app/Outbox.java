@@ -2,6 +2,7 @@ package dev.semel.peers.app;
 
 import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
@@ -14,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Sends one group's committed effects to one destination, until each is answered. On one loop. */
+/**
+ * Sends one group's committed effects to one destination, until each is answered. On one loop. A
+ * peer never fails over, so its calls carry no lease, and it does not look for a restored service.
+ */
 final class Outbox {
   private static final long FIRST_RETRY_MILLIS = 40;
   private static final long LONGEST_RETRY_MILLIS = 5000;
@@ -43,8 +47,9 @@ final class Outbox {
   void fence(CompletableFuture<?> fenced) {
     sender.fence(
         channel,
+        null,
         result -> {
-          if (!(result instanceof Result.Fenced(String store, long _))) {
+          if (!(result instanceof Result.Fenced(String store, long _, var _))) {
             loop.schedule(() -> fence(fenced), FIRST_RETRY_MILLIS, TimeUnit.MILLISECONDS);
             return;
           }
@@ -74,9 +79,7 @@ final class Outbox {
   private void send(Intent intent, long retryMillis) {
     sender.send(
         channel,
-        intent.sequence,
-        intent.effect().path(),
-        intent.body(),
+        new EffectCall.Fenced(intent.sequence, intent.effect().path(), intent.body(), null, 0),
         result -> {
           if (result instanceof Result.Accepted accepted) {
             onAnswer.accept(new Work.Acknowledge(intent.id(), accepted.answer()));
@@ -101,6 +104,6 @@ final class Outbox {
     if (first <= highest) {
       closed.add(new Range(first, highest));
     }
-    sender.closed(channel, closed, _ -> {});
+    sender.closed(channel, closed, Long.MAX_VALUE, _ -> {});
   }
 }
