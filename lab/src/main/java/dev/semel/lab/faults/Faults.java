@@ -14,6 +14,9 @@ public final class Faults {
   /** The least time that a sync takes. A change applies to the syncs under way too. */
   public long syncMillis;
 
+  /** How long each read of a stored row takes, as if none were in the page cache. */
+  public long readMicros;
+
   /** The most free space that the disk has. At 0, writes fail. */
   public long freeBytes = Long.MAX_VALUE;
 

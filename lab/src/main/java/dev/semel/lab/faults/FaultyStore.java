@@ -35,7 +35,7 @@ record FaultyStore(StateStore real, Saboteur saboteur) implements StateStore {
 
   @Override
   public Rows rows(int group) {
-    return real.rows(group);
+    return new FaultyRows(real.rows(group), saboteur);
   }
 
   @Override

@@ -4,6 +4,7 @@ package dev.semel.lab.faults;
 public enum Toll {
   CHANGES_SEEN,
   SLOW_SYNCS,
+  SLOW_READS,
   FAILED_WRITES,
   DISCARDED_BYTES,
   DROPPED_FRAMES,
