@@ -36,5 +36,8 @@ slowest call that the late call's own service took in that second. The service w
 judged loosely while it drains: from outside, time in the outbox looks like time on the wire. A flat 50 ms
 would fail correct runs, because P4 puts no bound on a fence that is itself late.
 
+Leases have since put that bound in place, so both allowances and the excuse for a service that was cut off are gone.
+The audit compares the time of each decision with the time at which a client saw the view, whenever the call was sent.
+
 **Its first catch was the lab's own.** The stock service logged an item's price as the order's total,
 and 3,837 of 4,000 orders were reported as invented.
