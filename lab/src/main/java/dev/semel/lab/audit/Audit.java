@@ -85,8 +85,7 @@ public final class Audit implements AutoCloseable {
   }
 
   /** Checks the run to its end. */
-  public Findings follow(Run run, Progress progress)
-      throws IOException, InterruptedException {
+  public Findings follow(Run run, Progress progress) throws IOException, InterruptedException {
     Checks checks = new Checks(run);
     int shown = 0;
     long heardMicros = WallClock.micros();

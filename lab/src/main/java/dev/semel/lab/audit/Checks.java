@@ -133,7 +133,8 @@ final class Checks {
       case ClientRecord.Ended ended -> shard.onEnded(ended);
       case ClientRecord.SawView saw -> {
         synchronized (seenByClients) {
-          seenByClients.add(new Sighting(new ViewChange(saw.group(), saw.view(), saw.micros()), slackMicros));
+          seenByClients.add(
+              new Sighting(new ViewChange(saw.group(), saw.view(), saw.micros()), slackMicros));
         }
       }
     }

@@ -69,7 +69,10 @@ final class ColdDrain implements Scenario {
           "%,d of %,d left after %,d ms".formatted(left, waiting, Drill.millisSince(beganNanos)));
       drill.claims.atLeast("its rows came from the disk", reads(drill), 1, "reads");
       drill.claims.atMost(
-          "no handler reads a row again and again", reads(drill), READS_AN_ORDER * waiting, "reads");
+          "no handler reads a row again and again",
+          reads(drill),
+          READS_AN_ORDER * (waiting - left),
+          "reads");
     }
   }
 

@@ -40,7 +40,8 @@ final class UnfencedService implements Scenario {
     }
     // A frozen node wakes cut off too. Otherwise it would be handed the groups, and would fence.
     drill.nodes.link((from, to) -> from != old && to != old);
-    drill.awaitService("successors serve without the service", others);
+    Drill.until(
+        "successors serve without the service", () -> drill.probe.everyGroupTakesACommand(others));
     Counters before = drill.outside.counters(SERVICE);
     drill.hold(3);
 

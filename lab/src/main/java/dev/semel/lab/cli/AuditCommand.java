@@ -79,10 +79,7 @@ final class AuditCommand implements Callable<Integer> {
       Run run = audit.begin();
       List<Source> all = Stream.concat(loads.stream(), services.stream()).toList();
       try (Gauges gauges = new Gauges(run, operator, all)) {
-        Findings findings =
-            audit.follow(
-                run,
-                Summary.progressTo(out));
+        Findings findings = audit.follow(run, Summary.progressTo(out));
         report = new Reporter(run, findings).report(gauges, List.of(), Map.of());
       }
       audit.release();

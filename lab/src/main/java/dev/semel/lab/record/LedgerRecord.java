@@ -7,7 +7,8 @@ import java.util.HexFormat;
  * One line of a service's ledger: a request that it received, what it answered and what it did. A
  * group's records are all in one ledger of that service, in the order of the decisions.
  *
- * @param arrivedMicros when the service took the request up, just before deciding it, by {@link WallClock}
+ * @param arrivedMicros when the service took the request up, just before deciding it, by {@link
+ *     WallClock}
  * @param delayMillis how long after arriving the reply is due to leave
  * @param view the view that the request carried
  * @param order see {@link #orderNumber}; 0 where there is no order

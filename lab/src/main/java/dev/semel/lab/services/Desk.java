@@ -120,13 +120,13 @@ final class Desk implements HttpHandler {
     }
   }
 
-  private void onEffect(
-      Call.Effect call, Job job, Conditions now, Responder responder) {
+  private void onEffect(Call.Effect call, Job job, Conditions now, Responder responder) {
     Clerk clerk = clerk(responder.loop());
     HttpResponse fault = fault(call, now, clerk.random());
     if (fault != null) {
       synchronized (ledger) {
-        ledger.add(new Arrival(call, job, 0).line(WallClock.micros(), LedgerRecord.Answer.UNAVAILABLE));
+        ledger.add(
+            new Arrival(call, job, 0).line(WallClock.micros(), LedgerRecord.Answer.UNAVAILABLE));
         journal.whenDurable(() -> responder.respond(fault));
       }
       return;
@@ -181,7 +181,8 @@ final class Desk implements HttpHandler {
               : LedgerRecord.Answer.DECLINED;
       case Answer.StaleView _ -> LedgerRecord.Answer.STALE_VIEW;
       case Refusal.LEASE_EXPIRED -> LedgerRecord.Answer.LEASE_EXPIRED;
-      case Refusal.WRONG_STORE, Refusal.RESTORED, Refusal.UNAVAILABLE -> LedgerRecord.Answer.UNAVAILABLE;
+      case Refusal.WRONG_STORE, Refusal.RESTORED, Refusal.UNAVAILABLE ->
+          LedgerRecord.Answer.UNAVAILABLE;
       default -> LedgerRecord.Answer.REPEAT;
     };
   }

@@ -29,7 +29,13 @@ import java.util.concurrent.TimeUnit;
 public final class RunningService implements AutoCloseable {
   /** Calls since this process started, and the replies that it now holds back. */
   public record Counters(
-      long accepted, long repeats, long staleViews, long expiredLeases, long turnedAway, int held, Doubt doubt) {}
+      long accepted,
+      long repeats,
+      long staleViews,
+      long expiredLeases,
+      long turnedAway,
+      int held,
+      Doubt doubt) {}
 
   /**
    * The effects that were taken and not closed when their group's view rose, by what they are now.

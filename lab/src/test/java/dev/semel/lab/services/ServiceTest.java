@@ -115,12 +115,22 @@ class ServiceTest {
   void callIsTakenOnlyWithinItsLease() throws Exception {
     String now = String.valueOf(control("fence", 1, "").headers().get("semel-clock"));
     int dot = now.indexOf('.');
-    String inAnHour = now.substring(0, dot + 1) + (Long.parseLong(now.substring(dot + 1)) + 3_600_000);
+    String inAnHour =
+        now.substring(0, dot + 1) + (Long.parseLong(now.substring(dot + 1)) + 3_600_000);
 
-    assertThat(charge(1, 1, "tok", Headers.of("semel-lease", now)).join().headers().get("semel-result"))
+    assertThat(
+            charge(1, 1, "tok", Headers.of("semel-lease", now))
+                .join()
+                .headers()
+                .get("semel-result"))
         .isEqualTo("lease-expired");
-    assertThat(charge(1, 1, "tok", Headers.of("semel-lease", inAnHour)).join().status()).isEqualTo(200);
-    assertThat(charge(2, 1, "tok", Headers.of("semel-acknowledged", "9")).join().headers().get("semel-result"))
+    assertThat(charge(1, 1, "tok", Headers.of("semel-lease", inAnHour)).join().status())
+        .isEqualTo(200);
+    assertThat(
+            charge(2, 1, "tok", Headers.of("semel-acknowledged", "9"))
+                .join()
+                .headers()
+                .get("semel-result"))
         .isEqualTo("restored");
     control("fence", 1, "");
 
@@ -206,7 +216,8 @@ class ServiceTest {
     return charge(number, view, card, new Headers());
   }
 
-  private CompletableFuture<HttpResponse> charge(long number, long view, String card, Headers headers) {
+  private CompletableFuture<HttpResponse> charge(
+      long number, long view, String card, Headers headers) {
     String body =
         "{\"order\":\"%s\",\"customer\":\"zoë\",\"cents\":4250,\"address\":\"a\",\"card\":\"%s\"}"
             .formatted(HexFormat.of().toHexDigits(number), card);
