@@ -2,6 +2,14 @@
 groups:
   - name: semel
     rules:
+      # With no node to scrape, the other rules have no series and stay silent.
+      - alert: SemelClusterDown
+        expr: absent(up{job="semel"} == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No node can be scraped."
+
       - alert: SemelGroupsWithoutPrimary
         expr: max(semel_cluster_groups) - sum(semel_groups_led) > 0
         for: 30s
@@ -21,6 +29,13 @@ groups:
         annotations:
           summary: "An alarm has halted {{ $labels.destination }}. Run semel status."
 
+      - alert: SemelBreakerOpen
+        expr: max by (destination) (semel_destination_breaker_open) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "New effects for {{ $labels.destination }} wait, because a gateway seems to answer in its place. Run semel status."
+
       - alert: SemelEffectOpenTooLong
         expr: max by (destination) (semel_destination_oldest_open_effect_seconds) > 300
         for: 1m
@@ -34,6 +49,26 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refuses commands for want of memory or disk."
+
+      - alert: SemelEffectsRefused
+        expr: sum by (destination) (semel_destination_effects_refused) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.destination }} refused {{ $value }} effects that have no outcome handler. Run semel effects list --stuck."
+
+      - alert: SemelDestinationUndeclared
+        expr: sum by (destination) (semel_destination_effects_undeclared) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} effects wait for {{ $labels.destination }}, which was renamed, removed or given another kind."
+
+      - alert: SemelReceiverOutdated
+        expr: max by (destination) (semel_destination_outdated_receiver) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The receiver of {{ $labels.destination }} lacks leases and the check for a restored store. Run semel check-receiver."
 
       - alert: SemelGroupsShortOfMembers
         expr: sum(semel_groups_short_of_members) > 0

@@ -2,8 +2,11 @@
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <!-- A message may quote a user's text, which must not be able to start a line of its own. -->
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%msg){'\p{Cntrl}', ' '}%n</pattern>
+      <!--
+        A message or an exception may quote a user's text, which must not be able to start a line of its own or to
+        steer a terminal. Control characters become spaces, and every line of a stack trace is indented.
+      -->
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%msg){'[\p{Cc}\p{Zl}\p{Zp}\u202A-\u202E\u2066-\u2069]', ' '}%n%replace(%replace(%ex){'[\p{Cc}\p{Zl}\p{Zp}\u202A-\u202E\u2066-\u2069&amp;&amp;[^\t\n]]', ' '}){'(?m)^(?=.)', '  '}%nopex</pattern>
     </encoder>
   </appender>
 

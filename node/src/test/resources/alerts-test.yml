@@ -6,11 +6,16 @@ tests:
       - { series: 'semel_cluster_groups{instance="a"}', values: "4x20" }
       - { series: 'semel_groups_led{instance="a"}', values: "2x20" }
       - { series: 'semel_groups_led{instance="b"}', values: "2x5 stale" }
+      - { series: 'up{job="semel",instance="a"}', values: "1x20" }
       - { series: 'up{job="semel",instance="b"}', values: "1x5 0x15" }
       - { series: 'semel_groups_short_of_members{instance="a"}', values: "0x5 2x15" }
       - { series: 'semel_destination_effects_unknown{destination="sms"}', values: "0x5 1x15" }
       - { series: 'semel_destination_halted_groups{destination="sms"}', values: "0x5 1x15" }
       - { series: 'semel_destination_oldest_open_effect_seconds{destination="sms"}', values: "0+60x20" }
+      - { series: 'semel_destination_breaker_open{destination="sms"}', values: "0x5 1x15" }
+      - { series: 'semel_destination_effects_refused{destination="sms"}', values: "0x5 1x15" }
+      - { series: 'semel_destination_effects_undeclared{destination="sms"}', values: "0x5 1x15" }
+      - { series: 'semel_destination_outdated_receiver{destination="sms"}', values: "0x5 1x15" }
       - { series: 'semel_short_of_room{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_disk_slow{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_pending_outcomes{instance="a"}', values: "0x5 1x15" }
@@ -22,4 +27,12 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 10 }]
+        exp_samples: [{ labels: "{}", value: 14 }]
+  # Every node stops at once, which leaves no series of Semel's own.
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="semel",instance="a"}', values: "1x5 0x5" }
+    promql_expr_test:
+      - expr: count(ALERTS{severity="page",alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{ labels: "{}", value: 1 }]

@@ -15,7 +15,6 @@ import dev.semel.http.HttpResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.Locale;
 
 /** Writes the engine's replies as HTTP responses. */
 final class Documents {
@@ -104,9 +103,11 @@ final class Documents {
           .put("app", effect.app())
           .put("key", effect.key())
           .put("path", effect.path())
-          .put("state", effect.state().name().toLowerCase(Locale.ROOT).replace('_', '-'))
+          .put("state", effect.state().label())
           .put("ageSeconds", effect.ageSeconds())
           .put("attempts", effect.attempts())
+          .put("repeats", effect.repeats())
+          .put("mayHaveActed", effect.mayHaveActed())
           .put("detail", effect.detail());
     }
     return document;

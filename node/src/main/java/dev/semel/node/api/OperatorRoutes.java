@@ -2,11 +2,14 @@ package dev.semel.node.api;
 
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.report.EffectReport.State;
 import dev.semel.engine.request.Request;
 import dev.semel.http.Responder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * What operators ask of effects and destinations. Each request concerns one group and goes through
@@ -22,25 +25,38 @@ final class OperatorRoutes {
   }
 
   void addTo(Router router) {
-    String destination = "/v1/groups/{group}/destinations/{name}";
     router.add("GET", "/v1/groups/{group}/effects", Access.OPERATOR, this::list);
-    router.add("POST", destination + "/pause", Access.OPERATOR, setPaused(true));
-    router.add("POST", destination + "/resume", Access.OPERATOR, setPaused(false));
     router.add(
         "GET",
         "/v1/effects/{id}",
         Access.OPERATOR,
-        onEffect((id, request) -> new Request.ShowEffect(id)));
+        onEffect((id, _) -> new Request.ShowEffect(id)));
+    addEffectChange(router, "retry", OperatorRoutes::retry);
+    addEffectChange(router, "repeat", OperatorRoutes::repeat);
+    addEffectChange(router, "resolve", OperatorRoutes::resolve);
+    addEffectChange(router, "discard", OperatorRoutes::discard);
+    addDestinationChange(router, "pause", request -> setPaused(request, true));
+    addDestinationChange(router, "resume", request -> setPaused(request, false));
+    addDestinationChange(router, "clear-alarm", OperatorRoutes::clearAlarm);
+  }
+
+  private void addEffectChange(
+      Router router, String verb, BiFunction<EffectId, RouteRequest, Request> change) {
+    router.add("POST", "/v1/effects/{id}/" + verb, Access.OPERATOR, onEffect(change));
+  }
+
+  private void addDestinationChange(
+      Router router, String verb, Function<RouteRequest, Request> change) {
     router.add(
         "POST",
-        "/v1/effects/{id}/retry",
+        "/v1/groups/{group}/destinations/{name}/" + verb,
         Access.OPERATOR,
-        onEffect((id, request) -> new Request.RetryEffect(id)));
-    router.add(
-        "POST",
-        "/v1/effects/{id}/resolve",
-        Access.OPERATOR,
-        onEffect((id, request) -> new Request.ResolveEffect(id, answer(request), null, 0)));
+        (request, responder) ->
+            gateway.ask(
+                gateway.group(request.variable(0)),
+                change.apply(request),
+                request.http(),
+                responder));
   }
 
   private void list(RouteRequest request, Responder responder) {
@@ -60,15 +76,6 @@ final class OperatorRoutes {
     gateway.ask(gateway.group(request.variable(0)), list, request.http(), responder);
   }
 
-  private Router.Handler setPaused(boolean paused) {
-    return (request, responder) ->
-        gateway.ask(
-            gateway.group(request.variable(0)),
-            new Request.SetPaused(request.variable(1), paused),
-            request.http(),
-            responder);
-  }
-
   private Router.Handler onEffect(BiFunction<EffectId, RouteRequest, Request> operation) {
     return (request, responder) -> {
       EffectId id = effectId(request.variable(0));
@@ -79,17 +86,19 @@ final class OperatorRoutes {
     };
   }
 
-  private static EffectId effectId(String text) {
-    try {
-      return EffectId.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw Problem.MALFORMED.raise(String.valueOf(e.getMessage()));
-    }
+  private static Request retry(EffectId id, RouteRequest request) {
+    refuseParameters(request);
+    return new Request.RetryEffect(id);
+  }
+
+  private static Request repeat(EffectId id, RouteRequest request) {
+    return new Request.RepeatEffect(id, repeats(request.parametersAmong(List.of("repeats"))));
   }
 
   /** The request's body stands for the body of the service's answer. */
-  private static Answer answer(RouteRequest request) {
-    Map<String, String> parameters = request.parametersAmong(List.of("outcome", "status"));
+  private static Request resolve(EffectId id, RouteRequest request) {
+    Map<String, String> parameters =
+        request.parametersAmong(List.of("outcome", "status", "expect", "repeats"));
     boolean succeeded =
         switch (parameters.getOrDefault("outcome", "")) {
           case "succeeded" -> true;
@@ -97,6 +106,66 @@ final class OperatorRoutes {
           default -> throw Problem.MALFORMED.raise("give outcome=succeeded or outcome=refused");
         };
     String status = parameters.getOrDefault("status", succeeded ? "200" : "400");
-    return new Answer(succeeded, RouteRequest.number("status", status, 200, 599), request.body());
+    if (request.body().length > Answer.MAX_BODY_BYTES) {
+      throw Problem.TOO_LARGE.raise(
+          "an outcome's body may have at most " + Answer.MAX_BODY_BYTES + " bytes");
+    }
+    Answer answer =
+        new Answer(succeeded, RouteRequest.number("status", status, 200, 599), request.body());
+    String expected = parameters.get("expect");
+    return new Request.ResolveEffect(
+        id, answer, expected == null ? null : state(expected), repeats(parameters));
+  }
+
+  private static Request discard(EffectId id, RouteRequest request) {
+    String expected = request.parametersAmong(List.of("expect")).get("expect");
+    if (expected == null) {
+      throw Problem.MALFORMED.raise("give expect=outcome-pending or expect=refused");
+    }
+    return new Request.DiscardEffect(id, state(expected));
+  }
+
+  private static Request setPaused(RouteRequest request, boolean paused) {
+    refuseParameters(request);
+    return new Request.SetPaused(request.variable(1), paused);
+  }
+
+  private static Request clearAlarm(RouteRequest request) {
+    String alarm = request.parametersAmong(List.of("alarm")).getOrDefault("alarm", "");
+    if (alarm.isBlank()) {
+      throw Problem.MALFORMED.raise("give alarm=TEXT, the alarm that you saw or its beginning");
+    }
+    return new Request.ClearAlarm(request.variable(1), alarm);
+  }
+
+  /** A caller who adds a condition must not be left to think that it was checked. */
+  private static void refuseParameters(RouteRequest request) {
+    if (!request.parameters().isEmpty()) {
+      throw Problem.MALFORMED.raise("this path takes no parameters");
+    }
+  }
+
+  private static int repeats(Map<String, String> parameters) {
+    return RouteRequest.number(
+        "repeats", parameters.getOrDefault("repeats", "0"), 0, Integer.MAX_VALUE);
+  }
+
+  private static State state(String label) {
+    List<State> states = Arrays.stream(State.values()).filter(it -> it != State.CLOSED).toList();
+    return states.stream()
+        .filter(state -> state.label().equals(label))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                Problem.MALFORMED.raise(
+                    "expect must be one of " + states.stream().map(State::label).toList()));
+  }
+
+  private static EffectId effectId(String text) {
+    try {
+      return EffectId.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw Problem.MALFORMED.raise(String.valueOf(e.getMessage()));
+    }
   }
 }

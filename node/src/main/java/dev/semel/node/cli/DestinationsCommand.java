@@ -1,13 +1,19 @@
 package dev.semel.node.cli;
 
+import static dev.semel.node.cli.Primaries.escape;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.node.admin.Survey;
 import dev.semel.node.terminal.Output;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,47 +22,89 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "destinations",
     description = {
-      "Stops and restarts the calls to an outside service. Each group records the change in its"
+      "Stops and restarts the calls to an outside service. Each group records a change in its"
           + " log, so it outlasts fail-overs and restarts.",
-      "Exits with 0 if every group has, 1 if some have not (running it again is safe), and 2 if"
-          + " there is no such destination."
+      "Exits with 0 if every group has, 1 if some have not, and 2 if there is no such destination"
+          + " or the request does not fit its state."
     },
-    subcommands = {DestinationsCommand.Pause.class, DestinationsCommand.Resume.class})
+    subcommands = {
+      DestinationsCommand.Pause.class,
+      DestinationsCommand.Resume.class,
+      DestinationsCommand.ClearAlarm.class,
+      DestinationsCommand.DiscardRefusals.class
+    })
 final class DestinationsCommand {
-  /** Sets a destination's switch in every chosen group. */
-  abstract static class Switch implements Callable<Integer> {
+  /** A change to one destination in every chosen group. */
+  abstract static class Change implements Callable<Integer> {
     @Mixin private ConfigOption config;
-    @Mixin private Output output;
+    @Mixin Output output;
 
     @Parameters(paramLabel = "NAME", description = "The destination, as the cluster file names it.")
-    private String name;
+    String name;
 
     @Option(
         names = "--group",
         paramLabel = "N",
         showDefaultValue = Visibility.NEVER,
         description = "Only in this group. Repeatable.")
-    private List<Integer> groups = new ArrayList<>();
+    private List<Integer> chosen = new ArrayList<>();
 
-    private record Result(
-        String destination, boolean paused, Set<Integer> groups, Map<Integer, String> failures) {}
+    /** Returns the exit code. */
+    abstract int change(Primaries primaries, List<Integer> groups) throws IOException;
 
-    final int set(boolean paused) throws IOException {
-      String path = "/destinations/" + Primaries.escape(name) + (paused ? "/pause" : "/resume");
+    @Override
+    public final Integer call() throws IOException {
       try (Primaries primaries = new Primaries(config.read())) {
-        Primaries.Round round = primaries.askEach(groups, "POST", path);
-        int done = round.answers().size();
-        output.result(
-            new Result(name, paused, round.answers().keySet(), round.failures()),
-            "%s %s in %d of %d groups.%s"
-                .formatted(
-                    paused ? "Paused" : "Resumed",
-                    name,
-                    done,
-                    done + round.failures().size(),
-                    round.complaint()));
-        return round.exitCode();
+        return change(primaries, primaries.groups(chosen));
       }
+    }
+
+    final String path(int group, String verb) {
+      return "/v1/groups/" + group + "/destinations/" + escape(name) + "/" + verb;
+    }
+
+    final Map<Integer, String> alarms(Survey survey, List<Integer> groups) {
+      Map<Integer, String> alarms = DestinationText.alarms(survey, name);
+      alarms.keySet().retainAll(groups);
+      return alarms;
+    }
+
+    static String standing(Map<Integer, String> alarms) {
+      if (alarms.isEmpty()) {
+        return "";
+      }
+      return "\nAn alarm still stops its calls. It is\n  "
+          + String.join("\n  ", DestinationText.describeAlarms(alarms))
+          + "\nOnce you have dealt with the cause, run `semel destinations clear-alarm` with the"
+          + " alarm's first words.";
+    }
+  }
+
+  /** Sets a destination's switch. */
+  abstract static class Switch extends Change {
+    private record Result(
+        String destination,
+        boolean paused,
+        Set<Integer> groups,
+        Map<Integer, String> failures,
+        Map<Integer, String> alarms) {}
+
+    final int set(Primaries primaries, List<Integer> groups, boolean paused) throws IOException {
+      Primaries.Round<Integer> round =
+          primaries.askEach(groups, "POST", group -> path(group, paused ? "pause" : "resume"));
+      round.throwIfAllRefused();
+      Map<Integer, String> alarms = alarms(primaries.surveyAgain(), groups);
+      output.result(
+          new Result(name, paused, round.answers().keySet(), round.failures(), alarms),
+          "%s %s in %d of %d groups.%s%s"
+              .formatted(
+                  paused ? "Paused" : "Resumed",
+                  name,
+                  round.answers().size(),
+                  groups.size(),
+                  round.complaint("in groups"),
+                  standing(alarms)));
+      return round.exitCode();
     }
   }
 
@@ -67,16 +115,140 @@ final class DestinationsCommand {
               + " backlog quota is full.")
   static final class Pause extends Switch {
     @Override
-    public Integer call() throws IOException {
-      return set(true);
+    int change(Primaries primaries, List<Integer> groups) throws IOException {
+      return set(primaries, groups, true);
     }
   }
 
-  @Command(name = "resume", description = "Calls it again, and clears an alarm that halted it.")
+  @Command(name = "resume", description = "Ends a pause. An alarm stays, and is shown.")
   static final class Resume extends Switch {
     @Override
-    public Integer call() throws IOException {
-      return set(false);
+    int change(Primaries primaries, List<Integer> groups) throws IOException {
+      return set(primaries, groups, false);
+    }
+  }
+
+  @Command(
+      name = "clear-alarm",
+      description = {
+        "Accepts a halted destination's receiver as it is now, and calls it again.",
+        "If its store has lost effects, closed ones STAY LOST and open ones may HAPPEN TWICE."
+      })
+  static final class ClearAlarm extends Change {
+    @Option(
+        names = "--alarm",
+        required = true,
+        paramLabel = "TEXT",
+        description = "The alarm that `semel status` showed, or its beginning. Other alarms stay.")
+    private String seen;
+
+    private record Result(
+        String destination,
+        Map<Integer, String> cleared,
+        Map<Integer, String> failures,
+        Map<Integer, String> alarms) {}
+
+    @Override
+    int change(Primaries primaries, List<Integer> groups) {
+      if (seen.isBlank()) {
+        throw new IllegalArgumentException("--alarm must have the first words of the alarm");
+      }
+      Survey survey = primaries.survey();
+      if (survey.serving() && !DestinationText.isKnown(survey, name)) {
+        throw new IllegalArgumentException("no destination is named " + name);
+      }
+      Map<Integer, String> alarms = alarms(survey, groups);
+      Map<Integer, String> matching = new TreeMap<>(alarms);
+      matching.values().removeIf(alarm -> !alarm.startsWith(seen));
+      alarms.keySet().removeAll(matching.keySet());
+      // Each group is sent its alarm's whole text, so the report names exactly what was cleared.
+      Primaries.Round<Integer> round =
+          primaries.askEach(
+              matching.keySet(),
+              "POST",
+              group ->
+                  path(group, "clear-alarm?alarm=") + escape(matching.getOrDefault(group, "")));
+      for (Survey.Group group : survey.groups()) {
+        if (group.primary() == null && groups.contains(group.group())) {
+          round.failures().put(group.group(), "it has no primary to say whether it has an alarm");
+        }
+      }
+      matching.keySet().retainAll(round.answers().keySet());
+      output.result(
+          new Result(name, matching, round.failures(), alarms),
+          (matching.isEmpty()
+                  ? "Cleared no alarm of " + name + "."
+                  : "Cleared the alarm of " + name + " in groups " + matching.keySet() + ".")
+              + round.complaint("in groups")
+              + standing(alarms));
+      return round.failures().isEmpty() && !alarms.isEmpty() ? ExitCode.USAGE : round.exitCode();
+    }
+  }
+
+  @Command(
+      name = "discard-refusals",
+      description =
+          "Lists and then forgets its refused effects that have no outcome handler. It touches no"
+              + " open effect and no pending outcome.")
+  static final class DiscardRefusals extends Change {
+    private static final int PAGE = 1000;
+
+    private record Result(
+        String destination,
+        List<JsonNode> discarded,
+        Map<Integer, String> failures,
+        Map<String, String> failedEffects) {}
+
+    @Override
+    int change(Primaries primaries, List<Integer> groups) {
+      Result result = new Result(name, new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
+      String query = "/effects?stuck=true&limit=" + PAGE + "&destination=" + escape(name);
+      Map<Integer, String> cursors = new TreeMap<>();
+      groups.forEach(group -> cursors.put(group, ""));
+      while (!cursors.isEmpty()) {
+        Primaries.Round<Integer> pages =
+            primaries.askEach(
+                cursors.keySet(),
+                "GET",
+                group -> "/v1/groups/" + group + query + cursors.get(group));
+        if (result.discarded.isEmpty()) {
+          pages.throwIfAllRefused();
+        }
+        result.failures.putAll(pages.withoutAbsent().failures());
+        cursors.clear();
+        for (var page : pages.answers().entrySet()) {
+          JsonNode effects = page.getValue().path("effects");
+          discardAmong(primaries, effects, result);
+          if (effects.size() == PAGE) {
+            cursors.put(page.getKey(), "&after=" + effects.path(PAGE - 1).path("id").asText());
+          }
+        }
+      }
+      String text =
+          "%s\nDiscarded %d refusals of %s.%s%s"
+              .formatted(
+                  EffectText.table(result.discarded),
+                  result.discarded.size(),
+                  name,
+                  Primaries.complaint("in groups", result.failures),
+                  Primaries.complaint("for effects", result.failedEffects));
+      output.result(result, text.strip());
+      return result.failures.isEmpty() && result.failedEffects.isEmpty() ? 0 : 1;
+    }
+
+    private static void discardAmong(Primaries primaries, JsonNode effects, Result result) {
+      List<JsonNode> refusals =
+          effects.valueStream().filter(it -> it.path("state").asText().equals("refused")).toList();
+      Primaries.Round<String> round =
+          primaries.askEach(
+              refusals.stream().map(it -> it.path("id").asText()).toList(),
+              "POST",
+              id -> "/v1/effects/" + id + "/discard?expect=refused");
+      // A newer refusal may have pushed one out since it was listed.
+      result.failedEffects.putAll(round.withoutAbsent().failures());
+      refusals.stream()
+          .filter(it -> round.answers().containsKey(it.path("id").asText()))
+          .forEach(result.discarded::add);
     }
   }
 }

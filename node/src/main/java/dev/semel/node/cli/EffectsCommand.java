@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.engine.port.EffectId;
-import dev.semel.node.terminal.Columns;
 import dev.semel.node.terminal.Output;
 import dev.semel.node.terminal.TextOrFile;
 import java.io.IOException;
@@ -31,28 +30,15 @@ import picocli.CommandLine.Parameters;
       EffectsCommand.Listing.class,
       EffectsCommand.Show.class,
       EffectsCommand.Retry.class,
-      EffectsCommand.Resolve.class
+      EffectsCommand.Repeat.class,
+      EffectsCommand.Resolve.class,
+      EffectsCommand.Discard.class
     })
 final class EffectsCommand {
-  private static String table(List<JsonNode> effects) {
-    Columns table =
-        new Columns("ID", "DESTINATION", "PATH", "APP", "KEY", "STATE", "AGE", "ATTEMPTS", "");
-    for (JsonNode effect : effects) {
-      table.add(
-          effect.path("id").asText(),
-          effect.path("destination").asText(),
-          effect.path("path").asText(),
-          effect.path("app").asText(),
-          effect.path("key").asText(),
-          effect.path("state").asText(),
-          effect.path("ageSeconds").asLong() + " s",
-          effect.path("attempts").asLong(),
-          effect.path("detail").asText());
-    }
-    return table.toString().strip();
-  }
+  private static final String REPEATS =
+      "How often it had been repeated when you looked it up. If that has changed, nothing is done.";
 
-  @Command(name = "list", description = "Lists open effects and pending outcomes.")
+  @Command(name = "list", description = "Lists open effects, pending outcomes and kept refusals.")
   static final class Listing implements Callable<Integer> {
     @Mixin private ConfigOption config;
     @Mixin private Output output;
@@ -62,7 +48,8 @@ final class EffectsCommand {
 
     @Option(
         names = "--stuck",
-        description = "Only those that are unknown, have failed, or have a pending outcome.")
+        description =
+            "Only those that are unknown, have failed, were refused or have a pending outcome.")
     private boolean stuck;
 
     @Option(names = "--group", paramLabel = "N", description = "Only this group's.")
@@ -92,7 +79,11 @@ final class EffectsCommand {
         groups = List.of(EffectId.parse(after).group());
       }
       try (Primaries primaries = new Primaries(config.read())) {
-        Primaries.Round round = primaries.askEach(groups, "GET", query);
+        String suffix = query;
+        Primaries.Round<Integer> asked =
+            primaries.askEach(primaries.groups(groups), "GET", it -> "/v1/groups/" + it + suffix);
+        asked.throwIfAllRefused();
+        Primaries.Round<Integer> round = asked.withoutAbsent();
         var found =
             round.answers().values().stream().flatMap(it -> it.path("effects").valueStream());
         // One group's list keeps its order, so that its last ID can start the next page.
@@ -101,7 +92,7 @@ final class EffectsCommand {
         }
         List<JsonNode> effects = found.limit(limit).toList();
         Result result = new Result(effects, effects.size() == limit, round.failures());
-        output.result(result, text(result) + round.complaint());
+        output.result(result, text(result) + round.complaint("in groups"));
         return round.exitCode();
       }
     }
@@ -110,7 +101,7 @@ final class EffectsCommand {
       if (result.effects.isEmpty()) {
         return "No such effects were found.";
       }
-      return table(result.effects)
+      return EffectText.table(result.effects)
           + (result.more ? "\nThere may be more: raise --limit, or use --group and --after." : "");
     }
   }
@@ -125,45 +116,135 @@ final class EffectsCommand {
 
     abstract JsonNode ask(Primaries primaries, String path) throws IOException;
 
+    /** The text for an effect that the request has been applied to. */
+    abstract String text(JsonNode effect);
+
     @Override
     public final Integer call() throws IOException {
       String path = "/v1/effects/" + EffectId.parse(id.strip());
       try (Primaries primaries = new Primaries(config.read())) {
-        JsonNode effect = ask(primaries, path).path("effects").path(0);
-        output.result(effect, table(List.of(effect)));
-        return 0;
+        try {
+          JsonNode effect = ask(primaries, path).path("effects").path(0);
+          output.result(effect, text(effect));
+          return 0;
+        } catch (Primaries.Refused refusal) {
+          throw refusal.isConflict() ? explained(refusal, primaries, path) : refusal;
+        }
+      }
+    }
+
+    /** Adds how the effect stands now, and the commands that would fit. */
+    private static IllegalArgumentException explained(
+        Primaries.Refused conflict, Primaries primaries, String path) {
+      try {
+        JsonNode effect = primaries.ask("GET", path, new byte[0]).path("effects").path(0);
+        return new IllegalArgumentException(
+            "%s\nNothing was changed.\n\n%s%s"
+                .formatted(
+                    conflict.getMessage(),
+                    EffectText.describe(effect),
+                    EffectText.nextCommands(effect)),
+            conflict);
+      } catch (IOException | Primaries.Refused _) {
+        return conflict;
       }
     }
   }
 
-  @Command(name = "show", description = "Shows one open effect: why it waits, and its last error.")
+  @Command(
+      name = "show",
+      description =
+          "Shows one effect: why it waits, whether it may have acted, and what you can do.")
   static final class Show extends OneEffect {
     @Override
     JsonNode ask(Primaries primaries, String path) throws IOException {
       return primaries.ask("GET", path, new byte[0]);
     }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect) + EffectText.nextCommands(effect);
+    }
   }
 
   @Command(
       name = "retry",
-      description = {
-        "Ends an effect's back-off, or runs its pending outcome handler again.",
-        "An unknown effect is sent again, and so HAPPENS TWICE if the service did take it."
-            + " Check with the service first."
-      })
+      description =
+          "Ends an effect's back-off, or runs its pending outcome handler again. It never sends an"
+              + " unknown effect, so it cannot make an action happen twice.")
   static final class Retry extends OneEffect {
     @Override
     JsonNode ask(Primaries primaries, String path) throws IOException {
       return primaries.ask("POST", path + "/retry", new byte[0]);
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect);
+    }
+  }
+
+  @Command(
+      name = "repeat",
+      description =
+          "Sends an unknown effect again. It HAPPENS TWICE if the service did take it, so check"
+              + " with the service first.")
+  static final class Repeat extends OneEffect {
+    @Option(names = "--repeats", paramLabel = "N", description = REPEATS)
+    private int repeats;
+
+    @Override
+    JsonNode ask(Primaries primaries, String path) throws IOException {
+      return primaries.ask("POST", path + "/repeat?repeats=" + repeats, new byte[0]);
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect) + " It will be sent again.";
+    }
+  }
+
+  @Command(
+      name = "discard",
+      description =
+          "Drops a pending outcome without running its handler, so that the application never"
+              + " hears of it, or forgets a kept refusal. This cannot be undone.")
+  static final class Discard extends OneEffect {
+    @Option(
+        names = "--expect",
+        required = true,
+        paramLabel = "STATE",
+        description = "Its state as you saw it: outcome-pending or refused.")
+    private String expected;
+
+    @Override
+    JsonNode ask(Primaries primaries, String path) throws IOException {
+      return primaries.ask("POST", path + "/discard?expect=" + escape(expected), new byte[0]);
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect) + " It is discarded, and its application is not told.";
     }
   }
 
   @Command(
       name = "resolve",
       description =
-          "Closes an unknown effect as if its service had answered, and runs its outcome handler."
+          "Closes an open effect as if its service had answered, and runs its outcome handler."
               + " This cannot be undone.")
   static final class Resolve extends OneEffect {
+    @Option(
+        names = "--expect",
+        paramLabel = "STATE",
+        description =
+            "Its state as you saw it. Not needed if it is unknown, or to give up one whose every"
+                + " attempt was turned away.")
+    private @Nullable String expected;
+
+    @Option(names = "--repeats", paramLabel = "N", description = REPEATS)
+    private int repeats;
+
     @ArgGroup(multiplicity = "1")
     private Verdict verdict = new Verdict();
 
@@ -192,9 +273,26 @@ final class EffectsCommand {
     JsonNode ask(Primaries primaries, String path) throws IOException {
       String query =
           "?outcome="
-              + (verdict.succeeded && !verdict.refused ? "succeeded" : "refused")
+              + outcome()
+              + "&repeats="
+              + repeats
+              + (expected == null ? "" : "&expect=" + escape(expected))
               + (status == null ? "" : "&status=" + status);
       return primaries.ask("POST", path + "/resolve" + query, body.getBytes(UTF_8));
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      boolean risky = outcome().equals("refused") && EffectText.mayHaveActed(effect);
+      return "%s It is resolved as %s%s."
+          .formatted(
+              EffectText.describe(effect),
+              outcome(),
+              risky ? " all the same, so make sure of that in the service's records" : "");
+    }
+
+    private String outcome() {
+      return verdict.succeeded && !verdict.refused ? "succeeded" : "refused";
     }
   }
 }

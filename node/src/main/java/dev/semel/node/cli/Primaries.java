@@ -19,31 +19,78 @@ import dev.semel.node.cluster.Json;
 import dev.semel.node.cluster.NodeEntry;
 import dev.semel.node.config.ClusterFile;
 import dev.semel.node.security.Credentials;
+import dev.semel.node.terminal.Columns;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Puts an operator's requests to groups' primaries, by way of one node that forwards them. */
 final class Primaries implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 30_000;
   private static final String MAYBE = "; it may have been applied all the same";
+  private static final Set<Integer> REFUSALS = Set.of(400, 404, 409, 413);
 
-  /** By group, the documents of those that answered and the reasons of those that did not. */
-  record Round(Map<Integer, JsonNode> answers, Map<Integer, String> failures) {
-    /** A line about the failures, or nothing. */
-    String complaint() {
-      return failures.entrySet().stream()
-          .findFirst()
-          .map(first -> "\nFailed in groups %s: %s".formatted(failures.keySet(), first.getValue()))
-          .orElse("");
+  /** The cluster's word that a request is wrong, and changed nothing. */
+  static final class Refused extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+
+    Refused(int status, String detail) {
+      super(detail);
+      this.status = status;
+    }
+
+    boolean isConflict() {
+      return status == 409;
+    }
+  }
+
+  /**
+   * What became of one request for each of several groups or effects.
+   *
+   * @param failures the reason of each that was not answered, the refused ones included
+   */
+  record Round<K extends Comparable<K>>(
+      Map<K, JsonNode> answers, Map<K, String> failures, Map<K, Refused> refusals) {
+    /** A request is wrong as a whole only if none of its parts was, or may have been, served. */
+    void throwIfAllRefused() {
+      if (answers.isEmpty() && !refusals.isEmpty() && refusals.size() == failures.size()) {
+        throw refusals.values().iterator().next();
+      }
+    }
+
+    /**
+     * This round with no failure for what was not found. A destination that is no longer declared
+     * is known only to the groups that still have effects for it.
+     */
+    Round<K> withoutAbsent() {
+      Round<K> round = new Round<>(answers, new TreeMap<>(failures), new TreeMap<>(refusals));
+      refusals.forEach(
+          (key, refusal) -> {
+            if (refusal.status == 404) {
+              round.failures.remove(key);
+              round.refusals.remove(key);
+            }
+          });
+      return round;
+    }
+
+    String complaint(String where) {
+      return Primaries.complaint(where, failures);
     }
 
     int exitCode() {
@@ -51,16 +98,15 @@ final class Primaries implements AutoCloseable {
     }
   }
 
-  private final int groups;
+  private final ClusterFile file;
+  private final Survey survey;
   private final Headers headers = new Headers();
   private final EventLoopGroup loops;
   private final HttpClient node;
 
   Primaries(ClusterFile file) throws IOException {
-    Survey survey;
-    try (Operator operator = new Operator(file)) {
-      survey = operator.survey();
-    }
+    this.file = file;
+    this.survey = survey(file);
     NodeEntry entry =
         survey.map().nodes().stream()
             .filter(it -> serves(survey, it))
@@ -72,7 +118,6 @@ final class Primaries implements AutoCloseable {
       options.tls(credentials.clientTls());
       headers.add("authorization", "Bearer " + credentials.operatorToken());
     }
-    groups = survey.map().groups();
     loops = Transport.loops("operator", 1);
     node = new HttpClient(loops.next(), NodeCalls.origin(entry, credentials), options);
   }
@@ -81,33 +126,64 @@ final class Primaries implements AutoCloseable {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
+  /** A line for each different reason, since only some failures may have been applied. */
+  static <K> String complaint(String where, Map<K, String> failures) {
+    Map<String, List<K>> byReason = new TreeMap<>();
+    failures.forEach((key, why) -> byReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(key));
+    return byReason.entrySet().stream()
+        .map(each -> "\nFailed %s %s: %s".formatted(where, each.getValue(), each.getKey()))
+        .collect(Collectors.joining());
+  }
+
+  /** The cluster as it was when this was made. */
+  Survey survey() {
+    return survey;
+  }
+
+  /** A fresh survey, or else the first: its failure must not hide what a change has done. */
+  Survey surveyAgain() {
+    try {
+      return survey(file);
+    } catch (IOException e) {
+      return survey;
+    }
+  }
+
+  /** The chosen groups, each once, or all if none is chosen. */
+  List<Integer> groups(List<Integer> chosen) {
+    int count = survey.map().groups();
+    if (chosen.stream().anyMatch(group -> group < 0 || group >= count)) {
+      throw new IllegalArgumentException("the group must be a number from 0 to " + (count - 1));
+    }
+    return chosen.isEmpty()
+        ? IntStream.range(0, count).boxed().toList()
+        : chosen.stream().distinct().toList();
+  }
+
   /**
    * Sends one request, once.
    *
-   * @throws IllegalArgumentException if the cluster says that the request is wrong
+   * @throws Refused if the cluster says that the request is wrong
    */
   JsonNode ask(String method, String target, byte[] body) throws IOException {
     return read(send(method, target, body), !method.equals("GET"));
   }
 
-  /** Asks the chosen groups, or all if none is chosen, for {@code /v1/groups/N} and a suffix. */
-  Round askEach(List<Integer> chosen, String method, String suffix) {
-    Map<Integer, CompletableFuture<HttpResponse>> sent = new TreeMap<>();
-    for (int group : chosen.isEmpty() ? IntStream.range(0, groups).boxed().toList() : chosen) {
-      sent.put(group, send(method, "/v1/groups/" + group + suffix, new byte[0]));
-    }
-    Round round = new Round(new TreeMap<>(), new TreeMap<>());
-    IllegalArgumentException wrong = null;
+  /** Sends one request for each key, all at once and each only once. */
+  <K extends Comparable<K>> Round<K> askEach(
+      Collection<K> keys, String method, Function<K, String> target) {
+    Map<K, CompletableFuture<HttpResponse>> sent = new TreeMap<>();
+    keys.forEach(key -> sent.put(key, send(method, target.apply(key), new byte[0])));
+    Round<K> round = new Round<K>(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     for (var each : sent.entrySet()) {
       try {
         round.answers.put(each.getKey(), read(each.getValue(), !method.equals("GET")));
-      } catch (IOException | IllegalArgumentException e) {
+      } catch (IOException e) {
         round.failures.put(each.getKey(), NodeCalls.reason(e));
-        wrong = e instanceof IllegalArgumentException refusal ? refusal : wrong;
+      } catch (Refused e) {
+        round.failures.put(each.getKey(), NodeCalls.reason(e));
+        round.refusals.put(each.getKey(), e);
       }
-    }
-    if (wrong != null && round.answers.isEmpty()) {
-      throw wrong;
     }
     return round;
   }
@@ -130,16 +206,29 @@ final class Primaries implements AutoCloseable {
       boolean maybe = changes && e.getCause() instanceof HttpFailure cause && cause.maybeSent();
       throw new IOException(NodeCalls.reason(e) + (maybe ? MAYBE : ""), e);
     }
-    JsonNode document = Json.read(response.body(), JsonNode.class);
-    String detail = document.path("detail").asText();
-    return switch (response.status()) {
-      case 200 -> document;
-      case 400, 404, 409, 413 -> throw new IllegalArgumentException(detail);
-      default -> {
-        boolean maybe = Wire.MAYBE.equals(response.headers().get(Wire.APPLIED));
-        throw new IOException(detail + (maybe ? MAYBE : ""));
-      }
-    };
+    // Only a node's own word shows that a change was not applied; a proxy's error page does not.
+    boolean maybe = changes && !Wire.NO.equals(response.headers().get(Wire.APPLIED));
+    JsonNode document;
+    try {
+      document = Json.read(response.body(), JsonNode.class);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(
+          "HTTP " + response.status() + ", not in JSON" + (maybe ? MAYBE : ""), e);
+    }
+    if (response.status() == 200) {
+      return document;
+    }
+    String detail = Columns.plain(document.path("detail").asText("HTTP " + response.status()));
+    if (!maybe && REFUSALS.contains(response.status())) {
+      throw new Refused(response.status(), detail);
+    }
+    throw new IOException(detail + (maybe ? MAYBE : ""));
+  }
+
+  private static Survey survey(ClusterFile file) throws IOException {
+    try (Operator operator = new Operator(file)) {
+      return operator.survey();
+    }
   }
 
   private static boolean serves(Survey survey, NodeEntry node) {

@@ -14,11 +14,13 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongBinaryOperator;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -28,6 +30,64 @@ import java.util.stream.Collectors;
  * over the nodes is the cluster's. No series is per group, which keeps their number small.
  */
 final class NodeMetrics implements MultiCollector {
+  /** A figure of each destination, and how its values add up. */
+  private record Column(
+      String name,
+      String help,
+      ToLongFunction<DestinationReport> of,
+      BinaryOperator<Long> inGroup,
+      BinaryOperator<Long> acrossGroups) {
+    static Column sum(String name, String help, ToLongFunction<DestinationReport> of) {
+      return new Column(name, help, of, Long::sum, Long::sum);
+    }
+
+    static Column max(String name, String help, ToLongFunction<DestinationReport> of) {
+      return new Column(name, help, of, Math::max, Math::max);
+    }
+
+    static Column groups(String name, String help, Predicate<DestinationReport> holds) {
+      return new Column(name, help, it -> holds.test(it) ? 1 : 0, Math::max, Long::sum);
+    }
+  }
+
+  private static final List<Column> COLUMNS =
+      List.of(
+          Column.sum("effects_open", "Effects not yet closed.", DestinationReport::open),
+          Column.sum("effects_in_flight", "Calls under way.", DestinationReport::inFlight),
+          Column.sum(
+              "effects_unknown", "Effects that await an operator.", DestinationReport::unknown),
+          Column.sum(
+              "effects_refused",
+              "Refused effects with no outcome handler, kept until an operator discards them.",
+              DestinationReport::refused),
+          Column.sum(
+              "effects_undeclared",
+              "Effects that wait because this node declares no destination of their name and kind.",
+              it -> it.undeclared() ? it.open() : 0),
+          Column.sum(
+              "effects_in_doubt",
+              "Open effects inherited from an earlier primary.",
+              DestinationReport::inDoubt),
+          Column.max(
+              "oldest_open_effect_seconds",
+              "The age of the oldest open effect.",
+              DestinationReport::oldestOpenSeconds),
+          Column.max(
+              "breaker_open",
+              "1 while this node holds new effects back, because a gateway seems to be answering.",
+              it -> it.breaker() != null ? 1 : 0),
+          Column.max(
+              "outdated_receiver",
+              "1 if its receiver lacks leases and the check for a restored store.",
+              it -> it.outdatedReceiver() ? 1 : 0),
+          Column.groups("paused_groups", "Groups that paused it.", DestinationReport::paused),
+          Column.groups(
+              "halted_groups", "Groups in which an alarm halted it.", it -> it.alarm() != null),
+          Column.groups(
+              "unreachable_groups",
+              "Groups whose calls to it have only failed of late.",
+              it -> it.unreachable() && !it.undeclared()));
+
   private final Supplier<NodeStatus> status;
   private final Counters counters;
 
@@ -39,11 +99,13 @@ final class NodeMetrics implements MultiCollector {
   @Override
   public MetricSnapshots collect() {
     NodeStatus now = status.get();
+    // A primary that is cut off from its group still has a report, but it leads nothing.
+    List<NodeStatus.Group> led = now.groups().stream().filter(it -> it.view() != null).toList();
     List<PrimaryReport> primaries =
-        now.groups().stream().map(NodeStatus.Group::report).filter(Objects::nonNull).toList();
+        led.stream().map(NodeStatus.Group::report).filter(Objects::nonNull).toList();
     List<MetricSnapshot> all = new ArrayList<>(node(now));
-    all.addAll(groups(now, primaries));
-    all.addAll(destinations(primaries.stream().flatMap(it -> it.destinations().stream()).toList()));
+    all.addAll(groups(now, led, primaries));
+    all.addAll(destinations(primaries));
     all.add(events());
     return new MetricSnapshots(all);
   }
@@ -70,15 +132,12 @@ final class NodeMetrics implements MultiCollector {
         counter("hand_overs", "Planned changes of primary that it made.", used.handOvers()));
   }
 
-  private static List<MetricSnapshot> groups(NodeStatus now, List<PrimaryReport> primaries) {
+  private static List<MetricSnapshot> groups(NodeStatus now, List<NodeStatus.Group> led, List<PrimaryReport> primaries) {
     Map<String, Long> states =
         now.groups().stream()
             .collect(Collectors.groupingBy(NodeStatus.Group::state, Collectors.counting()));
     long shortOfMembers =
-        now.groups().stream()
-            .filter(
-                group -> group.report() != null && group.sound().size() < group.members().size())
-            .count();
+        led.stream().filter(group -> group.sound().size() < group.members().size()).count();
     return List.of(
         gauge("cluster_groups", "How many groups the cluster has.", now.groupCount()),
         gauge("groups_led", "Groups that this node leads.", primaries.size()),
@@ -97,44 +156,18 @@ final class NodeMetrics implements MultiCollector {
             primaries.stream().mapToLong(PrimaryReport::pendingOutcomes).sum()));
   }
 
-  private static List<MetricSnapshot> destinations(List<DestinationReport> reports) {
-    record Column(
-        String name, String help, ToLongFunction<DestinationReport> of, LongBinaryOperator merge) {
-      Column(String name, String help, ToLongFunction<DestinationReport> of) {
-        this(name, help, of, Long::sum);
-      }
-    }
-    List<Column> columns =
-        List.of(
-            new Column("effects_open", "Effects not yet closed.", DestinationReport::open),
-            new Column("effects_in_flight", "Calls under way.", DestinationReport::inFlight),
-            new Column(
-                "effects_unknown", "Effects that await an operator.", DestinationReport::unknown),
-            new Column(
-                "effects_in_doubt",
-                "Open effects inherited from an earlier primary.",
-                DestinationReport::inDoubt),
-            new Column(
-                "oldest_open_effect_seconds",
-                "The age of the oldest open effect.",
-                DestinationReport::oldestOpenSeconds,
-                Math::max),
-            new Column("paused_groups", "Groups that paused it.", it -> it.paused() ? 1 : 0),
-            new Column(
-                "halted_groups",
-                "Groups in which an alarm halted it.",
-                it -> it.alarm() != null ? 1 : 0),
-            new Column(
-                "unreachable_groups",
-                "Groups whose calls to it have only failed of late.",
-                it -> it.unreachable() ? 1 : 0));
+  private static List<MetricSnapshot> destinations(List<PrimaryReport> primaries) {
     List<MetricSnapshot> metrics = new ArrayList<>();
-    for (Column column : columns) {
-      Map<String, Long> values =
-          reports.stream()
-              .collect(
-                  Collectors.toMap(
-                      DestinationReport::name, column.of::applyAsLong, column.merge::applyAsLong));
+    for (Column column : COLUMNS) {
+      Map<String, Long> values = new HashMap<>();
+      for (PrimaryReport primary : primaries) {
+        // A group has two reports for one name while effects of an earlier kind are open.
+        Map<String, Long> inGroup = new HashMap<>();
+        for (DestinationReport report : primary.destinations()) {
+          inGroup.merge(report.name(), column.of.applyAsLong(report), column.inGroup);
+        }
+        inGroup.forEach((name, value) -> values.merge(name, value, column.acrossGroups));
+      }
       metrics.add(gauges("destination_" + column.name, column.help, "destination", values));
     }
     return metrics;

@@ -14,10 +14,14 @@ public final class Columns {
     add((Object[]) headings);
   }
 
-  /** Cells may quote other programs, so control characters in them become spaces. */
+  /** Text may quote users or other programs, so what could steer a terminal becomes a space. */
+  public static String plain(String text) {
+    return text.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069]", " ");
+  }
+
+  /** Adds a row, with each cell made {@link #plain}. */
   public void add(Object... cells) {
-    List<String> row =
-        Stream.of(cells).map(it -> it.toString().replaceAll("\\p{Cc}", " ")).toList();
+    List<String> row = Stream.of(cells).map(it -> plain(it.toString())).toList();
     for (int column = 0; column < row.size(); column++) {
       widths[column] = Math.max(widths[column], row.get(column).length());
     }

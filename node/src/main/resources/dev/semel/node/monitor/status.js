@@ -3,9 +3,10 @@
 
 /**
  * @typedef {{name: string, kind: string, open: number, inFlight: number, unknown: number,
- *   oldestOpenSeconds: number, paused: boolean, unreachable: boolean, alarm?: string,
+ *   refused: number, oldestOpenSeconds: number, paused: boolean, unreachable: boolean,
+ *   alarm?: string, breaker?: string, undeclared: boolean, outdatedReceiver: boolean,
  *   lastError: string}} Destination
- * @typedef {{group: number, primary?: number, members: number[], sound: number[],
+ * @typedef {{group: number, primary?: number, view?: number, members: number[], sound: number[],
  *   report?: {destinations: Destination[]}}} Group
  * @typedef {{id: number, http: string, zone: string, state: string}} ClusterNode
  * @typedef {{node: number, state: string, cluster?: string, mapVersion: number,
@@ -21,6 +22,7 @@ const RATES = {
   query: "Queries/s",
   effect_closed: "Effects closed/s",
   call_failed: "Failed calls/s",
+  unhandled_refusal: "Unhandled refusals/s",
   overload_refusal: "Overloaded/s",
 };
 
@@ -110,11 +112,15 @@ function showFigures(status, now) {
 /** @param {Destination[]} reports one destination's, from each group */
 function hindrance(reports) {
   const alarm = reports.find((report) => report.alarm)?.alarm;
+  const breaker = reports.find((report) => report.breaker)?.breaker;
   const failing = reports.find((report) => report.open > 0 && report.lastError);
   const notes = [
     alarm && `halted: ${alarm}`,
     reports.some((report) => report.paused) && "paused",
-    reports.some((report) => report.unreachable) && "unreachable",
+    reports.some((report) => report.undeclared) && "this node declares no destination of this name and kind",
+    breaker && `the breaker is open: ${breaker}`,
+    reports.some((report) => report.unreachable && !report.undeclared) && "unreachable",
+    reports.some((report) => report.outdatedReceiver) && "its receiver lacks leases and the check for a restored store",
     failing && `last error: ${failing.lastError}`,
   ];
   return element("span", { className: "trouble" }, notes.filter(Boolean).join("; "));
@@ -122,17 +128,21 @@ function hindrance(reports) {
 
 /** @param {Status} status */
 function showDestinations(status) {
-  const all = status.groups.flatMap((group) => group.report?.destinations ?? []);
-  const rows = [...new Set(all.map((report) => report.name))].sort().map((name) => {
-    const reports = all.filter((report) => report.name === name);
-    /** @param {"open" | "inFlight" | "unknown"} field */
+  const led = status.groups.filter((group) => group.view !== undefined);
+  const all = led.flatMap((group) => group.report?.destinations ?? []);
+  // A name has two rows while effects of its earlier kind are open.
+  /** @param {Destination} report */
+  const rowOf = (report) => `${report.name} ${report.kind}`;
+  const rows = [...new Set(all.map(rowOf))].sort().map((row) => {
+    const reports = all.filter((report) => rowOf(report) === row);
+    /** @param {"open" | "inFlight" | "unknown" | "refused"} field */
     const sum = (field) => count(reports.reduce((total, report) => total + report[field], 0));
     const oldest = Math.max(...reports.map((report) => report.oldestOpenSeconds));
     const kind = reports[0].kind.toLowerCase().replaceAll("_", "-");
-    const figures = [sum("open"), sum("inFlight"), sum("unknown"), `${count(oldest)} s`];
-    return [name, kind, ...figures, hindrance(reports)];
+    const figures = [sum("open"), sum("inFlight"), sum("unknown"), sum("refused"), `${count(oldest)} s`];
+    return [reports[0].name, kind, ...figures, hindrance(reports)];
   });
-  const headings = ["Destination", "Kind", "Open", "In flight", "Unknown", "Oldest", "Trouble"];
+  const headings = ["Destination", "Kind", "Open", "In flight", "Unknown", "Refused", "Oldest", "Trouble"];
   fillTable("destinations", headings, rows);
 }
 

@@ -41,15 +41,22 @@ class EffectsTest extends OnHarness {
   }
 
   @Test
-  void retrySendsAnUnknownEffectOnceMore() throws Exception {
+  void onlyRepeatSendsAnUnknownEffectAgainAndOnlyOnceForEachLook() throws Exception {
     String id = nodes.emit("retried", "it", "/lost-twice");
     awaitState(id, "unknown");
 
-    semel("effects", "retry", id).succeeded();
+    assertThat(semel("effects", "retry", id).exitedWith(2).err())
+        .contains("is unknown", "MAY HAVE ACTED", "semel effects repeat " + id);
+    assertThat(json("effects", "show", id).get("repeats").asInt()).isZero();
+    assertThat(json("effects", "repeat", id).get("mayHaveActed").asBoolean()).isTrue();
 
     eventually(() -> assertThat(Collections.frequency(nodes.calls, "/lost-twice")).isEqualTo(2));
     awaitState(id, "unknown");
-    String resolve = "/v1/effects/" + id + "/resolve?outcome=succeeded";
+    assertThat(semel("effects", "repeat", id).exitedWith(2).err())
+        .contains("semel effects repeat " + id + " --repeats 1");
+    semel("effects", "resolve", id, "--refused").exitedWith(2);
+    assertThat(Collections.frequency(nodes.calls, "/lost-twice")).isEqualTo(2);
+    String resolve = "/v1/effects/" + id + "/resolve?outcome=succeeded&repeats=1";
     HttpRequest request = HttpRequest.post(resolve, nodes.asOperator(), new byte[0]);
     int backup = nodes.backupOf("retried");
     // A change is forwarded only once, and a restarted node's first TLS handshake may be too slow.
@@ -73,7 +80,7 @@ class EffectsTest extends OnHarness {
     assertThat(page.findValuesAsText("id")).containsExactly(ids.get(1));
     assertThat(page.get("more").asBoolean()).isTrue();
     assertThat(semel("effects", "resolve", ids.get(0), "--succeeded").exitedWith(2).err())
-        .contains("only an unknown effect");
+        .contains("is waiting", "has not acted", "--refused --expect waiting");
     assertThat(nodes.calls).doesNotContain("/ok");
 
     assertThat(json("destinations", "resume", "sms").get("groups")).hasSize(4);
@@ -87,7 +94,21 @@ class EffectsTest extends OnHarness {
     assertThat(semel("effects", "list", "--group=4").exitedWith(2).err()).contains("0 to 3");
     assertThat(semel("effects", "list", "--limit=0").exitedWith(2).err()).contains("1 to 1000");
     assertThat(semel("effects", "show", "42").exitedWith(2).err()).contains("looks like");
-    semel("effects", "show", "000000000000-0-1-1").exitedWith(2);
+    String absent = "000000000000-0-1-1";
+    semel("effects", "show", absent).exitedWith(2);
+    assertThat(semel("effects", "discard", absent).exitedWith(2).err()).contains("--expect");
+    assertThat(semel("effects", "discard", absent, "--expect=stuck").exitedWith(2).err())
+        .contains("outcome-pending");
+    assertThat(semel("effects", "repeat", absent, "--repeats=-1").exitedWith(2).err())
+        .contains("repeats must be");
+    String large = "--body=" + "x".repeat((64 << 10) + 1);
+    assertThat(semel("effects", "resolve", absent, "--refused", large).exitedWith(2).err())
+        .contains("65536 bytes");
+    assertThat(semel("destinations", "clear-alarm", "smss", "--alarm=the").exitedWith(2).err())
+        .contains("smss");
+    semel("destinations", "clear-alarm", "sms", "--alarm= ").exitedWith(2);
+    assertThat(semel("destinations", "discard-refusals", "smss").exitedWith(2).err())
+        .contains("smss");
   }
 
   @Test
@@ -95,7 +116,11 @@ class EffectsTest extends OnHarness {
     nodes.cluster.node(1).kill();
     nodes.cluster.node(2).kill();
     try {
-      assertThat(semel("effects", "list").exitedWith(1).out()).contains("[0, 1, 2, 3]");
+      assertThat(semel("effects", "list").exitedWith(1).out()).contains("Failed in groups [0");
+      JsonNode listed = json(semel("effects", "list", "--json").exitedWith(1));
+      assertThat(listed.get("failures").fieldNames())
+          .toIterable()
+          .containsExactly("0", "1", "2", "3");
       assertThat(semel("destinations", "resume", "sms").exitedWith(1).out()).contains("0 of 4");
     } finally {
       nodes.cluster.start(1);
@@ -116,6 +141,10 @@ class EffectsTest extends OnHarness {
   private JsonNode json(String... arguments) {
     String[] all = Arrays.copyOf(arguments, arguments.length + 1);
     all[arguments.length] = "--json";
-    return Json.read(semel(all).succeeded().out().getBytes(UTF_8), JsonNode.class);
+    return json(semel(all).succeeded());
+  }
+
+  private static JsonNode json(Run run) {
+    return Json.read(run.out().getBytes(UTF_8), JsonNode.class);
   }
 }
