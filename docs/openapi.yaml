@@ -111,14 +111,14 @@ paths:
     get:
       operationId: listEffects
       tags: [Effects]
-      summary: A group's open effects and pending outcomes
+      summary: A group's open effects, pending outcomes and kept refusals
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Group"
         - { name: destination, in: query, schema: { type: string } }
         - name: stuck
           in: query
-          description: Only those that are unknown, have failed, or have a pending outcome.
+          description: Only those that are unknown, have failed, were refused or have a pending outcome.
           schema: { type: boolean, default: false }
         - name: after
           in: query
@@ -132,7 +132,7 @@ paths:
     get:
       operationId: showEffect
       tags: [Effects]
-      summary: One open effect or pending outcome
+      summary: One open effect, pending outcome or kept refusal
       security: [{ operatorToken: [] }]
       parameters: [{ $ref: "#/components/parameters/Effect" }]
       responses: *effects
@@ -140,16 +140,41 @@ paths:
     post:
       operationId: retryEffect
       tags: [Effects]
-      summary: End a back-off, rerun a pending outcome, or send an unknown effect again
-      description: An unknown effect that the service did take then happens twice.
+      summary: End a back-off, or rerun a pending outcome
+      description: It never sends an unknown effect, and answers 409 for one.
       security: [{ operatorToken: [] }]
       parameters: [{ $ref: "#/components/parameters/Effect" }]
+      responses: *effects
+  /v1/effects/{id}/repeat:
+    post:
+      operationId: repeatEffect
+      tags: [Effects]
+      summary: Send an unknown effect again
+      description: If the service did take it, it then happens twice.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Effect"
+        - $ref: "#/components/parameters/Repeats"
+      responses: *effects
+  /v1/effects/{id}/discard:
+    post:
+      operationId: discardEffect
+      tags: [Effects]
+      summary: Drop a pending outcome without running its handler, or forget a kept refusal
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Effect"
+        - name: expect
+          in: query
+          required: true
+          description: Its state as the operator saw it. In any other, the answer is 409.
+          schema: { type: string, enum: [outcome-pending, refused] }
       responses: *effects
   /v1/effects/{id}/resolve:
     post:
       operationId: resolveEffect
       tags: [Effects]
-      summary: Close an unknown effect as if its service had answered
+      summary: Close an open effect as if its service had answered
       security: [{ operatorToken: [] }]
       parameters:
         - $ref: "#/components/parameters/Effect"
@@ -158,8 +183,15 @@ paths:
           in: query
           description: The HTTP status that the outcome handler sees; by default 200 or 400.
           schema: { type: integer, minimum: 200, maximum: 599 }
+        - name: expect
+          in: query
+          description: >-
+            Its state as the operator saw it. In any other, the answer is 409. Without this, the effect must be
+            unknown, or else be resolved as refused after every attempt was turned away.
+          schema: { type: string, enum: [waiting, backing-off, unknown] }
+        - $ref: "#/components/parameters/Repeats"
       requestBody:
-        description: The response body that the outcome handler sees.
+        description: The response body that the outcome handler sees, at most 64 KiB.
         content:
           "*/*": { schema: {} }
       responses: *effects
@@ -177,9 +209,25 @@ paths:
     post:
       operationId: resumeDestination
       tags: [Effects]
-      summary: Restart them, and clear an alarm
+      summary: End a pause; an alarm stays
       security: [{ operatorToken: [] }]
       parameters: *destination
+      responses: *effects
+  /v1/groups/{group}/destinations/{name}/clear-alarm:
+    post:
+      operationId: clearAlarm
+      tags: [Effects]
+      summary: Accept a halted destination's receiver as it is now
+      description: Actions that its store has lost stay lost or happen twice. With no alarm, nothing changes.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - name: alarm
+          in: query
+          required: true
+          description: The alarm that the operator saw, or its beginning. If another stands, the answer is 409.
+          schema: { type: string, minLength: 1 }
       responses: *effects
 
   /healthz:
@@ -208,6 +256,7 @@ paths:
       operationId: metrics
       tags: [Node]
       summary: This node's metrics
+      security: [{ monitorToken: [] }]
       responses:
         "200":
           description: Prometheus's text format.
@@ -278,6 +327,11 @@ components:
   parameters:
     Group: { name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }
     Effect: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/EffectId" } }
+    Repeats:
+      name: repeats
+      in: query
+      description: The effect's `repeats` as the operator saw it. If it has changed, the answer is 409.
+      schema: { type: integer, minimum: 0, default: 0 }
   responses:
     Answer:
       description: The application's answer, which has committed.
@@ -288,7 +342,7 @@ components:
       content:
         application/json: { schema: { $ref: "#/components/schemas/Answer" } }
     Effects:
-      description: The effects that were listed, shown or changed; none for a pause or resume.
+      description: The effects that were listed, shown or changed; none for a change to a destination.
       content:
         application/json:
           schema:
@@ -348,7 +402,7 @@ components:
         op: { type: integer, format: int64, description: Only in a refusal. }
     Effect:
       type: object
-      required: [id, destination, app, key, path, state, ageSeconds, attempts, detail]
+      required: [id, destination, app, key, path, state, ageSeconds, attempts, repeats, mayHaveActed, detail]
       additionalProperties: false
       properties:
         id: { $ref: "#/components/schemas/EffectId" }
@@ -356,9 +410,11 @@ components:
         app: { type: string }
         key: { type: string }
         path: { type: string }
-        state: { type: string, enum: [waiting, in-flight, backing-off, unknown, outcome-pending, closed] }
+        state: { type: string, enum: [waiting, in-flight, backing-off, unknown, outcome-pending, refused, closed] }
         ageSeconds: { type: integer }
         attempts: { type: integer, description: Those made by the present primary. }
+        repeats: { type: integer, description: How often an operator has had it sent again while it was unknown. }
+        mayHaveActed: { type: boolean, description: False only if the service has certainly not done what it asks. }
         detail: { type: string, description: The last error or the reason for the wait. }
     Routing:
       type: object

@@ -17,6 +17,12 @@ groups:
         annotations:
           summary: "{{ $value }} groups have no primary, so their keys are refused. Run semel status."
 
+      - alert: SemelCommitLost
+        expr: sum(semel_replicas{state="diverged"}) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} replicas have stopped because a commit was lost. Run semel status."
+
       - alert: SemelEffectsUnknown
         expr: sum by (destination) (semel_destination_effects_unknown) > 0
         labels: { severity: page }
@@ -76,6 +82,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $value }} groups have a member that is down or behind."
+
+      - alert: SemelDataFolderCopied
+        expr: semel_replicas{state="copy"} > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} runs on a copied data folder, and has no vote in {{ $value }} groups. Run semel status."
 
       - alert: SemelSlowDisk
         expr: avg_over_time(semel_disk_slow[5m]) > 0.2

@@ -16,6 +16,8 @@ tests:
       - { series: 'semel_destination_effects_refused{destination="sms"}', values: "0x5 1x15" }
       - { series: 'semel_destination_effects_undeclared{destination="sms"}', values: "0x5 1x15" }
       - { series: 'semel_destination_outdated_receiver{destination="sms"}', values: "0x5 1x15" }
+      - { series: 'semel_replicas{instance="a",state="diverged"}', values: "0x5 1x15" }
+      - { series: 'semel_replicas{instance="a",state="copy"}', values: "0x5 1x15" }
       - { series: 'semel_short_of_room{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_disk_slow{instance="a"}', values: "0x5 1x15" }
       - { series: 'semel_pending_outcomes{instance="a"}', values: "0x5 1x15" }
@@ -27,7 +29,7 @@ tests:
         exp_samples: []
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{ labels: "{}", value: 14 }]
+        exp_samples: [{ labels: "{}", value: 16 }]
   # Every node stops at once, which leaves no series of Semel's own.
   - interval: 1m
     input_series:

@@ -118,7 +118,6 @@ final class LoadedPrimary {
         view.group().group(),
         view.term().view(),
         opened,
-        null,
         runner.commandCount(),
         waiting(),
         outbox.pendingOutcomes(),

@@ -152,7 +152,7 @@ final class ViewPrimary implements Primary {
     return loaded != null
         ? loaded.report(opened)
         : new PrimaryReport(
-            view.group().group(), view.term().view(), false, null, 0, early.size(), 0, List.of());
+            view.group().group(), view.term().view(), false, 0, early.size(), 0, List.of());
   }
 
   private int waiting() {

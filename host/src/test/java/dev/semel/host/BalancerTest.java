@@ -198,7 +198,7 @@ class BalancerTest {
   }
 
   private static GroupStatus led(int group, List<Member> members, List<Member> sound) {
-    PrimaryReport report = new PrimaryReport(group, 1, true, null, 0, 0, 0, List.of());
+    PrimaryReport report = new PrimaryReport(group, 1, true, 0, 0, 0, List.of());
     return new GroupStatus(
         group,
         GroupStatus.State.PRIMARY,

@@ -98,11 +98,6 @@ final class Reporter {
     if (!now.condition().unreachable().isEmpty()) {
       warnings.add("it cannot reach " + String.join(", ", now.condition().unreachable()));
     }
-    now.groups().stream()
-        .map(group -> group.report() == null ? null : group.report().conflict())
-        .filter(conflict -> conflict != null)
-        .distinct()
-        .forEach(warnings::add);
     if (Instant.now().plus(EXPIRY_NOTICE).isAfter(certificateExpiry)) {
       warnings.add("its certificate is valid only until " + certificateExpiry);
     }

@@ -3,6 +3,7 @@ package dev.semel.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -10,7 +11,6 @@ import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.OutputStreamAppender;
-import ch.qos.logback.classic.AsyncAppender;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +33,8 @@ class LogFormatTest {
     String plain =
         new String(encoder.encode(new LoggingEvent("", root, Level.WARN, TEXT, null, null)), UTF_8);
     String traced =
-        new String(encoder.encode(new LoggingEvent("", root, Level.WARN, TEXT, failure, null)), UTF_8);
+        new String(
+            encoder.encode(new LoggingEvent("", root, Level.WARN, TEXT, failure, null)), UTF_8);
     context.stop();
 
     assertThat(plain).hasLineCount(1).endsWith("\n");

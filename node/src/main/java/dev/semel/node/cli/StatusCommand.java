@@ -2,7 +2,6 @@ package dev.semel.node.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.semel.engine.report.DestinationReport;
 import dev.semel.node.admin.NodeStatus;
 import dev.semel.node.admin.Operator;
 import dev.semel.node.admin.Survey;
@@ -10,11 +9,9 @@ import dev.semel.node.cluster.NodeEntry;
 import dev.semel.node.terminal.Columns;
 import dev.semel.node.terminal.Output;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,7 +64,7 @@ final class StatusCommand implements Callable<Integer> {
                   result.cluster(),
                   result.mapVersion(),
                   nodes(survey),
-                  destinations(survey),
+                  DestinationText.backlogs(survey),
                   groups(result.groups()),
                   result.advice().stream().map(advice -> advice + "\n\n").collect(joining()),
                   survey.summary()));
@@ -96,46 +93,6 @@ final class StatusCommand implements Callable<Integer> {
           String.join("; ", status.warnings()));
     }
     return table;
-  }
-
-  private static Columns destinations(Survey survey) {
-    Map<String, List<DestinationReport>> byName = new TreeMap<>();
-    for (NodeStatus node : survey.answers().values()) {
-      for (NodeStatus.Group group : node.groups()) {
-        if (group.report() != null) {
-          for (DestinationReport report : group.report().destinations()) {
-            byName.computeIfAbsent(report.name(), _ -> new ArrayList<>()).add(report);
-          }
-        }
-      }
-    }
-    Columns table = new Columns("DESTINATION", "OPEN", "UNKNOWN", "OLDEST", "");
-    byName.forEach(
-        (name, reports) ->
-            table.add(
-                name,
-                reports.stream().mapToLong(DestinationReport::open).sum(),
-                reports.stream().mapToLong(DestinationReport::unknown).sum(),
-                reports.stream().mapToLong(DestinationReport::oldestOpenSeconds).max().orElse(0)
-                    + " s",
-                hindrance(reports)));
-    return table;
-  }
-
-  private static String hindrance(List<DestinationReport> reports) {
-    for (DestinationReport report : reports) {
-      if (report.alarm() != null) {
-        return "halted: " + report.alarm();
-      }
-    }
-    if (reports.stream().anyMatch(DestinationReport::paused)) {
-      return "paused";
-    }
-    return reports.stream()
-        .filter(DestinationReport::unreachable)
-        .map(report -> "unreachable: " + report.lastError())
-        .findFirst()
-        .orElse("");
   }
 
   private Columns groups(List<Survey.Group> groups) {

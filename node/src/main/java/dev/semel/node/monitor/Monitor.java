@@ -41,7 +41,7 @@ public final class Monitor {
   /** Adds its routes, and returns the router with its commands and queries measured. */
   public HttpHandler watch(Router router) {
     router.add(
-        "GET", "/metrics", Access.CLIENT, (_, out) -> aside.execute(() -> out.respond(scrape())));
+        "GET", "/metrics", Access.MONITOR, (_, out) -> aside.execute(() -> out.respond(scrape())));
     // The files hold no data: the page fetches that with the token that its reader gives.
     serve(router, "/", "status.html", "text/html");
     serve(router, "/status.css", "status.css", "text/css");

@@ -132,7 +132,8 @@ final class NodeMetrics implements MultiCollector {
         counter("hand_overs", "Planned changes of primary that it made.", used.handOvers()));
   }
 
-  private static List<MetricSnapshot> groups(NodeStatus now, List<NodeStatus.Group> led, List<PrimaryReport> primaries) {
+  private static List<MetricSnapshot> groups(
+      NodeStatus now, List<NodeStatus.Group> led, List<PrimaryReport> primaries) {
     Map<String, Long> states =
         now.groups().stream()
             .collect(Collectors.groupingBy(NodeStatus.Group::state, Collectors.counting()));

@@ -97,7 +97,7 @@ class FrozenDataTest {
     }
   }
 
-  private static void unpack(Path archive, Path to) throws IOException {
+  static void unpack(Path archive, Path to) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copy(zip.getPath("/"), to);
     }

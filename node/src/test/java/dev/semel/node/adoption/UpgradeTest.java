@@ -61,7 +61,10 @@ class UpgradeTest {
       destinations.sms = { kind = "at-most-once", url = "URL" }
       """;
 
-  /** By path, each effect's ID and the key that the release sent with it; and the op at which the first four had been called. */
+  /**
+   * By path, each effect's ID and the key that the release sent with it; and the op at which the
+   * first four had been called.
+   */
   private record Written(Map<String, String> ids, Map<String, String> keys, long storedThrough) {}
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -82,14 +85,15 @@ class UpgradeTest {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     HttpServer service = HttpServer.start(loops, anyPort, new ServerOptions(), this::serve);
     cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS);
-    cluster.configure(SETTINGS.replace("URL", "http://127.0.0.1:" + service.address().getPort()), 1);
+    cluster.configure(
+        SETTINGS.replace("URL", "http://127.0.0.1:" + service.address().getPort()), 1);
     client = Requests.client(cluster.urls());
     node = new HttpClient(loops.next(), cluster.urls().getFirst(), new ClientOptions());
     try (DataFolder data = DataFolder.openExisting(cluster.data(1))) {
       assertThat(Inspection.of(data).replicas())
           .singleElement()
           .matches(replica -> replica.checkpoint() >= written.storedThrough())
-.matches(replica -> replica.op() > replica.checkpoint());
+          .matches(replica -> replica.op() > replica.checkpoint());
     }
   }
 
@@ -169,6 +173,9 @@ class UpgradeTest {
   }
 
   private static void until(Callable<Boolean> condition) {
-    await().atMost(LocalCluster.PATIENCE).ignoreException(CompletionException.class).until(condition);
+    await()
+        .atMost(LocalCluster.PATIENCE)
+        .ignoreException(CompletionException.class)
+        .until(condition);
   }
 }

@@ -62,8 +62,12 @@ class DestinationsTest extends ProcessTest {
     shop = openShop("real");
     String settings =
         SETTINGS
-            .replace("THIRD_PARTY", url(HttpServer.start(loops, anyPort(), new ServerOptions(), this::sms)))
-            .replace("RECEIVER", url(HttpServer.start(loops, anyPort(), new ServerOptions(), this::shop)))
+            .replace(
+                "THIRD_PARTY",
+                url(HttpServer.start(loops, anyPort(), new ServerOptions(), this::sms)))
+            .replace(
+                "RECEIVER",
+                url(HttpServer.start(loops, anyPort(), new ServerOptions(), this::shop)))
             .replace("TOKEN", FencedService.TOKEN);
     cluster.configure(settings, 1).startAll();
     client = SemelClient.builder(cluster.urls()).threads(1).deadline(LocalCluster.PATIENCE).build();
@@ -152,7 +156,8 @@ class DestinationsTest extends ProcessTest {
     shop = openShop("empty");
     lost.close();
     String id = emit("shop", "held");
-    eventually(() -> assertThat(status()).contains("halted in groups [0, 1]: the receiver's store"));
+    eventually(
+        () -> assertThat(status()).contains("halted in groups [0, 1]: the receiver's store"));
 
     assertThat(semel("destinations", "resume", "shop").succeeded().out())
         .contains("An alarm still stops", "the receiver's store", "clear-alarm");
@@ -172,7 +177,9 @@ class DestinationsTest extends ProcessTest {
     smsStatus = 422;
     String unnamed = "{'effects': [{'destination': 'sms', 'path': '/unheard'}]}";
     List<String> ids =
-        IntStream.range(0, 4).mapToObj(i -> command("outbox", "k" + i, "transact", unnamed)).toList();
+        IntStream.range(0, 4)
+            .mapToObj(i -> command("outbox", "k" + i, "transact", unnamed))
+            .toList();
     eventually(
         () ->
             assertThat(metrics())
@@ -183,7 +190,8 @@ class DestinationsTest extends ProcessTest {
     String unknown = emit("sms", "unknown");
     awaitState(unknown, "unknown");
 
-    assertThat(semel("effects", "discard", ids.get(0), "--expect=outcome-pending").exitedWith(2).err())
+    assertThat(
+            semel("effects", "discard", ids.get(0), "--expect=outcome-pending").exitedWith(2).err())
         .contains("semel effects discard " + ids.get(0) + " --expect refused");
     semel("effects", "discard", ids.get(0), "--expect=refused").succeeded();
     assertThat(json("destinations", "discard-refusals", "sms").findValuesAsText("id"))
@@ -200,7 +208,8 @@ class DestinationsTest extends ProcessTest {
         .contains("semel effects discard " + id + " --expect outcome-pending");
     eventually(
         () ->
-            assertThat(semel("effects", "discard", id, "--expect=outcome-pending").succeeded().out())
+            assertThat(
+                    semel("effects", "discard", id, "--expect=outcome-pending").succeeded().out())
                 .contains("MAY HAVE ACTED"));
     assertThat(json("effects", "list").get("effects")).isEmpty();
     assertThat(query(Call.query("refunds", "ada", "story")).asText()).isEqualTo("asked");

@@ -54,6 +54,24 @@ class MonitorTest extends OnHarness {
   }
 
   @Test
+  void aPrimaryThatHasLostItsMajorityIsNotCountedAsLeading() throws Exception {
+    int survivor = nodes.primaryOf("lost");
+    List<Integer> others = Stream.of(1, 2, 3).filter(node -> node != survivor).toList();
+    others.forEach(node -> nodes.cluster.node(node).kill());
+    try {
+      eventually(
+          () ->
+              assertThat(sum(List.of(survivor), "semel_replicas{state=\"no-majority\"}"))
+                  .isEqualTo(Harness.GROUPS));
+      assertThat(sum(List.of(survivor), "semel_groups_led")).isZero();
+    } finally {
+      for (int node : others) {
+        nodes.cluster.start(node);
+      }
+    }
+  }
+
+  @Test
   void alertsAndTheManualNameOnlyMetricsThatExist() throws Exception {
     String text = Files.readString(ALERTS) + Files.readString(Path.of("../docs/monitoring.md"));
     List<String> named =
