@@ -1,5 +1,12 @@
 package dev.semel.simulator;
 
+import dev.semel.simulator.check.RestoreNoticed;
+import dev.semel.simulator.check.OperatorInformed;
+import dev.semel.simulator.check.TrueOutcomes;
+import dev.semel.simulator.workload.StatusWatcher;
+import dev.semel.engine.report.PrimaryReport;
+import dev.semel.engine.port.Destination;
+import java.util.stream.Stream;
 import dev.semel.engine.Engine;
 import dev.semel.engine.report.Counters;
 import dev.semel.simulator.check.AcknowledgementsKept;
@@ -53,6 +60,7 @@ public final class Simulation {
   private final Cluster cluster;
   private final Clients clients;
   private final Operator operator;
+  private final StatusWatcher watcher;
   private final Nemesis nemesis;
 
   private Simulation(World world) {
@@ -62,12 +70,12 @@ public final class Simulation {
     Marks marks = new Marks();
     history = new History(world);
     Services services = new Services(world, history, marks);
-    ChainApp app = new ChainApp(world, marks, shape.providers());
-    cluster = new Cluster(world, history, shape, () -> newEngine(app, shape), services);
+    cluster = new Cluster(world, history, shape, () -> newEngine(marks, services, shape), services);
     CommittedLogs logs = new CommittedLogs(world, history, marks, cluster.founders());
     Front front = new Front(world, history, marks, cluster.machines(), shape.groups());
     clients = new Clients(world, marks, front);
-    operator = new Operator(world, history, front);
+    operator = new Operator(world, history, front, services.ledger());
+    watcher = new StatusWatcher(world, history, front, this::primaries);
     nemesis = new Nemesis(world, history, cluster, logs, services, clients);
     List.of(
             logs,
@@ -84,6 +92,9 @@ public final class Simulation {
             new Idempotency(world, shape.limits().idempotencyRetention().toNanos()),
             new Rejoining(cluster, logs),
             new OutcomesOnce(world),
+            new TrueOutcomes(world),
+            new OperatorInformed(),
+            new RestoreNoticed(),
             new Expiry(world),
             new Answers(world))
         .forEach(history::add);
@@ -106,12 +117,15 @@ public final class Simulation {
     cluster.machines().forEach(Machine::start);
     clients.start((double) world.dice().scaled(10, 100));
     operator.start();
+    watcher.start();
     nemesis.start();
     await("faults stop", () -> unless(nemesis.hasStopped(), "they go on"));
     clients.finish();
     await("P7 an old disk is given up", () -> unless(nemesis.hasHealed(), "it is still in use"));
 
     world.trace(() -> "HEALED");
+    operator.calmDown();
+    watcher.calmDown();
     cluster.machines().forEach(machine -> machine.follow(cluster.assignment()));
     awaitService("progress once faults stop", history::unfinished);
 
@@ -124,8 +138,17 @@ public final class Simulation {
     count(Rare.EFFECT_RECOVERED_FROM_RECEIVER, Counters.Event.EFFECT_RECOVERED);
   }
 
-  private Engine newEngine(ChainApp app, Shape shape) {
-    Engine engine = new Engine(List.of(app), Map.of(), shape.destinations(), shape.limits());
+  private List<PrimaryReport> primaries() {
+    return cluster.machines().stream()
+        .flatMap(machine -> Cluster.statusOf(machine).stream())
+        .flatMap(group -> Stream.ofNullable(group.report()))
+        .toList();
+  }
+
+  private Engine newEngine(Marks marks, Services services, Shape shape) {
+    List<Destination> destinations = services.configure(shape.destinations());
+    ChainApp app = new ChainApp(world, marks, destinations);
+    Engine engine = new Engine(List.of(app), Map.of(), destinations, shape.limits());
     counters.add(engine.counters());
     return engine;
   }

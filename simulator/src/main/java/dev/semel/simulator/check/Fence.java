@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 /**
  * P4: once a client, a status or an effect call has shown a view, no receiver takes an effect of a
  * lower one. A receiver without a clock may, but only if the group has tried for half a second to
- * fence it. Any receiver's fence only rises.
+ * fence it. Any receiver's fence only rises, until it is restored.
  */
 public final class Fence implements Checker {
   private static final long CLOCKLESS_WAIT_NANOS = 500 * World.MILLI;
@@ -50,10 +50,13 @@ public final class Fence implements Checker {
   public void observe(Event event) {
     switch (event) {
       case Event.Admitted admitted -> onAdmitted(admitted);
-      case Event.Arrived(EffectCall call) when call.provider().isFenced() && isStale(call) ->
+      case Event.Arrived(EffectCall call) when isStale(call) ->
           staleOnArrival.add(call);
-      case Event.Acted(EffectCall call, int _) when staleOnArrival.contains(call) ->
+      case Event.Acted(EffectCall call, int _, boolean _) when staleOnArrival.contains(call) ->
           throw new Violation("P4 an old view's effect is rejected", call.toString());
+      case Event.Restored(Provider provider, var _) ->
+          answered.keySet().removeIf(gate -> gate.provider() == provider);
+      case Event.Shown(int group, long view) -> onShown(group, view);
       case Event.Sent(EffectCall call) -> onShown(call.id().group(), call.view());
       case Event.Answered(var _, Reply.Done done, var _) -> onShown(done.group(), done.view());
       case Event.Answered(var _, Reply.Effects list, var _) -> onShown(list.group(), list.view());

@@ -1,5 +1,6 @@
 package dev.semel.simulator.check;
 
+import java.util.stream.Stream;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
 import dev.semel.simulator.history.Checker;
@@ -17,15 +18,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An effect's outcome handler commits exactly once, with what the service answered. A reply that
+ * An effect's outcome handler commits exactly once, unless an operator discards the outcome. A reply that
  * says "settled" comes after all that follow from its command.
  */
 public final class OutcomesOnce implements Checker {
-  private record Given(int intent, int status) {}
-
   private final World world;
   private final Set<Intent> awaited = new LinkedHashSet<>();
-  private final Set<Given> given = new HashSet<>();
+  private final Set<Integer> discarded = new HashSet<>();
 
   public OutcomesOnce(World world) {
     this.world = world;
@@ -34,7 +33,7 @@ public final class OutcomesOnce implements Checker {
   @Override
   public void observe(Event event) {
     switch (event) {
-      case Event.Acted(EffectCall call, int status) -> given.add(new Given(call.intent(), status));
+      case Event.Deciding(int intent, Request.DiscardEffect _) -> discarded.add(intent);
       case Event.Committed(Decision decision) -> {
         if (decision.cause() instanceof Decision.Outcome outcome) {
           onOutcome(outcome);
@@ -46,7 +45,7 @@ public final class OutcomesOnce implements Checker {
               && attempt.request() instanceof Request.Command command
               && command.settleMillis() > 0
               && !done.unsettled() -> {
-        if (awaited.stream().anyMatch(intent -> intent.root() == decision.number())) {
+        if (due().anyMatch(intent -> intent.root() == decision.number())) {
           throw new Violation("a settled command has no open effects", event.toString());
         }
         world.reached(Rare.WAITED_UNTIL_SETTLED);
@@ -57,18 +56,17 @@ public final class OutcomesOnce implements Checker {
 
   @Override
   public @Nullable String unfinished() {
-    return awaited.isEmpty() ? null : "no outcome was handled for " + awaited.iterator().next();
+    return due().findFirst().map(intent -> "no outcome was handled for " + intent).orElse(null);
+  }
+
+  private Stream<Intent> due() {
+    return awaited.stream().filter(intent -> !discarded.contains(intent.number()));
   }
 
   private void onOutcome(Decision.Outcome outcome) {
     Intent intent = outcome.intent();
     if (!awaited.remove(intent)) {
       throw new Violation("an outcome handler runs once", outcome.toString());
-    }
-    boolean byOperator =
-        outcome.status() == Operator.RESOLVED_STATUS && !intent.provider().isFenced();
-    if (!byOperator && !given.contains(new Given(intent.number(), outcome.status()))) {
-      throw new Violation("an outcome is what the service answered", outcome.toString());
     }
     world.reached(Rare.OUTCOME_HANDLED);
   }

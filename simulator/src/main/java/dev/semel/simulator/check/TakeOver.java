@@ -13,8 +13,10 @@ public final class TakeOver implements Checker {
 
   @Override
   public void observe(Event event) {
-    if (event instanceof Event.Acted(EffectCall call, int _) && call.provider().isFenced()) {
+    if (event instanceof Event.Acted(EffectCall call, int _, boolean _) && call.provider().isFenced()) {
       taken.put(call.intent(), call);
+    } else if (event instanceof Event.Restored restored) {
+      restored.lost().forEach(call -> taken.remove(call.intent()));
     } else if (event instanceof Event.Arrived(EffectCall call)) {
       EffectCall first = taken.getOrDefault(call.intent(), call);
       if (first.view() < call.view()) {

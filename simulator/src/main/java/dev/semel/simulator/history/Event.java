@@ -1,5 +1,7 @@
 package dev.semel.simulator.history;
 
+import dev.semel.engine.request.Request;
+import java.util.List;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.request.Reply;
 import dev.semel.simulator.world.Table;
@@ -58,17 +60,32 @@ public sealed interface Event {
   /** A primary has handed an effect to its sender. */
   record Sent(EffectCall call) implements Event {}
 
-  /** A call has reached a service that is up. */
+  /** A call has reached a fenced receiver, which decides in this step whether to take it. */
   record Arrived(EffectCall call) implements Event {}
 
-  /** A service has irrevocably done what a call asked, with this status as its outcome. */
-  record Acted(EffectCall call, int status) implements Event {}
+  /** A call to a third party has left its node, under this idempotency key. */
+  record Written(EffectCall call, String key) implements Event {}
+
+  /** A service has irrevocably done or declined what a call asked. */
+  record Acted(EffectCall call, int status, boolean succeeded) implements Event {}
+
+  /** A third party has refused one call as invalid, and will not remember that. */
+  record Rejected(EffectCall call, int status) implements Event {}
+
+  /** A receiver has been put back from a backup, which undoes what it did for these calls. */
+  record Restored(Provider provider, List<EffectCall> lost) implements Event {}
 
   /** A fenced service has decided a call in this view, and has made that durable. */
   record Admitted(Provider provider, int group, long view, long arrivedNanos) implements Event {}
 
-  /** An operator asks to close an effect that the primary calls unknown. */
-  record Resolving(EffectId id) implements Event {}
+  /** An operator asks for a change to an effect, which the primary may refuse. */
+  record Deciding(int intent, Request.EffectChange change) implements Event {}
+
+  /** A node's status shows a view. */
+  record Shown(int group, long view) implements Event {}
+
+  /** A node's status shows that a destination is halted. */
+  record Alarmed(Provider provider, int group, String why) implements Event {}
 
   /** A machine's wall clock is wrong from now on. */
   record ClockJumped(int node) implements Event {}

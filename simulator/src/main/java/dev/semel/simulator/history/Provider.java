@@ -12,6 +12,8 @@ public enum Provider {
   CARDS(Kind.IDEMPOTENCY_KEY),
   SMS(Kind.AT_MOST_ONCE);
 
+  private static final String MISTAKE = "-renamed";
+
   private final Kind kind;
   private final String destination = name().toLowerCase(Locale.ROOT);
 
@@ -20,7 +22,7 @@ public enum Provider {
   }
 
   public static Provider named(String destination) {
-    return valueOf(destination.toUpperCase(Locale.ROOT));
+    return valueOf(destination.replace(MISTAKE, "").toUpperCase(Locale.ROOT));
   }
 
   public Kind kind() {
@@ -29,6 +31,11 @@ public enum Provider {
 
   public String destination() {
     return destination;
+  }
+
+  /** The name that some nodes give its destination for a while. */
+  public String mistakenName() {
+    return destination + MISTAKE;
   }
 
   public boolean isFenced() {

@@ -66,6 +66,17 @@ final class FakeJournal implements Journal {
     compactedOnceDurable = records.size();
   }
 
+  /** Copies what is durable, and returns what puts that back after a {@link #crash}. */
+  Runnable backUp() {
+    int durableThen = durable;
+    int firstThen = first;
+    return () -> {
+      records.subList(durableThen, records.size()).clear();
+      durable = durableThen;
+      first = firstThen;
+    };
+  }
+
   void crash() {
     durable = world.dice().between(durable, records.size());
     records.subList(durable, records.size()).clear();

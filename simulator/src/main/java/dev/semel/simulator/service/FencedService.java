@@ -1,5 +1,6 @@
 package dev.semel.simulator.service;
 
+import java.util.ArrayList;
 import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.EffectCall.Fenced;
 import dev.semel.engine.port.Range;
@@ -29,20 +30,27 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A service that embeds the shipped {@link Receiver}. */
-final class FencedService implements Service {
+final class FencedService {
+  private static final Result.Failed TRY_AGAIN = new Result.Failed("503", /* maybeTaken= */ false, 0);
+
   private final World world;
   private final History history;
+  private final Ledger ledger;
   private final Provider provider;
   private final FakeJournal journal;
   private final boolean hasClock;
 
   /** The service's own durable record of what it did under a reservation. */
-  private final Map<EffectId, Outcome> ledger = new HashMap<>();
+  private final Map<EffectId, Outcome> outcomes = new HashMap<>();
+
+  /** The calls that it has acted on, in order. */
+  private final List<EffectCall> acted = new ArrayList<>();
 
   private Receiver receiver;
   private int restarts;
 
-  FencedService(World world, History history, Provider provider) {
+  FencedService(World world, History history, Ledger ledger, Provider provider) {
+    this.ledger = ledger;
     this.world = world;
     this.history = history;
     this.provider = provider;
@@ -69,11 +77,29 @@ final class FencedService implements Service {
   /** Crashes, and recovers from the journal. */
   void restart() {
     journal.crash();
+    recover();
+  }
+
+  /** Copies its journal and its own records at one instant, and returns what puts them back. */
+  Runnable backUp() {
+    Runnable restoreJournal = journal.backUp();
+    Map<EffectId, Outcome> outcomesThen = Map.copyOf(outcomes);
+    int actedThen = acted.size();
+    return () -> {
+      journal.crash();
+      restoreJournal.run();
+      outcomes.keySet().retainAll(outcomesThen.keySet());
+      ledger.lose(provider, List.copyOf(acted.subList(actedThen, acted.size())));
+      recover();
+    };
+  }
+
+  private void recover() {
     restarts++;
     receiver = open();
     for (Reservation interrupted : receiver.takeInterrupted()) {
       world.reached(Rare.RESERVATION_INTERRUPTED);
-      Outcome done = ledger.get(interrupted.id());
+      Outcome done = outcomes.get(interrupted.id());
       if (done == null) {
         interrupted.release();
       } else {
@@ -92,7 +118,7 @@ final class FencedService implements Service {
     if (provider == Provider.COURIER) {
       receiver.reserve(effect, reservation -> act(call, reservation), answer);
     } else if (receiver.transact(effect, this::decide, answer) instanceof Answer.Accepted taken) {
-      journal.commitWith(() -> history.record(new Event.Acted(call, taken.outcome().status())));
+      journal.commitWith(() -> record(call, taken.outcome()));
     }
   }
 
@@ -132,8 +158,18 @@ final class FencedService implements Service {
     return answer -> reply.accept(type.cast(translate(channel, call, arrivedNanos, answer)));
   }
 
+  /** The status is random, so an effect that ran twice may show it. */
   private Outcome decide() {
-    return new Outcome(Service.decide(world.dice()), new byte[0]);
+    return new Outcome(world.dice().chance(0.1) ? 402 : world.dice().between(200, 202), new byte[0]);
+  }
+
+  private void record(EffectCall call, Outcome outcome) {
+    acted.add(call);
+    ledger.record(call, outcome.status(), answer(outcome).succeeded());
+  }
+
+  private static dev.semel.engine.port.Answer answer(Outcome outcome) {
+    return new dev.semel.engine.port.Answer(outcome.status() < 300, outcome.status(), new byte[0]);
   }
 
   private void act(EffectCall call, Reservation reservation) {
@@ -144,8 +180,8 @@ final class FencedService implements Service {
     unlessRestarted(
         () -> {
           Outcome outcome = decide();
-          ledger.put(reservation.id(), outcome);
-          history.record(new Event.Acted(call, outcome.status()));
+          outcomes.put(reservation.id(), outcome);
+          record(call, outcome);
           unlessRestarted(() -> reservation.resolve(outcome));
         });
   }
@@ -168,9 +204,9 @@ final class FencedService implements Service {
     }
     return switch (answer) {
       case Answer.Accepted(Outcome outcome) ->
-          new Result.Accepted(Service.answer(outcome.status()), false);
+          new Result.Accepted(answer(outcome), false);
       case Answer.Duplicate(Outcome outcome) ->
-          counted(Rare.DUPLICATE_CALL, new Result.Accepted(Service.answer(outcome.status()), true));
+          counted(Rare.DUPLICATE_CALL, new Result.Accepted(answer(outcome), true));
       case Answer.StaleView(long fence) ->
           counted(Rare.STALE_VIEW_REJECTED, new Result.StaleView(fence));
       case Answer.Position(String store, long highest, ClockTime time) ->
@@ -205,7 +241,7 @@ final class FencedService implements Service {
   private static Result.Taken taken(Answer.Page.Item item) {
     Outcome outcome = item.outcome();
     return new Result.Taken(
-        item.sequence(), outcome == null ? null : Service.answer(outcome.status()));
+        item.sequence(), outcome == null ? null : answer(outcome));
   }
 
   private static Source source(Channel channel) {

@@ -1,5 +1,6 @@
 package dev.semel.simulator.workload;
 
+import dev.semel.engine.port.Destination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
@@ -44,13 +45,14 @@ public final class ChainApp implements Application {
   private final World world;
   private final Dice dice;
   private final Marks marks;
-  private final List<Provider> providers;
+  private final List<Destination> destinations;
 
-  public ChainApp(World world, Marks marks, List<Provider> providers) {
+  /** It emits effects only to the destinations that its node declares. */
+  public ChainApp(World world, Marks marks, List<Destination> destinations) {
     this.world = world;
     this.dice = world.dice();
     this.marks = marks;
-    this.providers = providers;
+    this.destinations = destinations;
   }
 
   @Override
@@ -88,7 +90,7 @@ public final class ChainApp implements Application {
     }
     Intent intent = marks.intents().named(outcome.context().getBytes(UTF_8));
     boolean foundReceipt = transaction.get(RECEIPT + intent.root(), byte[].class).isPresent();
-    Cause cause = new Decision.Outcome(intent, outcome.status(), foundReceipt);
+    Cause cause = new Decision.Outcome(intent, outcome.status(), outcome.succeeded(), foundReceipt);
     extend(transaction, cause, dice.chance(0.3) ? 1 : 0);
   }
 
@@ -155,12 +157,13 @@ public final class ChainApp implements Application {
 
   private List<Intent> emit(Transaction transaction, int count, int root) {
     List<Intent> intents = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      Provider provider = dice.pick(providers);
+    for (int i = 0; i < count && !destinations.isEmpty(); i++) {
+      String destination = dice.pick(destinations).name();
+      Provider provider = Provider.named(destination);
       Intent intent =
           marks.intents().add(number -> new Intent(number, root, provider, dice.chance(0.6)));
       String mark = marks.intents().mark(intent.number());
-      Effect effect = Effect.call(provider.destination(), "/do", json(mark));
+      Effect effect = Effect.call(destination, intent.path(), json(mark));
       transaction.emit(intent.handled() ? effect.then(OUTCOME, mark) : effect);
       intents.add(intent);
     }

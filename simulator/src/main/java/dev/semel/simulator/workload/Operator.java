@@ -1,45 +1,64 @@
 package dev.semel.simulator.workload;
 
-import dev.semel.engine.port.Answer;
 import dev.semel.engine.report.EffectReport;
+import dev.semel.engine.report.EffectReport.State;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
+import dev.semel.simulator.history.Intent;
 import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.history.Resolution;
+import dev.semel.simulator.service.Ledger;
+import dev.semel.simulator.service.Ledger.Finding;
+import dev.semel.simulator.world.Dice;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Looks at each group's open effects now and then, and settles those that are unknown. */
+/**
+ * An honest operator. It lists each group's open effects now and then, looks one up in the
+ * service's records some time later, and decides by what it finds. It does not remember what it has
+ * in hand, so its decisions race with each other, and it sends some twice.
+ */
 public final class Operator {
-  /** The outcome that the operator gives. No service gives it. */
-  public static final int RESOLVED_STATUS = 410;
-
   private static final int PAGE = 50;
   private static final int TRIES = 4;
 
   private final World world;
+  private final Dice dice;
   private final History history;
   private final Front front;
+  private final Ledger ledger;
 
   /** What each group listed last, and when it was asked. */
   private final List<Listing> listings = new ArrayList<>();
 
+  /** How often it gives up an effect or an outcome that Semel is still working on. */
+  private double impatience;
+
   private record Listing(long askedNanos, List<EffectReport> effects) {}
 
-  public Operator(World world, History history, Front front) {
+  public Operator(World world, History history, Front front, Ledger ledger) {
     this.world = world;
+    this.dice = world.dice();
     this.history = history;
     this.front = front;
+    this.ledger = ledger;
   }
 
   public void start() {
+    impatience = dice.oneOf(0.0, 0.0, 0.03, 0.3);
     for (int group = 0; group < front.groups(); group++) {
       listings.add(new Listing(-1, List.of()));
-      lookLater(group);
+      listLater(group);
     }
+  }
+
+  /** From now on it does only what needs an operator, so that it cannot hide a stall. */
+  public void calmDown() {
+    impatience = 0;
   }
 
   /** Why the groups are not known to have had no open effect since then; empty if they are. */
@@ -56,11 +75,11 @@ public final class Operator {
     return List.of();
   }
 
-  private void lookLater(int group) {
-    world.after(world.dice().millis(200, 800), () -> look(group));
+  private void listLater(int group) {
+    world.after(dice.millis(200, 800), () -> list(group));
   }
 
-  private void look(int group) {
+  private void list(int group) {
     long askedNanos = world.now();
     front.send(
         group,
@@ -70,29 +89,68 @@ public final class Operator {
         reply -> {
           if (reply instanceof Reply.Effects listed) {
             listings.set(group, new Listing(askedNanos, listed.effects()));
-            listed.effects().forEach(effect -> treat(group, effect));
+            listed.effects().forEach(seen -> world.after(dice.millis(1, 1_500), () -> treat(seen)));
           }
         });
-    lookLater(group);
+    listLater(group);
   }
 
-  private void treat(int group, EffectReport effect) {
-    boolean fenced = Provider.named(effect.destination()).isFenced();
-    if (effect.state() == EffectReport.State.REFUSED) {
-      front.send(
-          group, new Request.DiscardEffect(effect.id(), effect.state()), null, TRIES, _ -> {});
-    } else if (effect.state() == EffectReport.State.UNKNOWN && !fenced) {
-      history.record(new Event.Resolving(effect.id()));
-      Answer answer = new Answer(false, RESOLVED_STATUS, new byte[0]);
-      front.send(
-          group,
-          new Request.ResolveEffect(effect.id(), answer, null, 0),
-          null,
-          TRIES,
-          _ -> world.reached(Rare.UNKNOWN_EFFECT_RESOLVED));
-    } else if (fenced && world.dice().chance(0.02)) {
-      // Only a fenced effect is safe to retry without knowing whether it happened.
-      front.send(group, new Request.RetryEffect(effect.id()), null, TRIES, _ -> {});
+  private void treat(EffectReport seen) {
+    State state = seen.state();
+    Finding finding = ledger.lookUp(Intent.numberIn(seen.path()));
+    boolean misnamed = Provider.named(seen.destination()).mistakenName().equals(seen.destination());
+    if (state == State.REFUSED || (state == State.OUTCOME_PENDING && dice.chance(impatience))) {
+      send(seen, new Request.DiscardEffect(seen.id(), state), Rare.EFFECT_DISCARDED);
+    } else if (state == State.UNKNOWN && !seen.mayBeUnderWay()) {
+      settle(seen, finding);
+    } else if (misnamed || dice.chance(impatience)) {
+      resolve(seen, resolutionOf(finding, Resolution.GIVEN_UP), Rare.OPEN_EFFECT_GIVEN_UP);
+    } else if (dice.chance(0.02)) {
+      send(seen, new Request.RetryEffect(seen.id()), Rare.EFFECT_RETRIED);
+    }
+  }
+
+  /** Semel has said that it makes no more calls for this effect, so the records are final. */
+  private void settle(EffectReport seen, Finding finding) {
+    if (finding == Finding.NOTHING && dice.nextBoolean()) {
+      send(seen, new Request.RepeatEffect(seen.id(), seen.repeats()), Rare.UNKNOWN_EFFECT_REPEATED);
+    } else if (finding != Finding.UNDER_WAY) {
+      resolve(seen, resolutionOf(finding, Resolution.REFUSED), Rare.UNKNOWN_EFFECT_RESOLVED);
+    }
+  }
+
+  private static Resolution resolutionOf(Finding finding, Resolution withoutVerdict) {
+    return switch (finding) {
+      case DONE -> Resolution.SUCCEEDED;
+      case DECLINED -> Resolution.REFUSED;
+      case NOTHING, UNDER_WAY -> withoutVerdict;
+    };
+  }
+
+  private void resolve(EffectReport seen, Resolution resolution, Rare branch) {
+    State expected = dice.chance(0.7) ? seen.state() : null;
+    send(
+        seen,
+        new Request.ResolveEffect(seen.id(), resolution.answer(), expected, seen.repeats()),
+        branch);
+  }
+
+  private void send(EffectReport seen, Request.EffectChange change, Rare branch) {
+    history.record(new Event.Deciding(Intent.numberIn(seen.path()), change));
+    Runnable send =
+        () -> front.send(seen.id().group(), change, null, TRIES, reply -> count(reply, branch));
+    send.run();
+    if (dice.chance(0.2)) {
+      world.after(dice.millis(1, 3_000), send);
+    }
+  }
+
+  private void count(Reply reply, Rare branch) {
+    if (reply instanceof Reply.Effects) {
+      world.reached(branch);
+    } else if (reply instanceof Reply.Failure failure
+        && failure.problem() == Reply.Problem.CONFLICT) {
+      world.reached(Rare.STALE_DECISION_REFUSED);
     }
   }
 }

@@ -1,4 +1,4 @@
-/** The test application and its clients. Depends on {@code world} and {@code history}. */
+/** The test application, its clients and its operator. Depends on {@code world}, {@code history} and {@code service}. */
 @NullMarked
 package dev.semel.simulator.workload;
 
