@@ -1,14 +1,9 @@
 package dev.semel.simulator;
 
-import dev.semel.simulator.check.RestoreNoticed;
-import dev.semel.simulator.check.OperatorInformed;
-import dev.semel.simulator.check.TrueOutcomes;
-import dev.semel.simulator.workload.StatusWatcher;
-import dev.semel.engine.report.PrimaryReport;
-import dev.semel.engine.port.Destination;
-import java.util.stream.Stream;
 import dev.semel.engine.Engine;
+import dev.semel.engine.port.Destination;
 import dev.semel.engine.report.Counters;
+import dev.semel.engine.report.PrimaryReport;
 import dev.semel.simulator.check.AcknowledgementsKept;
 import dev.semel.simulator.check.Answers;
 import dev.semel.simulator.check.CommittedLogs;
@@ -20,11 +15,14 @@ import dev.semel.simulator.check.Idempotency;
 import dev.semel.simulator.check.Linearizability;
 import dev.semel.simulator.check.LogBeforeStore;
 import dev.semel.simulator.check.NothingInvented;
+import dev.semel.simulator.check.OperatorInformed;
 import dev.semel.simulator.check.OutcomesOnce;
 import dev.semel.simulator.check.PromptRefusal;
 import dev.semel.simulator.check.Rejoining;
+import dev.semel.simulator.check.RestoreNoticed;
 import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.check.TakeOver;
+import dev.semel.simulator.check.TrueOutcomes;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.Shape;
@@ -36,6 +34,7 @@ import dev.semel.simulator.workload.ChainApp;
 import dev.semel.simulator.workload.Clients;
 import dev.semel.simulator.workload.Front;
 import dev.semel.simulator.workload.Operator;
+import dev.semel.simulator.workload.StatusWatcher;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
@@ -44,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: load under faults, then, once they have healed, everything must finish. */

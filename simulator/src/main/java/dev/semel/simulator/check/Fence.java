@@ -50,8 +50,7 @@ public final class Fence implements Checker {
   public void observe(Event event) {
     switch (event) {
       case Event.Admitted admitted -> onAdmitted(admitted);
-      case Event.Arrived(EffectCall call) when isStale(call) ->
-          staleOnArrival.add(call);
+      case Event.Arrived(EffectCall call) when isStale(call) -> staleOnArrival.add(call);
       case Event.Acted(EffectCall call, int _, boolean _) when staleOnArrival.contains(call) ->
           throw new Violation("P4 an old view's effect is rejected", call.toString());
       case Event.Restored(Provider provider, var _) ->

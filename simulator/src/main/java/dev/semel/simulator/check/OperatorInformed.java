@@ -62,7 +62,8 @@ public final class OperatorInformed implements Checker {
         && attempt.number() > actedAfter.getOrDefault(intent, Integer.MAX_VALUE)
         && !(givenUp.contains(intent) && isAnswered(effect))) {
       throw new Violation(
-          "an operator is told if an effect may have acted", actions.of(intent) + ", yet " + effect);
+          "an operator is told if an effect may have acted",
+          actions.of(intent) + ", yet " + effect);
     }
   }
 

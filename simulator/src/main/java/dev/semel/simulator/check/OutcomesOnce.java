@@ -1,25 +1,23 @@
 package dev.semel.simulator.check;
 
-import java.util.stream.Stream;
 import dev.semel.engine.request.Reply;
 import dev.semel.engine.request.Request;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
-import dev.semel.simulator.history.EffectCall;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.Intent;
-import dev.semel.simulator.workload.Operator;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An effect's outcome handler commits exactly once, unless an operator discards the outcome. A reply that
- * says "settled" comes after all that follow from its command.
+ * An effect's outcome handler commits exactly once, unless an operator discards the outcome. A
+ * reply that says "settled" comes after all that follow from its command.
  */
 public final class OutcomesOnce implements Checker {
   private final World world;

@@ -13,7 +13,8 @@ public final class TakeOver implements Checker {
 
   @Override
   public void observe(Event event) {
-    if (event instanceof Event.Acted(EffectCall call, int _, boolean _) && call.provider().isFenced()) {
+    if (event instanceof Event.Acted(EffectCall call, int _, boolean _)
+        && call.provider().isFenced()) {
       taken.put(call.intent(), call);
     } else if (event instanceof Event.Restored restored) {
       restored.lost().forEach(call -> taken.remove(call.intent()));

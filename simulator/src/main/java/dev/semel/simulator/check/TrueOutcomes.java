@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P8: each outcome that a handler hears, and each refusal that is kept, is the service's own
- * verdict on that effect or an operator's word. A refused effect never happens, a declined one
- * with no handler is kept, and no key serves two actions.
+ * verdict on that effect or an operator's word. A refused effect never happens, a declined one with
+ * no handler is kept, and no key serves two actions.
  */
 public final class TrueOutcomes implements Checker {
   private static final String OWN_VERDICT = "P8 an outcome is what the service answered";

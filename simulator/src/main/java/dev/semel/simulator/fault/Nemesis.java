@@ -13,6 +13,7 @@ import dev.semel.simulator.world.Dice;
 import dev.semel.simulator.world.World;
 import dev.semel.vsr.Entry;
 import dev.semel.vsr.Message;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -70,7 +71,11 @@ public final class Nemesis {
                 new Moves(stage, budget).all())
             .flatMap(List::stream)
             .toList();
-    faults = dice.shuffled(all).subList(0, (int) dice.scaled(3, all.size()));
+    faults = new ArrayList<>(dice.shuffled(all).subList(0, (int) dice.scaled(3, all.size())));
+    if (dice.chance(0.25)) {
+      // Most mistakes with effects show only when two faults of services meet.
+      faults.addAll(serviceFaults.all());
+    }
     awaited = dice.shuffled(DELICATE).subList(0, dice.between(1, 3));
   }
 

@@ -1,5 +1,6 @@
 package dev.semel.simulator.fault;
 
+import dev.semel.host.Host;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;
 import dev.semel.simulator.history.Provider;
@@ -74,7 +75,7 @@ final class ServiceFaults {
     impose(new Trouble(provider, Trouble.ANY_NODE, mishap, dice.oneOf(0.5, 1.0)), stage.span());
   }
 
-  /** The victim is parted from its peers, which cannot reach a service that its late calls do. */
+  /** The victim loses its groups to peers that cannot reach a service, which its late calls do. */
   private void leaveTo(Machine victim) {
     Provider provider = provider();
     long leadNanos = dice.millis(100, 500);
@@ -83,7 +84,12 @@ final class ServiceFaults {
     stage.after(
         leadNanos,
         () -> {
-          stage.split(List.of(victim), nanos);
+          NodeProcess process = victim.process();
+          if (process != null && stage.mayHarm(victim) && dice.chance(0.3)) {
+            process.withHost(Host::handOverAll);
+          } else {
+            stage.split(List.of(victim), nanos);
+          }
           Mishap mishap = dice.oneOf(Mishap.REFUSED_CONNECTION, Mishap.LOST_REQUEST);
           for (Machine other : stage.cluster.machines()) {
             if (!other.equals(victim)) {
@@ -129,7 +135,9 @@ final class ServiceFaults {
     restartSome(victim);
   }
 
-  /** Each node that starts for a while lacks a destination, and is restarted once that is mended. */
+  /**
+   * Each node that starts for a while lacks a destination, and is restarted once that is mended.
+   */
   private void misname(Machine victim) {
     Configuration configuration = services.configuration();
     if (configuration.hasSlip()) {

@@ -39,7 +39,8 @@ public record Decision(
    *
    * @param foundReceipt whether the short-lived record that its root command wrote was still there
    */
-  public record Outcome(Intent intent, int status, boolean succeeded, boolean foundReceipt) implements Cause {}
+  public record Outcome(Intent intent, int status, boolean succeeded, boolean foundReceipt)
+      implements Cause {}
 
   /** A record that {@code writer} stored, to last until {@code keptUntilNanos} at least. */
   public record Note(int writer, long keptUntilNanos) {

@@ -1,14 +1,13 @@
 package dev.semel.simulator.history;
 
-import dev.semel.engine.request.Request;
-import java.util.List;
-import dev.semel.engine.port.EffectId;
 import dev.semel.engine.request.Reply;
+import dev.semel.engine.request.Request;
 import dev.semel.simulator.world.Table;
 import dev.semel.vsr.Checkpoint;
 import dev.semel.vsr.Entry;
 import dev.semel.vsr.Member;
 import dev.semel.vsr.Message;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a checker may care about. Each is reported in the step in which it happens. */

@@ -144,12 +144,12 @@ final class FakeSender implements Sender {
 
     /** No sender can help a keyed request that travels for over a tenth of the key's lifetime. */
     long travelNanos() {
-      boolean isEffect = type == Result.OfSend.class;
-      if (!befalls(Mishap.LATE_REQUEST) && !(isEffect && befalls(Mishap.LATE_EFFECT))) {
-        return dice.millis(0.1, 10);
+      double longestMillis =
+          provider == Provider.CARDS ? Services.KEY_LIFETIME.toMillis() / 11.0 : 3_000;
+      if (type == Result.OfSend.class && befalls(Mishap.LATE_EFFECT)) {
+        return dice.nextLong((long) (longestMillis * World.MILLI));
       }
-      return dice.millis(
-          20, provider == Provider.CARDS ? Services.KEY_LIFETIME.toMillis() / 11.0 : 3_000);
+      return befalls(Mishap.LATE_REQUEST) ? dice.millis(20, longestMillis) : dice.millis(0.1, 10);
     }
 
     void reply(R result) {

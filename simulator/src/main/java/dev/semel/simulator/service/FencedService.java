@@ -1,6 +1,5 @@
 package dev.semel.simulator.service;
 
-import java.util.ArrayList;
 import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.EffectCall.Fenced;
 import dev.semel.engine.port.Range;
@@ -22,6 +21,7 @@ import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A service that embeds the shipped {@link Receiver}. */
 final class FencedService {
-  private static final Result.Failed TRY_AGAIN = new Result.Failed("503", /* maybeTaken= */ false, 0);
+  private static final Result.Failed TRY_AGAIN =
+      new Result.Failed("503", /* maybeTaken= */ false, 0);
 
   private final World world;
   private final History history;
@@ -160,7 +161,8 @@ final class FencedService {
 
   /** The status is random, so an effect that ran twice may show it. */
   private Outcome decide() {
-    return new Outcome(world.dice().chance(0.1) ? 402 : world.dice().between(200, 202), new byte[0]);
+    return new Outcome(
+        world.dice().chance(0.1) ? 402 : world.dice().between(200, 202), new byte[0]);
   }
 
   private void record(EffectCall call, Outcome outcome) {
@@ -203,8 +205,7 @@ final class FencedService {
       history.record(new Event.Admitted(provider, channel.group(), channel.view(), arrivedNanos));
     }
     return switch (answer) {
-      case Answer.Accepted(Outcome outcome) ->
-          new Result.Accepted(answer(outcome), false);
+      case Answer.Accepted(Outcome outcome) -> new Result.Accepted(answer(outcome), false);
       case Answer.Duplicate(Outcome outcome) ->
           counted(Rare.DUPLICATE_CALL, new Result.Accepted(answer(outcome), true));
       case Answer.StaleView(long fence) ->
@@ -240,8 +241,7 @@ final class FencedService {
 
   private static Result.Taken taken(Answer.Page.Item item) {
     Outcome outcome = item.outcome();
-    return new Result.Taken(
-        item.sequence(), outcome == null ? null : answer(outcome));
+    return new Result.Taken(item.sequence(), outcome == null ? null : answer(outcome));
   }
 
   private static Source source(Channel channel) {

@@ -1,6 +1,5 @@
 package dev.semel.simulator.workload;
 
-import dev.semel.engine.port.Destination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
@@ -11,6 +10,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.engine.port.Destination;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Decision.Cause;
 import dev.semel.simulator.history.Decision.Note;

@@ -1,4 +1,7 @@
-/** The test application, its clients and its operator. Depends on {@code world}, {@code history} and {@code service}. */
+/**
+ * The test application, its clients and its operator. Depends on {@code world}, {@code history} and
+ * {@code service}.
+ */
 @NullMarked
 package dev.semel.simulator.workload;
 

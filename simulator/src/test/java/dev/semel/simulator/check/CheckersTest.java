@@ -79,9 +79,9 @@ class CheckersTest {
     checker.observe(committed(command(null)));
     assertThat(checker.unfinished()).contains("PAYMENT");
 
-    checker.observe(new Event.Acted(call(1, 5), 200));
+    checker.observe(new Event.Acted(call(1, 5), 200, true));
     assertThat(checker.unfinished()).isNull();
-    rejects(checker, "P3", new Event.Acted(call(2, 5), 200));
+    rejects(checker, "P3", new Event.Acted(call(2, 5), 200, true));
   }
 
   @Test
@@ -92,7 +92,7 @@ class CheckersTest {
         "old view",
         new Event.Admitted(Provider.PAYMENT, 0, 6, 0),
         new Event.Arrived(late),
-        new Event.Acted(late, 200));
+        new Event.Acted(late, 200, true));
   }
 
   @Test
@@ -135,10 +135,10 @@ class CheckersTest {
   void anOutcomeMustBeTheOneThatTheServiceGave() {
     Decision order = command(null);
     rejects(
-        new OutcomesOnce(world),
+        new TrueOutcomes(world),
         "what the service answered",
         committed(order),
-        new Event.Acted(call(1, 5), 402),
+        new Event.Acted(call(1, 5), 402, false),
         committed(outcome(order, true)));
   }
 
@@ -152,7 +152,7 @@ class CheckersTest {
     rejects(new Expiry(world), "open effect", committed(outcome(null, false)));
   }
 
-  private static void rejects(Checker checker, String rule, Event... events) {
+  static void rejects(Checker checker, String rule, Event... events) {
     List<Event> history = List.of(events);
     history.subList(0, history.size() - 1).forEach(checker::observe);
     assertThatThrownBy(() -> checker.observe(history.getLast()))
@@ -175,7 +175,7 @@ class CheckersTest {
   }
 
   private Decision outcome(Decision parent, boolean foundReceipt) {
-    return decide(new Decision.Outcome(CHARGE, 200, foundReceipt), parent, 1, List.of());
+    return decide(new Decision.Outcome(CHARGE, 200, true, foundReceipt), parent, 1, List.of());
   }
 
   private Decision read(Decision parent) {
