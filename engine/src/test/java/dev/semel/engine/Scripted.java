@@ -1,0 +1,60 @@
+package dev.semel.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.api.Application;
+import dev.semel.api.OutcomeHandler;
+import dev.semel.api.QueryHandler;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.engine.request.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** An application whose handlers a test writes in place. It takes the shop's name and key. */
+final class Scripted implements Application {
+  static final String OUTCOME = "outcome";
+
+  OutcomeHandler onOutcome = (_, _) -> {};
+
+  private final List<Function<Transaction, Object>> commands = new ArrayList<>();
+  private final List<QueryHandler> queries = new ArrayList<>();
+
+  Scripted(TestGroup group) {
+    group.applications = List.of(this);
+  }
+
+  /** A request that runs this handler. Its body is a number. */
+  Request.Command command(Function<Transaction, Object> handler) {
+    commands.add(handler);
+    String index = Integer.toString(commands.size() - 1);
+    return new Request.Command("shop", "ann", "run", "key-" + index, index.getBytes(UTF_8), 0);
+  }
+
+  Request.Query query(QueryHandler handler) {
+    queries.add(handler);
+    return new Request.Query(
+        "shop", "ann", "run", Map.of("index", Integer.toString(queries.size() - 1)));
+  }
+
+  @Override
+  public String name() {
+    return "shop";
+  }
+
+  @Override
+  public void register(Registry registry, Settings settings) {
+    registry.command(
+        "run", Integer.class, Set.of("pay"), (tx, index) -> commands.get(index).apply(tx));
+    // Taking the parameter out fails a second run, unless each run has its own map.
+    registry.query(
+        "run",
+        (records, parameters) ->
+            queries.get(Integer.parseInt(parameters.remove("index"))).handle(records, parameters));
+    registry.outcome(OUTCOME, (tx, outcome) -> onOutcome.handle(tx, outcome));
+  }
+}

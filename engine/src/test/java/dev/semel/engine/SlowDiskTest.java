@@ -1,0 +1,176 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.TestGroup.body;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.api.Records;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.request.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every fetch takes longer than any cache keeps a row, as it does behind a long queue. */
+class SlowDiskTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+
+  /** Whether a handler has been given the record a, and so now waits for b. */
+  private boolean hasReadA;
+
+  @BeforeEach
+  void storeThreeRecords() {
+    group.limits = Limits.DEFAULT.withLittleMemory(2);
+    group.newView();
+    group.ask(
+        app.command(
+            tx -> {
+              tx.put("a", 1, Duration.ofSeconds(100));
+              tx.put("b", 20);
+              tx.put("c", 300);
+              return 0;
+            }));
+    group.checkpoint();
+    group.rows.cold = () -> true;
+    group.newView();
+  }
+
+  @Test
+  void aCommandFinishes() {
+    assertThat(answer(group.submit(app.command(this::sum)))).isEqualTo("321");
+  }
+
+  @Test
+  void aQueryFinishesAndFetchesEachRowOnce() {
+    assertThat(answer(group.submit(app.query((records, _) -> sum(records))))).isEqualTo("321");
+    assertThat(fetched()).isEqualTo(3);
+  }
+
+  @Test
+  void anOutcomeFinishes() {
+    app.onOutcome = (tx, _) -> tx.emit(Effect.call("ship", "", sum(tx)));
+    group.submit(
+        app.command(
+            tx -> {
+              tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, ""));
+              return 0;
+            }));
+    List<String> shipped = group.services.get("ship").actions;
+    crawlUntil(() -> !shipped.isEmpty());
+    assertThat(shipped).containsExactly("321");
+  }
+
+  @Test
+  void aKeptRowShowsAWriteThatACheckpointHasSinceStored() {
+    CompletableFuture<Reply> waiting = waitForB();
+    group.rows.cold = () -> false;
+    group.submit(
+        app.command(
+            tx -> {
+              tx.put("a", 5);
+              return 0;
+            }));
+    group.rows.cold = () -> true;
+    assertThat(answer(waiting)).isEqualTo("325");
+  }
+
+  @Test
+  void aKeptRowExpires() {
+    CompletableFuture<Reply> waiting = waitForB();
+    tickFor(Duration.ofSeconds(200));
+    assertThat(answer(waiting)).isEqualTo("320");
+  }
+
+  @Test
+  void aCommandThatIsRepeatedWhileItWaitsRunsOnce() {
+    var increment =
+        app.command(
+            tx -> {
+              int sum = sum(tx);
+              tx.put("c", sum);
+              return sum;
+            });
+    CompletableFuture<Reply> first = group.submit(increment);
+    crawlUntil(() -> hasReadA);
+    CompletableFuture<Reply> second = group.submit(increment);
+    assertThat(List.of(answer(first), answer(second))).containsOnly("321");
+  }
+
+  @Test
+  void rowsAreLetGoWhenTheirHandlerFinishesOrIsGivenUp() {
+    answer(waitForB());
+    letCachesEmpty();
+    CompletableFuture<Reply> refused = waitForB();
+    assertThat(fetched()).as("a and b are fetched again").isEqualTo(5);
+
+    group.inContact = false;
+    group.tick();
+    group.inContact = true;
+    assertThat(refused.getNow(null)).isInstanceOf(Reply.NotPrimary.class);
+    letCachesEmpty();
+    waitForB();
+    assertThat(fetched()).isEqualTo(7);
+  }
+
+  private int sum(Records records) {
+    int a = records.get("a", Integer.class).orElse(0);
+    hasReadA = true;
+    return a
+        + Stream.of("b", "c")
+            .mapToInt(name -> records.get(name, Integer.class).orElseThrow())
+            .sum();
+  }
+
+  private CompletableFuture<Reply> waitForB() {
+    hasReadA = false;
+    CompletableFuture<Reply> reply = group.submit(app.query((records, _) -> sum(records)));
+    crawlUntil(() -> hasReadA);
+    return reply;
+  }
+
+  private String answer(CompletableFuture<Reply> reply) {
+    crawlUntil(reply::isDone);
+    return body(reply.join());
+  }
+
+  private long fetched() {
+    return group.engine.counters().get(Event.ROW_FETCHED);
+  }
+
+  private void crawlUntil(BooleanSupplier done) {
+    for (int step = 0; step < 100 && !done.getAsBoolean(); step++) {
+      crawl();
+    }
+    assertThat(done.getAsBoolean()).as("the handler gets there").isTrue();
+  }
+
+  private void letCachesEmpty() {
+    for (int step = 0; step < 4; step++) {
+      crawl();
+    }
+  }
+
+  /**
+   * Lets four seconds pass, and then runs the tasks that are ready, but not those that they add.
+   */
+  private void crawl() {
+    group.replicate(group.log.size());
+    group.checkpoint();
+    tickFor(Duration.ofSeconds(4));
+    List<Runnable> ready = List.copyOf(group.tasks);
+    group.tasks.clear();
+    ready.forEach(Runnable::run);
+  }
+
+  private void tickFor(Duration time) {
+    for (long millis = 0; millis < time.toMillis(); millis += 10) {
+      group.tick();
+    }
+  }
+}
