@@ -13,6 +13,10 @@ refusing and repairing, and applications written for 1.0.0 had to keep working.
 The second look-up is paid by every new command. It could stop once the last receipt of 1.0.0 has expired, but a group does
 not know when it was upgraded, and a wrong guess is a double charge.
 
+Trying other values found more of the kind. An object with only private fields was stored as `{}`, a stored
+`ZonedDateTime` lost its region, an input took `"NaN"` for a number, and the answer `1 299` bound as 1. All are fixed. A record
+still loses a field that the writing version does not know: merging it back could not tell a field that was removed on purpose.
+
 A first attempt made `LocalDate` strict with Jackson's leniency setting. That also broke every `@JsonFormat` pattern with `yyyy`.
 
 ## One registry

@@ -140,7 +140,7 @@ public abstract class Draft<R> implements Transaction {
 
   @Override
   public final void put(String name, Object value) {
-    write(name, Json.write(Objects.requireNonNull(value, "value")), null);
+    write(name, Json.writeRecord(value), null);
   }
 
   @Override
@@ -148,7 +148,7 @@ public abstract class Draft<R> implements Transaction {
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("a record's lifetime must be above zero");
     }
-    write(name, Json.write(Objects.requireNonNull(value, "value")), lifetime);
+    write(name, Json.writeRecord(value), lifetime);
   }
 
   @Override

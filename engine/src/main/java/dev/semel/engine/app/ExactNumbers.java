@@ -122,6 +122,10 @@ final class ExactNumbers extends BeanDeserializerModifier {
     @Override
     public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
+      if (!lenient && parser.hasToken(JsonToken.VALUE_STRING)) {
+        // Jackson takes "NaN" for a number even here, and NaN passes any check for being too large.
+        return context.reportInputMismatch(this, "a string is not a number");
+      }
       Object value =
           lenient && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && WHOLE.contains(type)
               ? whole(parser, context)

@@ -14,11 +14,13 @@ import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class Json {
       JsonMapper.builder()
           .addModule(new JavaTimeModule())
           .addModule(ExactNumbers.module(true))
+          .addModule(new SimpleModule("hidden-fields").setSerializerModifier(new HiddenFields()))
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
           .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
@@ -47,13 +50,11 @@ public final class Json {
 
   private static final ClassValue<ObjectReader> INPUT_READERS = readersOf(STRICT);
   private static final ClassValue<ObjectReader> READERS = readersOf(LENIENT);
-  private static final ClassValue<ObjectWriter> WRITERS =
-      new ClassValue<>() {
-        @Override
-        protected ObjectWriter computeValue(Class<?> type) {
-          return LENIENT.writerFor(type);
-        }
-      };
+  private static final ClassValue<ObjectWriter> WRITERS = writersOf(LENIENT.writer());
+
+  /** A record must read back as it was written. Others expect plain ISO 8601, with no region. */
+  private static final ClassValue<ObjectWriter> RECORD_WRITERS =
+      writersOf(LENIENT.writer().with(SerializationFeature.WRITE_DATES_WITH_ZONE_ID));
 
   private Json() {}
 
@@ -101,27 +102,54 @@ public final class Json {
     try {
       return type == byte[].class ? type.cast(json.clone()) : READERS.get(type).readValue(json);
     } catch (IOException e) {
-      String why =
-          e instanceof JacksonException known ? known.getOriginalMessage() : e.getMessage();
-      throw new UncheckedIOException("the JSON does not fit " + type.getName() + ": " + why, e);
+      throw new UncheckedIOException(
+          "the JSON does not fit " + type.getName() + ": " + reason(e), e);
     }
   }
 
+  /** Writes a reply or an effect's body. */
   public static byte[] write(@Nullable Object value) {
+    return write(value, WRITERS);
+  }
+
+  public static byte[] writeRecord(Object value) {
+    return write(Objects.requireNonNull(value, "value"), RECORD_WRITERS);
+  }
+
+  private static byte[] write(@Nullable Object value, ClassValue<ObjectWriter> writers) {
     try {
       return value instanceof byte[] bytes
           ? bytes.clone()
-          : WRITERS.get(value == null ? Object.class : value.getClass()).writeValueAsBytes(value);
+          : writers.get(value == null ? Object.class : value.getClass()).writeValueAsBytes(value);
     } catch (IOException e) {
-      throw new UncheckedIOException("a value cannot be written as JSON", e);
+      throw new UncheckedIOException("a value cannot be written as JSON: " + reason(e), e);
     }
+  }
+
+  /** An operator sees only the outermost message beside a pending outcome. */
+  private static @Nullable String reason(IOException failure) {
+    return failure instanceof JacksonException json
+        ? json.getOriginalMessage()
+        : failure.getMessage();
+  }
+
+  private static ClassValue<ObjectWriter> writersOf(ObjectWriter writer) {
+    return new ClassValue<>() {
+      @Override
+      protected ObjectWriter computeValue(Class<?> type) {
+        return writer.forType(type);
+      }
+    };
   }
 
   private static ClassValue<ObjectReader> readersOf(ObjectMapper mapper) {
     return new ClassValue<>() {
       @Override
       protected ObjectReader computeValue(Class<?> type) {
-        return mapper.readerFor(type);
+        // Text such as "1 299" must not be read as its first number.
+        return type.isPrimitive() || Number.class.isAssignableFrom(type)
+            ? mapper.readerFor(type).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            : mapper.readerFor(type);
       }
     };
   }

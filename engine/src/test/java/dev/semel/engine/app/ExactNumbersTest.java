@@ -94,6 +94,7 @@ class ExactNumbersTest {
       count | 2e3        | 2000                 | must be a whole number
       big   | 7.0        | 7                    | must be a whole number
       cents | "1999"     | 1999                 | must be a whole number
+      ratio | "NaN"      | NaN                  | must be a number
       at    | 1799224906 | 2027-01-06T08:41:46Z | ISO 8601
       """)
   void aProviderMayWriteWhatHasOneMeaningButAClientMayNot(
@@ -142,6 +143,8 @@ class ExactNumbersTest {
     assertThat(Json.read(json("other", "1"), Amount.class).cents()).isZero();
     assertThatThrownBy(() -> Json.read(json("cents", "19.99"), Amount.class))
         .hasMessageContaining("19.99 is not a whole number");
+    assertThatThrownBy(() -> Json.read("1 299".getBytes(UTF_8), Long.class))
+        .isInstanceOf(UncheckedIOException.class);
     assertThatThrownBy(() -> Json.read("19.99".getBytes(UTF_8), Long.class))
         .hasMessageContaining("19.99 is not a whole number");
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -83,6 +84,32 @@ class JsonTest {
     assertThat(Json.write(Json.read(json, Slot.class))).isEqualTo(json);
     assertThatThrownBy(() -> Json.readInput("{\"from\":\"noon\"}".getBytes(UTF_8), Slot.class))
         .hasMessage("from must be a date, time or duration in ISO 8601");
+  }
+
+  @Test
+  void aRecordKeepsATimesRegionAndAReplyIsPlainIso() {
+    ZonedDateTime time = ZonedDateTime.parse("2027-01-05T09:30:00+01:00[Europe/Paris]");
+    assertThat(Json.read(Json.writeRecord(time), ZonedDateTime.class).getZone())
+        .isEqualTo(time.getZone());
+    assertThat(Json.write(time)).asString(UTF_8).isEqualTo("\"2027-01-05T09:30:00+01:00\"");
+  }
+
+  @Test
+  void anObjectIsWrittenAsEmptyOnlyIfItIs() {
+    class Price {
+      @SuppressWarnings("unused")
+      long cents = 5;
+    }
+    record Nothing() {}
+    assertThatThrownBy(() -> Json.write(List.of(new Price())))
+        .hasMessageContaining("Price would lose all its fields");
+    assertThatThrownBy(() -> Json.write(new Price()))
+        .hasMessageContaining("Price would lose all its fields");
+    assertThat(Json.write(List.of(new Nothing(), new Object())))
+        .asString(UTF_8)
+        .isEqualTo("[{},{}]");
+    assertThat(Json.write(new Object())).asString(UTF_8).isEqualTo("{}");
+    assertThat(Json.write(null)).asString(UTF_8).isEqualTo("null");
   }
 
   @Test

@@ -4,8 +4,10 @@ import dev.semel.api.Settings;
 import dev.semel.client.Keys;
 import dev.semel.client.routing.Wire;
 import dev.semel.engine.request.Request;
+import dev.semel.http.Headers;
 import dev.semel.http.Responder;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +29,7 @@ final class AppRoutes {
   }
 
   private void command(RouteRequest request, Responder responder) {
-    String idempotencyKey = request.http().headers().get(Wire.IDEMPOTENCY_KEY);
-    if (idempotencyKey == null) {
-      throw Problem.MALFORMED.raise(
-          "a command needs an Idempotency-Key header; " + Keys.IDEMPOTENCY_KEY_RULE);
-    }
-    if (!Keys.isIdempotencyKey(idempotencyKey)) {
-      throw Problem.MALFORMED.raise(Keys.IDEMPOTENCY_KEY_RULE);
-    }
+    String idempotencyKey = idempotencyKey(request.http().headers());
     if (request.http().headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
       throw Problem.MALFORMED.raise("send the body as plain JSON, with no Content-Encoding");
     }
@@ -56,6 +51,25 @@ final class AppRoutes {
     Request query =
         new Request.Query(request.variable(0), key, request.variable(2), request.parameters());
     gateway.ask(Keys.groupOf(key, gateway.groups()), query, request.http(), responder);
+  }
+
+  private static String idempotencyKey(Headers headers) {
+    String key = headers.get(Wire.IDEMPOTENCY_KEY);
+    if (key == null) {
+      throw Problem.MALFORMED.raise(
+          "a command needs an Idempotency-Key header; " + Keys.IDEMPOTENCY_KEY_RULE);
+    }
+    if (!Keys.isIdempotencyKey(key)) {
+      throw Problem.MALFORMED.raise(Keys.IDEMPOTENCY_KEY_RULE);
+    }
+    // If a library or gateway adds a fresh key of its own, taking that one would run each repeat.
+    for (int i = 0; i < headers.size(); i++) {
+      if (AsciiString.contentEqualsIgnoreCase(headers.name(i), Wire.IDEMPOTENCY_KEY)
+          && !key.contentEquals(headers.value(i))) {
+        throw Problem.MALFORMED.raise("the request has two different Idempotency-Key headers");
+      }
+    }
+    return key;
   }
 
   private static long settleMillis(Map<String, String> parameters) {

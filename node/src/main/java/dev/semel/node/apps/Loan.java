@@ -33,13 +33,13 @@ final class Loan implements Transaction, AutoCloseable {
 
   @Override
   public void put(String name, Object value) {
-    byte[] bytes = toJson(value);
+    byte[] bytes = Json.writeRecord(value);
     change(tx -> tx.put(name, bytes));
   }
 
   @Override
   public void put(String name, Object value, Duration lifetime) {
-    byte[] bytes = toJson(value);
+    byte[] bytes = Json.writeRecord(value);
     change(tx -> tx.put(name, bytes, lifetime));
   }
 

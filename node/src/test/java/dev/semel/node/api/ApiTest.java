@@ -113,6 +113,8 @@ class ApiTest extends OnHarness {
     HttpRequest keyless = HttpRequest.post(target, nodes.asClient(), bytes("{}"));
     HttpRequest spaced =
         HttpRequest.post(target, nodes.asClient().add("idempotency-key", "a b"), bytes("{}"));
+    HttpRequest twoKeys = nodes.command(target, "{}");
+    twoKeys.headers().add("idempotency-key", "another");
     HttpRequest fromAPage = nodes.command(target, "{}");
     fromAPage.headers().add("origin", "https://shop.example");
     HttpRequest large = nodes.command(target, " ".repeat(300_000));
@@ -120,6 +122,7 @@ class ApiTest extends OnHarness {
 
     assertProblem(nodes.send(1, http2, keyless), 400, "malformed", "Idempotency-Key");
     assertProblem(nodes.send(1, http2, spaced), 400, "malformed", "no space");
+    assertProblem(nodes.send(1, http2, twoKeys), 400, "malformed", "two different");
     assertProblem(nodes.send(1, http2, fromAPage), 403, "forbidden", "Origin");
     assertProblem(nodes.send(1, http2, large), 413, "too-large", "262144");
     assertProblem(nodes.send(1, http2, put), 405, "wrong-method", "POST, GET");

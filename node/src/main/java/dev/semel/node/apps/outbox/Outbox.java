@@ -39,7 +39,10 @@ public final class Outbox implements Application {
   @Override
   public void register(Registry registry, Settings settings) {
     Set<String> allowed = allowed(registry.destinations(), settings);
-    Chains chains = new Chains(settings.duration("outcome-retention", Duration.ofDays(7)));
+    Duration retention = settings.duration("outcome-retention", Duration.ofDays(7));
+    // No record can have that lifetime, so every named effect would stick after its call.
+    Transact.require(!retention.isZero(), "settings.outbox.outcome-retention must be above zero");
+    Chains chains = new Chains(retention);
     registry.command(
         "transact", Transact.class, allowed, (tx, input) -> transact(tx, input, allowed, chains));
     registry.outcome(Chains.HANDLER, chains::answered);

@@ -149,6 +149,12 @@ class OutboxTest {
         .hasMessageStartingWith("settings.outbox.destinations");
   }
 
+  @Test
+  void aRetentionOfZeroStopsTheStart() {
+    assertThatThrownBy(() -> new Sandbox(new Outbox(), Map.of("outcome-retention", "0s")))
+        .hasMessage("settings.outbox.outcome-retention must be above zero");
+  }
+
   private void transact(String json) {
     semel.command("key", "transact", json.replace('\'', '"'));
   }
