@@ -92,7 +92,8 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     try (Target target = new Target(urls, options)) {
       Probe probe = Probe.connect(target, new Probe.Sample(method, path, contentType, body), token);
       Checks.ALWAYS.forEach(check -> findings.add(run(check, probe)));
-      if (probe.fence(1).expect("ok").showsClock()) {
+      // Requests go to each process in turn, and one that shows a clock speaks for them all.
+      if (urls.stream().anyMatch(_ -> probe.fence(1).expect("ok").showsClock())) {
         LeaseChecks.ALL.forEach(check -> findings.add(run(check, probe)));
         RestoreChecks.ALL.forEach(check -> findings.add(run(check, probe)));
       } else {

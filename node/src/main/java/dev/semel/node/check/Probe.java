@@ -94,7 +94,7 @@ record Probe(
   }
 
   Exchange taken(long view, long after, long through, int limit) {
-    String body = "{\"after\":%d,\"through\":%d,\"limit\":%d}".formatted(after, through, limit);
+    String body = "{\"after\":%s,\"through\":%s,\"limit\":%s}".formatted(after, through, limit);
     return control("taken", view, body);
   }
 
@@ -104,7 +104,7 @@ record Probe(
   }
 
   Exchange closed(long view, String ranges, long acceptedAbove) {
-    String body = "{\"closed\":[%s],\"acceptedAbove\":%d}".formatted(ranges, acceptedAbove);
+    String body = "{\"closed\":[%s],\"acceptedAbove\":%s}".formatted(ranges, acceptedAbove);
     return control("closed", view, body);
   }
 

@@ -99,6 +99,14 @@ class CheckReceiverTest {
   }
 
   @Test
+  void aProcessWithoutAClockFailsBesideOneThatShowsIt() throws IOException {
+    FlawedReceiver upgraded = receiver(Flaw.NONE, 1);
+    HttpHandler older = receiver(Flaw.FOLLOWS_THE_FIRST_RELEASE, 1);
+    assertThat(check(List.of(upgraded, older))).isOne();
+    assertThat(output.toString()).contains("FAILED  the clock counts milliseconds: ");
+  }
+
+  @Test
   void twoProcessesThatShareNoStoreFail() throws IOException {
     assertThat(check(List.of(receiver(Flaw.NONE, 1), receiver(Flaw.NONE, 1)))).isOne();
     assertThat(output.toString()).contains("FAILED  an effect is accepted once: ");
