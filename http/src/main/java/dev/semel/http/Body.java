@@ -15,16 +15,21 @@ final class Body {
 
   /** Adds a piece, unless that would pass the limit. */
   boolean append(ByteBuf piece, int maxBytes) {
-    int size = piece.readableBytes();
-    if (size > maxBytes - length) {
-      return false;
+    boolean fits = piece.readableBytes() <= maxBytes - length;
+    if (fits) {
+      fill(piece, maxBytes);
     }
+    return fits;
+  }
+
+  /** Adds as much of a piece as the limit allows. */
+  void fill(ByteBuf piece, int maxBytes) {
+    int size = Math.min(piece.readableBytes(), maxBytes - length);
     if (length + size > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(length + size, Math.min(maxBytes, 2 * length)));
     }
     piece.getBytes(piece.readerIndex(), bytes, length, size);
     length += size;
-    return true;
   }
 
   int length() {

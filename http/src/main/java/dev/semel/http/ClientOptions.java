@@ -9,6 +9,8 @@ public final class ClientOptions {
   int maxConnections = 256;
   int maxQueued = 100_000;
   int maxBodyBytes = 4 << 20;
+  boolean truncateBodies;
+  Duration deliveryTimeout = Duration.ZERO;
   Duration connectTimeout = Duration.ofSeconds(3);
   Duration silenceTimeout = Duration.ofSeconds(10);
   Duration linger = Duration.ZERO;
@@ -43,6 +45,21 @@ public final class ClientOptions {
   /** The largest response body. Default 4 MiB. */
   public ClientOptions maxBodyBytes(int maxBodyBytes) {
     this.maxBodyBytes = maxBodyBytes;
+    return this;
+  }
+
+  /** Whether a longer response is cut and flagged as truncated. By default its request fails. */
+  public ClientOptions truncateBodies(boolean truncateBodies) {
+    this.truncateBodies = truncateBodies;
+    return this;
+  }
+
+  /**
+   * How long Linux may go on trying to deliver what was written, even if this process is paused or
+   * dead. The connection then breaks. By default it tries for about a quarter of an hour.
+   */
+  public ClientOptions deliveryTimeout(Duration deliveryTimeout) {
+    this.deliveryTimeout = deliveryTimeout;
     return this;
   }
 

@@ -44,6 +44,7 @@ final class Connector {
             .group(loop)
             .channel(Transport.socketChannel())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
+    Transport.limitDelivery(bootstrap, options.deliveryTimeout);
   }
 
   /**

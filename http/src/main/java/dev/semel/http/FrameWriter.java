@@ -2,6 +2,7 @@ package dev.semel.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2CodecUtil;
@@ -102,10 +103,15 @@ final class FrameWriter {
     frame(8, Http2FrameTypes.GO_AWAY, 0, 0).writeInt(lastStream).writeInt((int) error.code());
   }
 
+  /** Writes everything so far without lingering. The future is done once the socket has it all. */
+  ChannelFuture flushNow() {
+    handOver();
+    return context.writeAndFlush(Unpooled.EMPTY_BUFFER);
+  }
+
   /** Closes the connection once everything written so far has left. */
   void close() {
-    handOver();
-    context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    flushNow().addListener(ChannelFutureListener.CLOSE);
   }
 
   private ByteBuf frame(int length, byte type, int flags, int stream) {

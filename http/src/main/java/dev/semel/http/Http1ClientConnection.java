@@ -1,13 +1,15 @@
 package dev.semel.http;
 
 import dev.semel.http.HttpFailure.Kind;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.PrematureChannelClosureException;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -28,6 +30,9 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
    */
   static final int IDLE_SECONDS = 3;
 
+  /** An idle socket's buffer takes a request with a body of this size in one write. */
+  private static final int SURE_TO_FIT_BYTES = 4096;
+
   private final Channel channel;
   private final Origin origin;
   private final ClientOptions options;
@@ -36,6 +41,10 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   private boolean ready;
   private boolean closed;
+
+  /** Some of the latest request has not gone to the socket. */
+  private boolean writing;
+
   private @Nullable PendingRequest current;
   private io.netty.handler.codec.http.@Nullable HttpResponse head;
 
@@ -78,25 +87,63 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public void send(PendingRequest pending) {
-    FullHttpRequest out;
+    HttpRequest request = pending.takeRequest();
+    DefaultHttpRequest start;
     try {
-      out = encode(pending.takeRequest());
+      start = encode(request);
     } catch (IllegalArgumentException e) {
       // Netty's message could quote a header's value, which may be a secret.
-      HttpFailure failure =
-          new HttpFailure(Kind.INVALID, false, "the target or a header has a forbidden character");
-      channel.eventLoop().execute(() -> pending.fail(failure));
+      pending.failUnsent(
+          channel.eventLoop(), Kind.INVALID, "the target or a header has a forbidden character");
+      return;
+    }
+    if (!pending.mayBegin(channel.eventLoop())) {
       return;
     }
     current = pending;
-    channel.writeAndFlush(out, channel.voidPromise());
+    writing = true;
+    channel.write(start); // If this fails, so does the write that follows it.
+    byte[] bytes = request.body();
+    if (pending.limits == null || bytes.length <= SURE_TO_FIT_BYTES) {
+      finishWriting(bytes, 0);
+      return;
+    }
+    // Netty would write the rest whenever the socket has room, however late. A server cannot act
+    // without the last byte, so that byte waits for one more look at the clocks.
+    int last = bytes.length - 1;
+    channel
+        .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes, 0, last)))
+        .addListener(
+            written -> {
+              if (!written.isSuccess()) {
+                closeSoon(written.cause());
+              } else if (!closed && pending.mayContinue()) {
+                finishWriting(bytes, last);
+              }
+            });
   }
 
-  private FullHttpRequest encode(HttpRequest request) {
+  private void finishWriting(byte[] bytes, int from) {
+    ByteBuf rest = Unpooled.wrappedBuffer(bytes, from, bytes.length - from);
+    channel
+        .writeAndFlush(new DefaultLastHttpContent(rest))
+        .addListener(
+            written -> {
+              writing = false;
+              if (!written.isSuccess()) {
+                closeSoon(written.cause());
+              }
+            });
+  }
+
+  /** A write can fail at once, and a handler never runs within a call of send. */
+  private void closeSoon(Throwable cause) {
+    channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
+  }
+
+  private DefaultHttpRequest encode(HttpRequest request) {
     HttpMethod method = HttpMethod.valueOf(request.method());
-    FullHttpRequest out =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, request.target(), Unpooled.wrappedBuffer(request.body()));
+    DefaultHttpRequest out = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, request.target());
     out.headers().add(HttpHeaderNames.HOST, origin.authority());
     Http1.write(request.headers(), out.headers());
     if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
@@ -117,12 +164,20 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       head = response.status().code() >= 200 ? response : null;
     } else if (head != null && part instanceof HttpContent content) {
       if (!body.append(content.content(), options.maxBodyBytes)) {
-        current.fail(HttpClient.tooLarge(options));
-        close(Kind.INVALID, "the response was too large");
+        body.fill(content.content(), options.maxBodyBytes);
+        cutShort(current, head);
       } else if (content instanceof LastHttpContent) {
         complete(current, head);
       }
     }
+  }
+
+  private void cutShort(PendingRequest pending, io.netty.handler.codec.http.HttpResponse last) {
+    Headers headers = Http1.read(last.headers());
+    HttpResponse start = new HttpResponse(last.status().code(), headers, body.take(), true);
+    current = null;
+    close(Kind.INVALID, "the response was too large");
+    HttpClient.onTooLarge(pending, start, options);
   }
 
   private void complete(PendingRequest pending, io.netty.handler.codec.http.HttpResponse last) {
@@ -130,7 +185,8 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     head = null;
     HttpResponse response =
         new HttpResponse(last.status().code(), Http1.read(last.headers()), body.take());
-    if (HttpUtil.isKeepAlive(last) && channel.isActive()) {
+    // After an early response, the next request would wait in a buffer behind the rest of this one.
+    if (HttpUtil.isKeepAlive(last) && !writing && channel.isActive()) {
       pool.onRoom(this);
     } else {
       close(Kind.CLOSED, "the server asked to close");
@@ -142,7 +198,6 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   public void abandon(PendingRequest pending) {
     if (pending.equals(current)) {
-      current = null;
       close(Kind.TIMEOUT, "a request timed out");
     }
   }
@@ -155,7 +210,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     closed = true;
     PendingRequest open = current;
     current = null;
-    channel.close();
+    if (open == null && !writing) {
+      channel.close();
+    } else {
+      Transport.abort(channel);
+    }
     pool.onClosed(this, why);
     if (open != null) {
       open.fail(new HttpFailure(kind, true, why));

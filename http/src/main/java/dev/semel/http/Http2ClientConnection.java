@@ -3,6 +3,7 @@ package dev.semel.http;
 import dev.semel.http.HttpFailure.Kind;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -24,6 +25,9 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   /** The silence timeout is counted in checks, so that a pause of this process is only one. */
   private static final int SILENT_CHECKS = 4;
 
+  /** How long a server has to show that it has read a request that has timed out. */
+  private static final long DELIVERY_PROOF_MILLIS = 750;
+
   private final Channel channel;
   private final Origin origin;
   private final ClientOptions options;
@@ -39,11 +43,20 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   private boolean retiring;
 
   private boolean closed;
+  private boolean flushing;
 
   /** Nothing has been read since a request was sent. */
   private boolean awaitingSign;
 
   private int silentChecks;
+
+  /** Set while the socket is full, when a new request would wait in a buffer past its deadline. */
+  private @Nullable ChannelFuture unfinishedWrite;
+
+  /** Pings are numbered. An answer shows that the server has read all that came before its ping. */
+  private long lastPing;
+
+  private long lastPingAnswered;
 
   Http2ClientConnection(
       ChannelHandlerContext context, Origin origin, ClientOptions options, Pool pool) {
@@ -74,11 +87,14 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   @Override
   public boolean hasRoom() {
-    return greeted && !retiring && streams.size() < maxStreams;
+    return greeted && !retiring && unfinishedWrite == null && streams.size() < maxStreams;
   }
 
   @Override
   public void send(PendingRequest pending) {
+    if (!pending.mayBegin(channel.eventLoop())) {
+      return;
+    }
     Stream stream = new Stream((int) nextId, pending);
     nextId += 2;
     retiring = nextId > Integer.MAX_VALUE;
@@ -95,6 +111,38 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
       writer.field(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(request.body().length));
     }
     send(stream, request.headers(), request.body());
+    flushIfLimited(pending);
+  }
+
+  @Override
+  void resume(Stream stream) {
+    if (stream.pending.mayContinue()) {
+      super.resume(stream);
+      flushIfLimited(stream.pending);
+    }
+  }
+
+  /** The clocks have just been read for a request with a deadline, so it must not linger. */
+  private void flushIfLimited(PendingRequest pending) {
+    if (pending.limits == null) {
+      return;
+    }
+    flushing = true;
+    ChannelFuture written = writer.flushNow();
+    flushing = false;
+    if (!written.isDone()) {
+      unfinishedWrite = written;
+      written.addListener(done -> channel.eventLoop().execute(() -> onWritten(written)));
+    }
+  }
+
+  private void onWritten(ChannelFuture written) {
+    if (written.equals(unfinishedWrite)) {
+      unfinishedWrite = null;
+      if (hasRoom()) {
+        pool.onRoom(this);
+      }
+    }
   }
 
   @Override
@@ -130,8 +178,9 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   @Override
   void onData(Stream stream, ByteBuf data, boolean endStream) {
     if (!stream.received.append(data, options.maxBodyBytes)) {
+      stream.received.fill(data, options.maxBodyBytes);
       cancel(stream);
-      stream.pending.fail(HttpClient.tooLarge(options));
+      finish(stream, true);
     } else if (endStream) {
       complete(stream);
     }
@@ -143,11 +192,20 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     } else {
       cancel(stream);
     }
+    finish(stream, false);
+  }
+
+  private void finish(Stream stream, boolean truncated) {
     if (stream.headers == null) {
       stream.pending.fail(new HttpFailure(Kind.INVALID, true, "the response has no status"));
+      return;
+    }
+    HttpResponse response =
+        new HttpResponse(stream.status, stream.headers, stream.received.take(), truncated);
+    if (truncated) {
+      HttpClient.onTooLarge(stream.pending, response, options);
     } else {
-      stream.pending.succeed(
-          new HttpResponse(stream.status, stream.headers, stream.received.take()));
+      stream.pending.succeed(response);
     }
   }
 
@@ -155,8 +213,32 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   public void abandon(PendingRequest pending) {
     Stream stream = streams.get(pending.streamId);
     if (stream != null) {
+      if (pending.limits != null) {
+        demandProofOfDelivery();
+      }
       cancel(stream);
     }
+  }
+
+  /**
+   * A stream's reset travels behind its request, and so cannot withdraw one that is stuck in a
+   * buffer. Only the connection's reset can, but that leaves every other request here in doubt.
+   */
+  private void demandProofOfDelivery() {
+    long ping = ++lastPing;
+    writer.ping(false, ping);
+    Runnable check =
+        () -> {
+          if (lastPingAnswered < ping) {
+            close(Kind.BROKEN, "a request timed out, and the server did not answer a ping");
+          }
+        };
+    channel.eventLoop().schedule(check, DELIVERY_PROOF_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  void onPingAnswered(long payload) {
+    lastPingAnswered = Math.max(lastPingAnswered, payload);
   }
 
   @Override
@@ -211,7 +293,11 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     retiring = true;
     var open = openStreams();
     open.forEach(this::forget);
-    channel.close();
+    if (open.isEmpty() && lastPingAnswered >= lastPing) {
+      channel.close();
+    } else {
+      Transport.abort(channel);
+    }
     pool.onClosed(this, why);
     HttpFailure failure = new HttpFailure(kind, true, why);
     open.forEach(stream -> stream.pending.fail(failure));
@@ -253,7 +339,13 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    close(Kind.BROKEN, HttpClient.describe(cause));
+    if (flushing) {
+      // The write has failed at once, and a handler never runs within a call of send.
+      retiring = true;
+      channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
+    } else {
+      close(Kind.BROKEN, HttpClient.describe(cause));
+    }
   }
 
   /** One request that awaits its response. */

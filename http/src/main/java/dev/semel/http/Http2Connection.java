@@ -65,6 +65,13 @@ abstract class Http2Connection<S extends Http2Stream> extends ByteToMessageDecod
   /** The peer broke the protocol, so the connection cannot go on. */
   abstract void onBroken(Http2Exception cause);
 
+  /** Writes more of a body that the peer's windows had held back. */
+  void resume(S stream) {
+    sendBody(stream);
+  }
+
+  void onPingAnswered(long payload) {}
+
   final void open(Http2Settings settings) {
     writer.settings(
         settings.initialWindowSize(RECEIVE_WINDOW).maxHeaderListSize(Body.MAX_HEAD_BYTES));
@@ -129,7 +136,7 @@ abstract class Http2Connection<S extends Http2Stream> extends ByteToMessageDecod
       if (sendWindow <= 0) {
         return;
       }
-      sendBody(stream);
+      resume(stream);
     }
   }
 
@@ -207,7 +214,7 @@ abstract class Http2Connection<S extends Http2Stream> extends ByteToMessageDecod
       if (stream != null) {
         stream.grantedBytes += bytes;
         if (!stream.allSent()) {
-          sendBody(stream);
+          resume(stream);
         }
       }
     }
@@ -215,6 +222,11 @@ abstract class Http2Connection<S extends Http2Stream> extends ByteToMessageDecod
     @Override
     public void onPingRead(ChannelHandlerContext context, long payload) {
       writer.ping(true, payload);
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext context, long payload) {
+      onPingAnswered(payload);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends requests to one origin from one event loop, which owns all of its state. It never retries
@@ -55,12 +56,21 @@ public final class HttpClient implements AutoCloseable {
 
   /** Sends a request, from any thread; the client's own loop is cheapest. */
   public void send(HttpRequest request, long timeoutMillis, ResponseHandler handler) {
-    PendingRequest pending = new PendingRequest(request, timeoutMillis, handler, timeouts);
-    if (loop.inEventLoop()) {
-      accept(pending);
-    } else {
-      loop.execute(() -> accept(pending));
-    }
+    submit(new PendingRequest(request, timeoutMillis, null, handler, timeouts));
+  }
+
+  /**
+   * Sends a request that must not arrive late. The deadline is asked about just before the first
+   * byte goes to the socket, and a request that has missed it fails as certainly not sent. Whatever
+   * has not been delivered at the timeout is dropped, with the connection if need be.
+   */
+  public void send(
+      HttpRequest request,
+      long timeoutMillis,
+      BooleanSupplier deadlinePassed,
+      ResponseHandler handler) {
+    SendLimits limits = new SendLimits(deadlinePassed, timeoutMillis);
+    submit(new PendingRequest(request, timeoutMillis, limits, handler, timeouts));
   }
 
   /** Sends a request. The future fails with an {@link HttpFailure}. */
@@ -99,21 +109,27 @@ public final class HttpClient implements AutoCloseable {
     List.copyOf(connected).forEach(connection -> connection.close(Kind.CLOSED, why));
   }
 
+  private void submit(PendingRequest pending) {
+    if (loop.inEventLoop()) {
+      accept(pending);
+    } else {
+      loop.execute(() -> accept(pending));
+    }
+  }
+
   private void accept(PendingRequest pending) {
     timeouts.add(pending);
     if (closed) {
-      refuse(pending, Kind.CLOSED, "the client was closed");
+      pending.failUnsent(loop, Kind.CLOSED, "the client was closed");
       return;
     }
     queue.add(pending);
     dispatch();
     if (queue.size() > options.maxQueued) {
-      refuse(queue.removeLast(), Kind.QUEUE_FULL, "too many requests wait for a connection");
+      queue
+          .removeLast()
+          .failUnsent(loop, Kind.QUEUE_FULL, "too many requests wait for a connection");
     }
-  }
-
-  private void refuse(PendingRequest pending, Kind kind, String why) {
-    loop.execute(() -> pending.fail(new HttpFailure(kind, false, why)));
   }
 
   private void dispatch() {
@@ -200,9 +216,14 @@ public final class HttpClient implements AutoCloseable {
     dispatch();
   }
 
-  static HttpFailure tooLarge(ClientOptions options) {
-    return new HttpFailure(
-        Kind.INVALID, true, "the response is over the limit of " + options.maxBodyBytes + " bytes");
+  /** Ends a request whose response is over the limit, and has been read up to it. */
+  static void onTooLarge(PendingRequest pending, HttpResponse start, ClientOptions options) {
+    if (options.truncateBodies) {
+      pending.succeed(start);
+    } else {
+      String why = "the response is over the limit of " + options.maxBodyBytes + " bytes";
+      pending.fail(new HttpFailure(Kind.INVALID, true, why));
+    }
   }
 
   /** The innermost cause's words, since Netty wraps the ones that say what happened. */

@@ -13,6 +13,8 @@ public final class HttpFailure extends IOException {
     /** The connection broke or fell silent, or the server gave up on the request. */
     BROKEN,
     TIMEOUT,
+    /** The request's deadline passed before it could be written. */
+    LATE,
     /** Too many requests already wait in this client. */
     QUEUE_FULL,
     /** The request cannot be written as HTTP, or the response is malformed or too large. */

@@ -5,8 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 
-/** A response with its whole body. */
-public record HttpResponse(int status, Headers headers, byte[] body) {
+/**
+ * A response with its body.
+ *
+ * @param truncated whether the body is incomplete; see {@link ClientOptions#truncateBodies}
+ */
+public record HttpResponse(int status, Headers headers, byte[] body, boolean truncated) {
+  public HttpResponse(int status, Headers headers, byte[] body) {
+    this(status, headers, body, false);
+  }
+
   public static HttpResponse json(int status, byte[] body) {
     return of(status, HttpHeaderValues.APPLICATION_JSON, body);
   }

@@ -1,5 +1,7 @@
 package dev.semel.http;
 
+import dev.semel.http.HttpFailure.Kind;
+import io.netty.channel.EventLoop;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -10,6 +12,10 @@ final class PendingRequest {
   private static final Logger LOG = LoggerFactory.getLogger(HttpClient.class);
 
   final long timeoutMillis;
+
+  /** Null unless the request has a deadline. */
+  final @Nullable SendLimits limits;
+
   private final ResponseHandler handler;
   private final Timeouts timeouts;
 
@@ -28,7 +34,12 @@ final class PendingRequest {
   @Nullable PendingRequest next;
 
   PendingRequest(
-      HttpRequest request, long timeoutMillis, ResponseHandler handler, Timeouts timeouts) {
+      HttpRequest request,
+      long timeoutMillis,
+      @Nullable SendLimits limits,
+      ResponseHandler handler,
+      Timeouts timeouts) {
+    this.limits = limits;
     this.request = request;
     this.timeoutMillis = timeoutMillis;
     this.handler = handler;
@@ -39,6 +50,26 @@ final class PendingRequest {
     HttpRequest taken = Objects.requireNonNull(request, "a request is sent once");
     request = null;
     return taken;
+  }
+
+  /** Whether its first byte may be written now. If not, it fails soon, as certainly not sent. */
+  boolean mayBegin(EventLoop loop) {
+    if (limits == null || limits.mayBegin()) {
+      return true;
+    }
+    failUnsent(loop, Kind.LATE, "its deadline passed before it could be sent");
+    return false;
+  }
+
+  /** Whether more of its body may be written now. If not, its timeout will end it. */
+  boolean mayContinue() {
+    return limits == null || limits.mayContinue();
+  }
+
+  /** Fails in a later turn of the loop, since a handler never runs within a call of send. */
+  void failUnsent(EventLoop loop, Kind kind, String why) {
+    connection = null;
+    loop.execute(() -> fail(new HttpFailure(kind, false, why)));
   }
 
   void succeed(HttpResponse response) {

@@ -1,10 +1,14 @@
 package dev.semel.http;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -14,6 +18,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /** Event loops and the socket types that go with them: epoll on Linux, NIO elsewhere. */
@@ -38,6 +43,25 @@ public final class Transport {
 
   public static Class<? extends SocketChannel> socketChannel() {
     return EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /** Sets {@code TCP_USER_TIMEOUT} where there is such an option. Zero is the system's default. */
+  static void limitDelivery(Bootstrap bootstrap, Duration limit) {
+    if (EPOLL && !limit.isZero()) {
+      int millis = (int) Math.min(limit.toMillis(), Integer.MAX_VALUE);
+      bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, millis);
+    }
+  }
+
+  /** Closes with a reset, so that what Netty or the kernel has not sent is never delivered. */
+  static void abort(Channel channel) {
+    if (channel.isActive()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      // This passes over the TLS handler, which would first go on writing for some seconds.
+      channel.pipeline().firstContext().close();
+    } else {
+      channel.close();
+    }
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {

@@ -106,6 +106,9 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
     }
     Meaning listed = configured(false, response, json);
     Meaning meaning = listed == null ? byDefault(response.status(), json) : listed;
+    if (listed == null && meaning == Meaning.DONE && definesSuccess(response.status())) {
+      meaning = Meaning.DOUBT;
+    }
     boolean isVerdict =
         meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
     if (isVerdict && (isWebPage(response) || (json.isMissingNode() && needsField(response)))) {
@@ -121,6 +124,12 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
         .map(Rule::meaning)
         .reduce((one, other) -> one == other ? one : Meaning.DOUBT)
         .orElse(null);
+  }
+
+  /** Once a rule says what a success with this status holds, one that lacks it is no success. */
+  private boolean definesSuccess(int status) {
+    return rules.stream()
+        .anyMatch(rule -> rule.meaning() == Meaning.DONE && rule.match().covers(status));
   }
 
   private boolean needsField(Result.Response response) {
@@ -142,9 +151,11 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
   /** Some services label every body as HTML, so the body must also begin like markup. */
   private static boolean isWebPage(Result.Response response) {
     String type = response.headers().apply("content-type");
-    return type != null
-        && type.toLowerCase(Locale.ROOT).contains("html")
-        && new String(response.body(), UTF_8).stripLeading().startsWith("<");
+    if (type == null || !type.toLowerCase(Locale.ROOT).contains("html")) {
+      return false;
+    }
+    String text = new String(response.body(), UTF_8).replace("\uFEFF", "").stripLeading();
+    return text.startsWith("<") || (text.isEmpty() && response.truncated());
   }
 
   private static JsonNode parse(Result.Response response) {

@@ -1,5 +1,6 @@
 package dev.semel.node.effects;
 
+import dev.semel.engine.port.Answer;
 import dev.semel.http.ClientOptions;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpClient;
@@ -13,28 +14,52 @@ final class Endpoint {
   /** A busy connection gathers calls for this long, which saves system calls at both ends. */
   private static final Duration LINGER = Duration.ofMillis(2);
 
-  /** Room for a page of {@code taken}. */
-  private static final int MAX_REPLY_BYTES = 16 << 20;
+  /** Room for an outcome that is kept whole, even if compression has made it longer. */
+  private static final int MAX_OUTCOME_BYTES = 2 * Answer.MAX_BODY_BYTES;
+
+  /** A rule can read a field only of a whole body, so more is read than an outcome keeps. */
+  private static final int MAX_THIRD_PARTY_BYTES = 1 << 20;
+
+  /** A longer page of {@code taken} is read in parts. A group may await sixteen at once. */
+  static final int MAX_CONTROL_BYTES = 2 << 20;
 
   final DestinationSettings settings;
   private final Secrets secrets;
-  private final ClientOptions options;
   private volatile Headers headers;
 
   Endpoint(DestinationSettings settings, Secrets secrets) {
     this.settings = settings;
     this.secrets = secrets;
-    options =
+    headers = resolveHeaders();
+  }
+
+  /** The most that is read of the reply to an effect, before and after it is decoded. */
+  int maxReplyBytes() {
+    return settings.fenced() ? MAX_OUTCOME_BYTES : MAX_THIRD_PARTY_BYTES;
+  }
+
+  /** A client for each URL, in their order. */
+  List<HttpClient> effectClients(EventLoop loop) {
+    return clients(loop, maxReplyBytes());
+  }
+
+  /** A client for each URL, for calls that are not effects. */
+  List<HttpClient> controlClients(EventLoop loop) {
+    return clients(loop, MAX_CONTROL_BYTES);
+  }
+
+  private List<HttpClient> clients(EventLoop loop, int maxBodyBytes) {
+    ClientOptions options =
         new ClientOptions()
             .http2(settings.http2)
             .tls(settings.tls)
             .linger(LINGER)
-            .maxBodyBytes(MAX_REPLY_BYTES);
-    headers = resolveHeaders();
-  }
-
-  /** A client for each URL, in their order. */
-  List<HttpClient> clients(EventLoop loop) {
+            .maxBodyBytes(maxBodyBytes)
+            .truncateBodies(true);
+    if (!settings.fenced()) {
+      // A third party would act on a call that the kernel delivers long after its sender gave up.
+      options.deliveryTimeout(settings.destination.timeout());
+    }
     try {
       return settings.urls.stream().map(url -> new HttpClient(loop, url, options)).toList();
     } catch (IllegalArgumentException e) {

@@ -12,8 +12,6 @@ import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import io.netty.util.AsciiString;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
@@ -61,8 +59,8 @@ final class FencedProtocol {
   static Result.OfSend effectReply(HttpResponse response, String effectId) {
     String result = result(response.headers(), EFFECT, effectId);
     return switch (result) {
-      case "accepted" -> new Result.Accepted(answer(response.status(), response.body()), false);
-      case "duplicate" -> new Result.Accepted(answer(response.status(), response.body()), true);
+      case "accepted" -> new Result.Accepted(answer(response), false);
+      case "duplicate" -> new Result.Accepted(answer(response), true);
       case "in-progress" -> new Result.InProgress();
       case "closed" -> new Result.Closed();
       case "lease-expired" -> new Result.LeaseExpired();
@@ -98,7 +96,7 @@ final class FencedProtocol {
       return setback(result, response);
     }
     try {
-      return page(JSON.readTree(response.body()), after, through);
+      return TakenPage.read(response.body(), response.truncated(), after, through);
     } catch (IOException | IllegalArgumentException e) {
       return malformed("taken");
     }
@@ -114,33 +112,12 @@ final class FencedProtocol {
     return new ReceiverTime(parts.group(1), millis);
   }
 
-  private static Result.Page page(JsonNode reply, long after, long through) throws IOException {
-    if (!reply.path("taken").isArray()) {
-      throw new IOException("no list");
-    }
-    List<Result.Taken> effects = new ArrayList<>();
-    long last = after;
-    for (JsonNode item : reply.path("taken")) {
-      last = number(item.path(0), last + 1, through);
-      effects.add(new Result.Taken(last, item.size() == 1 ? null : answer(item)));
-    }
-    boolean more = number(reply.path("through"), last, through) < through;
-    if (more && effects.isEmpty()) {
-      throw new IOException("a page that makes no progress");
-    }
-    return new Result.Page(effects, more);
+  static Answer answer(int status, byte[] body, boolean truncated) {
+    return new Answer(status / 100 == 2, status, body, truncated).bounded();
   }
 
-  private static Answer answer(JsonNode item) throws IOException {
-    if (!item.path(2).isTextual()) {
-      throw new IOException("no body");
-    }
-    int status = (int) number(item.path(1), 200, 599);
-    return answer(status, Base64.getDecoder().decode(item.path(2).textValue()));
-  }
-
-  private static Answer answer(int status, byte[] body) {
-    return new Answer(status / 100 == 2, status, body).bounded();
+  private static Answer answer(HttpResponse response) {
+    return answer(response.status(), response.body(), response.truncated());
   }
 
   private static long number(JsonNode node, long least, long most) throws IOException {
@@ -175,7 +152,7 @@ final class FencedProtocol {
       return new Result.Failed(
           "HTTP " + response.status() + " without the headers of the fenced protocol", true, 0);
     }
-    return Setbacks.of(response, true);
+    return Setbacks.of(response);
   }
 
   private static Result.Failed malformed(String call) {

@@ -74,8 +74,8 @@ final class HttpSender implements Sender {
 
     Route(EventLoop loop, Endpoint endpoint) {
       this.endpoint = endpoint;
-      effectClients = endpoint.clients(loop);
-      controlClients = endpoint.clients(loop);
+      effectClients = endpoint.effectClients(loop);
+      controlClients = endpoint.controlClients(loop);
     }
 
     void close() {

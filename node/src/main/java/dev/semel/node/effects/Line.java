@@ -11,7 +11,6 @@ import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpClient;
-import dev.semel.http.HttpFailure;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.ResponseHandler;
@@ -61,21 +60,35 @@ final class Line {
   }
 
   void send(EffectCall call, Consumer<Result.OfSend> then) {
-    long sequence = call.sequence();
-    String id = idPrefix + sequence;
+    String id = idPrefix + call.sequence();
     Headers headers = headers(settings.contentType).add(FencedProtocol.EFFECT, id);
-    if (call instanceof EffectCall.Fenced fenced) {
-      headers.add(FencedProtocol.VIEW, view).add(FencedProtocol.STORE, store);
-      addLease(headers, fenced.lease());
-      if (fenced.acknowledged() > 0) {
-        headers.add(FencedProtocol.ACKNOWLEDGED, Long.toString(fenced.acknowledged()));
-      }
-    } else if (settings.keyHeader != null && call instanceof EffectCall.ThirdParty keyed) {
-      headers.add(settings.keyHeader, keyed.idempotencyKey());
-    }
     HttpRequest request =
         new HttpRequest(settings.method, target(call.path()), headers, call.body());
-    effectClient.send(request, settings.timeoutMillis, new Attempt(sequence, then));
+    switch (call) {
+      case EffectCall.Fenced fenced -> {
+        headers.add(FencedProtocol.VIEW, view).add(FencedProtocol.STORE, store);
+        addLease(headers, fenced.lease());
+        if (fenced.acknowledged() > 0) {
+          headers.add(FencedProtocol.ACKNOWLEDGED, Long.toString(fenced.acknowledged()));
+        }
+        // The ID is built again for the reply, so that a call in flight holds little memory.
+        long sequence = call.sequence();
+        effectClient.send(
+            request,
+            settings.timeoutMillis,
+            effect(reply -> FencedProtocol.effectReply(reply, idPrefix + sequence), then));
+      }
+      case EffectCall.ThirdParty thirdParty -> {
+        if (settings.keyHeader != null) {
+          headers.add(settings.keyHeader, thirdParty.idempotencyKey());
+        }
+        effectClient.send(
+            request,
+            settings.timeoutMillis,
+            thirdParty.deadline()::hasPassed,
+            effect(Line::thirdPartyReply, then));
+      }
+    }
   }
 
   void fence(@Nullable ReceiverTime until, Consumer<Result.OfFence> then) {
@@ -86,22 +99,25 @@ final class Line {
     controlClient.send(
         HttpRequest.post(target(FencedProtocol.FENCE_PATH), headers, new byte[0]),
         timeoutMillis,
-        new Control<>(reply -> FencedProtocol.fenceReply(reply, source), then, then::accept));
+        fenceReply(then));
   }
 
   void taken(long after, long through, int limit, Consumer<Result.OfTaken> then) {
     control(
         FencedProtocol.TAKEN_PATH,
         FencedProtocol.takenRequest(after, through, limit),
-        new Control<>(
-            reply -> FencedProtocol.takenReply(reply, source, after, through), then, then::accept));
+        new Attempt<>(
+            Endpoint.MAX_CONTROL_BYTES,
+            reply -> FencedProtocol.takenReply(reply, source, after, through),
+            then,
+            then));
   }
 
   void closed(List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
     control(
         FencedProtocol.CLOSED_PATH,
         FencedProtocol.closedRequest(ranges, acceptedAbove),
-        new Control<>(reply -> FencedProtocol.fenceReply(reply, source), then, then::accept));
+        fenceReply(then));
   }
 
   private void control(String path, byte[] body, ResponseHandler handler) {
@@ -138,45 +154,22 @@ final class Line {
     return basePath + path;
   }
 
-  private final class Attempt implements ResponseHandler {
-    private final long sequence;
-    private final Consumer<Result.OfSend> then;
-
-    Attempt(long sequence, Consumer<Result.OfSend> then) {
-      this.sequence = sequence;
-      this.then = then;
-    }
-
-    @Override
-    public void onResponse(HttpResponse response) {
-      then.accept(
-          settings.fenced()
-              ? FencedProtocol.effectReply(response, idPrefix + sequence)
-              : new Result.Response(
-                  response.status(),
-                  response.headers()::get,
-                  response.body(),
-                  false,
-                  Setbacks.of(response, true).retryAfterMillis()));
-    }
-
-    @Override
-    public void onFailure(HttpFailure failure) {
-      then.accept(Setbacks.of(failure));
-    }
+  private ResponseHandler effect(
+      Function<HttpResponse, Result.OfSend> read, Consumer<Result.OfSend> then) {
+    return new Attempt<>(endpoint.maxReplyBytes(), read, then, then);
   }
 
-  private record Control<R>(
-      Function<HttpResponse, R> read, Consumer<R> then, Consumer<Result.Failed> otherwise)
-      implements ResponseHandler {
-    @Override
-    public void onResponse(HttpResponse response) {
-      then.accept(read.apply(response));
-    }
+  private ResponseHandler fenceReply(Consumer<Result.OfFence> then) {
+    return new Attempt<>(
+        Endpoint.MAX_CONTROL_BYTES, reply -> FencedProtocol.fenceReply(reply, source), then, then);
+  }
 
-    @Override
-    public void onFailure(HttpFailure failure) {
-      otherwise.accept(Setbacks.of(failure));
-    }
+  private static Result.OfSend thirdPartyReply(HttpResponse response) {
+    return new Result.Response(
+        response.status(),
+        response.headers()::get,
+        response.body(),
+        response.truncated(),
+        Setbacks.retryAfterMillis(response));
   }
 }

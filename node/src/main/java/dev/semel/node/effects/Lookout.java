@@ -33,7 +33,7 @@ final class Lookout {
 
   Lookout(Endpoint endpoint, EventLoop loop) {
     this.endpoint = endpoint;
-    clients = endpoint.clients(loop);
+    clients = endpoint.controlClients(loop);
     thread = Thread.ofVirtual().name("lookout-" + name()).unstarted(this::watch);
   }
 

@@ -15,25 +15,31 @@ final class Setbacks {
   /** So that one mistaken header cannot hold a destination for days. */
   private static final long MAX_RETRY_AFTER_SECONDS = 3600;
 
+  private static final int MAX_DATE_LENGTH = 64;
+
   private Setbacks() {}
 
   static Result.Failed of(HttpFailure failure) {
     return new Result.Failed(String.valueOf(failure.getMessage()), failure.maybeSent(), 0);
   }
 
-  static Result.Failed of(HttpResponse response, boolean maybeTaken) {
-    return new Result.Failed("HTTP " + response.status(), maybeTaken, retryAfterMillis(response));
+  static Result.Failed of(HttpResponse response) {
+    return new Result.Failed("HTTP " + response.status(), true, retryAfterMillis(response));
   }
 
   /** The header is a number of seconds or a date. */
   @SuppressWarnings("JavaUtilDate") // What Netty's parser of HTTP dates returns.
-  private static long retryAfterMillis(HttpResponse response) {
+  static long retryAfterMillis(HttpResponse response) {
     String value = response.headers().get("retry-after");
     if (value == null) {
       return 0;
     }
     long seconds = response.headers().getLong("retry-after", -1);
-    Date date = seconds < 0 ? DateFormatter.parseHttpDate(value) : null;
+    // Netty's parser throws on a text that is much longer than a date.
+    Date date =
+        seconds < 0 && value.length() <= MAX_DATE_LENGTH
+            ? DateFormatter.parseHttpDate(value)
+            : null;
     long millis =
         date == null
             ? TimeUnit.SECONDS.toMillis(seconds)

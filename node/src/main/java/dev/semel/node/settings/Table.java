@@ -115,14 +115,6 @@ public final class Table {
         .toList();
   }
 
-  /** A list of whole numbers, empty if the setting is absent. */
-  public List<Integer> numbers(String name, int least, int most) {
-    String wanted = "a list of whole numbers from " + least + " to " + most;
-    return items(name, it -> isBetween(it, least, most), wanted).stream()
-        .map(JsonNode::asInt)
-        .toList();
-  }
-
   /** One whole number or a list of at least one; empty if the setting is absent. */
   public List<Integer> someNumbers(String name, int least, int most) {
     String wanted = "a whole number from " + least + " to " + most;
