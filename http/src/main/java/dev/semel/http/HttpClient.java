@@ -76,21 +76,22 @@ public final class HttpClient implements AutoCloseable {
   /** Sends a request. The future fails with an {@link HttpFailure}. */
   public CompletableFuture<HttpResponse> send(HttpRequest request, long timeoutMillis) {
     CompletableFuture<HttpResponse> future = new CompletableFuture<>();
-    send(
-        request,
-        timeoutMillis,
-        new ResponseHandler() {
-          @Override
-          public void onResponse(HttpResponse response) {
-            future.complete(response);
-          }
-
-          @Override
-          public void onFailure(HttpFailure failure) {
-            future.completeExceptionally(failure);
-          }
-        });
+    send(request, timeoutMillis, completing(future));
     return future;
+  }
+
+  static ResponseHandler completing(CompletableFuture<HttpResponse> future) {
+    return new ResponseHandler() {
+      @Override
+      public void onResponse(HttpResponse response) {
+        future.complete(response);
+      }
+
+      @Override
+      public void onFailure(HttpFailure failure) {
+        future.completeExceptionally(failure);
+      }
+    };
   }
 
   /** Closes every connection and fails every request, soon. Safe from any thread. */

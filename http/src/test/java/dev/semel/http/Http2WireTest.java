@@ -2,6 +2,7 @@ package dev.semel.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.http.HttpFailure.Kind;
 import io.netty.channel.EventLoop;
@@ -91,6 +92,61 @@ class Http2WireTest extends Loopback {
         assertThat(server.dataBeforePong()).isEqualTo(990);
         server.write(WINDOW_UPDATE, 0, 0, ints(1 << 20));
         assertThat(server.dataBeforePong()).isEqualTo(100_000 - 66_535);
+      }
+    }
+  }
+
+  @Test
+  void resetsAConnectionThatCannotShowThatATimedOutRequestHasArrived() throws Exception {
+    try (ServerSocket listener = listen()) {
+      ClientOptions options = new ClientOptions().silenceTimeout(Duration.ofHours(1));
+      HttpClient client = client(url(listener.getLocalPort()), options);
+      var other = client.send(get(), WAIT);
+      try (Peer server = Peer.accept(listener)) {
+        server.await(HEADERS, 1);
+        assertFails(send(client, new byte[1], 500, () -> false), Kind.TIMEOUT, true);
+
+        assertThat(assertFails(other, Kind.BROKEN, true)).hasMessageContaining("ping");
+        assertThatThrownBy(server.in::readAllBytes).hasMessageContaining("reset");
+      }
+    }
+  }
+
+  @Test
+  void keepsAConnectionThatHasReadATimedOutRequest() throws Exception {
+    HttpClient client = client(serve(new ServerOptions(), this::hold), new ClientOptions());
+    var other = client.send(get(), WAIT);
+    Runnable answerOther = held.take();
+
+    assertFails(send(client, new byte[1], 500, () -> false), Kind.TIMEOUT, true);
+    assertFails(client.send(get(), 1500), Kind.TIMEOUT, true);
+
+    answerOther.run();
+    assertThat(other.get().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatWakesAfterTheTimeoutDoesNotFinishARequest() throws Exception {
+    try (ServerSocket listener = listen()) {
+      EventLoop loop = loops.next();
+      HttpClient client = new HttpClient(loop, url(listener.getLocalPort()), new ClientOptions());
+      client.send(get(), WAIT);
+      try (Peer server = Peer.accept(listener)) {
+        server.await(HEADERS, 1);
+        var response = send(client, new byte[100_000], 1000, () -> false);
+        server.await(HEADERS, 3);
+        assertThat(server.dataBeforePong()).isEqualTo(65_535);
+
+        loop.submit(
+            () -> {
+              server.write(WINDOW_UPDATE, 0, 0, ints(1 << 20));
+              server.write(WINDOW_UPDATE, 0, 3, ints(1 << 20));
+              Thread.sleep(1100);
+              return null;
+            });
+
+        assertFails(response, Kind.TIMEOUT, true);
+        assertThat(server.dataBeforePong()).isZero();
       }
     }
   }

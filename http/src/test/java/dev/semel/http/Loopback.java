@@ -13,6 +13,7 @@ import java.net.URI;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 
@@ -60,6 +61,14 @@ abstract class Loopback {
 
   static HttpRequest post(byte[] body) {
     return HttpRequest.post("/", new Headers(), body);
+  }
+
+  /** Posts a request that has a deadline. */
+  static CompletableFuture<HttpResponse> send(
+      HttpClient client, byte[] body, long timeoutMillis, BooleanSupplier deadlinePassed) {
+    CompletableFuture<HttpResponse> future = new CompletableFuture<>();
+    client.send(post(body), timeoutMillis, deadlinePassed, HttpClient.completing(future));
+    return future;
   }
 
   static HttpFailure assertFails(

@@ -106,15 +106,16 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
     }
     Meaning listed = configured(false, response, json);
     Meaning meaning = listed == null ? byDefault(response.status(), json) : listed;
-    if (listed == null && meaning == Meaning.DONE && definesSuccess(response.status())) {
-      meaning = Meaning.DOUBT;
-    }
     boolean isVerdict =
         meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
-    if (isVerdict && (isWebPage(response) || (json.isMissingNode() && needsField(response)))) {
+    boolean isOverruled = listed == null && hasRule(meaning, response.status());
+    boolean isUnreadable = json.isMissingNode() && needsField(response);
+    if (isVerdict && (isOverruled || isUnreadable || isWebPage(response))) {
       meaning = Meaning.DOUBT;
     }
-    return new Reading(meaning, replay || response.status() == PAYMENT_REQUIRED, replay);
+    // A hosting platform sends 402 for a suspended site, but not as JSON.
+    boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
+    return new Reading(meaning, replay || isDecline, replay);
   }
 
   /** Null if no such rule matches. Rules that disagree leave a doubt. */
@@ -126,10 +127,10 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
         .orElse(null);
   }
 
-  /** Once a rule says what a success with this status holds, one that lacks it is no success. */
-  private boolean definesSuccess(int status) {
+  /** Once a rule says what a verdict with this status holds, a response that lacks it is none. */
+  private boolean hasRule(Meaning meaning, int status) {
     return rules.stream()
-        .anyMatch(rule -> rule.meaning() == Meaning.DONE && rule.match().covers(status));
+        .anyMatch(rule -> rule.meaning() == meaning && rule.match().covers(status));
   }
 
   private boolean needsField(Result.Response response) {

@@ -117,7 +117,7 @@ public final class DestinationSettings {
   }
 
   private String address(URI url) {
-    return keyHeader == null ? KeyScope.of(url) : KeyScope.of(url, method, keyHeader, headers);
+    return KeyScope.of(url, method, keyHeader, headers);
   }
 
   private static Destination declare(String name, Table table) {

@@ -13,6 +13,7 @@ import dev.semel.client.SemelClient;
 import dev.semel.engine.app.Json;
 import dev.semel.node.admin.Survey;
 import dev.semel.node.cli.Semel;
+import dev.semel.node.effects.Manual;
 import dev.semel.node.local.FreePorts;
 import dev.semel.node.local.JavaProcess;
 import dev.semel.node.local.LocalCluster;
@@ -49,16 +50,10 @@ class StripeMockTest {
       loops = 1
 
       [destinations.keyed]
-      kind = "idempotency-key"
-      url = "URL"
-      key-lifetime = "24h"
-      content-type = "application/x-www-form-urlencoded"
-      headers.authorization = "Bearer ${file:stripe.key}"
-      replies.unknown = [500]
-
+      %s
       [destinations.once]
       kind = "at-most-once"
-      url = "URL"
+      url = "%s"
       content-type = "application/x-www-form-urlencoded"
       headers.authorization = "Bearer ${file:stripe.key}"
       """;
@@ -71,13 +66,15 @@ class StripeMockTest {
   @Timeout(400)
   void noCardIsChargedTwiceWhilePrimariesAreKilled() throws Exception {
     int port = FreePorts.next();
-    url = "http://127.0.0.1:" + port + "/v1";
+    String origin = "http://127.0.0.1:" + port;
+    String fromTheManual = Manual.settings("stripe", origin, "stripe.key");
+    url = origin + "/v1";
     Files.writeString(folder.resolve("stripe.key"), SECRET + "\n");
     Path server = Program.CHECKOUT.resolve("node/src/test/stripe/server.js");
     try (Program stripe = new Program(folder, Map.of(), "node", server, port);
         LocalCluster cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS)) {
       stripe.awaitListening(port);
-      cluster.configure(DESTINATIONS.replace("URL", url), 3).startAll();
+      cluster.configure(DESTINATIONS.formatted(fromTheManual, url), 3).startAll();
       try (SemelClient client = Requests.client(cluster.urls())) {
         for (int kill = 0; kill < KILLS; kill++) {
           killAPrimaryUnderLoad(cluster, client);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,14 +24,39 @@ class DestinationSettingsTest {
     Destinations destinations =
         configure(
             "kind='idempotency-key'; url='http://localhost'; key-lifetime='60m'; concurrency=3;"
-                + " calls-per-second=25; backlog-quota=900");
+                + " calls-per-second=25; backlog-quota=900; timeout='7s'");
 
     assertThat(destinations.declared())
         .containsExactly(
             Destination.of("service", Destination.Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
                 .withConcurrency(3)
                 .withCallsPerSecond(25)
-                .withBacklogQuota(900));
+                .withBacklogQuota(900)
+                .withTimeout(Duration.ofSeconds(7))
+                // Logs hold this text, so another form would make every effect in doubt unknown.
+                .withAddresses(List.of("http://localhost (settings 285d4b61)")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  | url='https://PAY.invalid:443/hunter2/'; timeout='9s'; http='2'
+          true  | URL; headers.Authorization='hunter2'; headers.x-api-key='hunter2'
+          true  | URL; headers.x-login='${env:API_KEY}'; headers.user-agent='shop'
+          false | url='https://other.invalid/hunter2'
+          false | url='https://pay.invalid:8443/hunter2'
+          false | url='https://pay.invalid/v2'
+          false | URL; key-header='request-id'
+          false | URL; method='PUT'
+          false | URL; headers.stripe-account='hunter2'
+          """)
+  void anAddressChangesWithWhereAKeyIsValidAndShowsNoSecret(boolean same, String settings)
+      throws IOException {
+    assertThat(address(settings).equals(address("URL"))).isEqualTo(same);
+    assertThat(address(settings)).doesNotContain("hunter2");
   }
 
   @ParameterizedTest
@@ -48,7 +74,7 @@ class DestinationSettingsTest {
           key-lifetime          | kind='idempotency-key'; url='http://localhost'
           key-lifetime          | FENCED; key-lifetime='1h'
           replies               | FENCED; replies.done=[409]
-          replies.retry         | ONCE; replies.done=[409]; replies.retry=[409]
+          replies.retry         | ONCE; replies.refused=[409]; replies.retry=[409]
           replies.wait          | ONCE; replies.wait=[409]
           method                | ONCE; method='TRACE'
           http                  | ONCE; http='3'
@@ -89,6 +115,12 @@ class DestinationSettingsTest {
   void callsThatCouldBeReadOrForgedAreReported(boolean exposed, String settings)
       throws IOException {
     assertThat(configure(settings).exposures()).hasSize(exposed ? 1 : 0);
+  }
+
+  private String address(String settings) throws IOException {
+    String keyed = "kind='idempotency-key'; key-lifetime='1h'; ";
+    String own = settings.replace("URL", "url='https://pay.invalid/hunter2'");
+    return configure(keyed + own).declared().getFirst().addresses().getFirst();
   }
 
   private Destinations configure(String settings) throws IOException {

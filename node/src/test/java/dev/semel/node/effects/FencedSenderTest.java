@@ -7,12 +7,14 @@ import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.receiver.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -84,7 +86,7 @@ class FencedSenderTest {
   void aFenceShutsOutTheOldView() {
     rig.send(channel, 1, "/charge", "{}");
 
-    assertThat(fence(rig.channel(7, 4, ""))).isEqualTo(new Result.Fenced(service.store(), 1, null));
+    assertFenced(fence(rig.channel(7, 4, "")), 1);
 
     assertThat(rig.send(channel, 2, "/charge", "{}")).isEqualTo(new Result.StaleView(4));
     assertThat(fence(channel)).isEqualTo(new Result.StaleView(4));
@@ -115,7 +117,7 @@ class FencedSenderTest {
               sender.fence(rig.channel(7, 4, ""), null, then);
             });
 
-    assertThat(reply).isEqualTo(new Result.Fenced(service.store(), 0, null));
+    assertFenced(reply, 0);
   }
 
   @Test
@@ -144,7 +146,7 @@ class FencedSenderTest {
     Result.OfFence reply =
         rig.call((it, then) -> it.closed(channel, List.of(new Range(1, 1)), 0, then));
 
-    assertThat(reply).isEqualTo(new Result.Fenced(service.store(), 1, null));
+    assertFenced(reply, 1);
     assertThat(rig.send(channel, 1, "/charge", "{}")).isEqualTo(new Result.Closed());
   }
 
@@ -155,6 +157,60 @@ class FencedSenderTest {
     assertThat(rig.send(channel, 1, "/charge", "[]")).isInstanceOf(Result.Alarm.class);
     assertThat(rig.send(rig.channel(7, 3, "other"), 2, "", "{}")).isInstanceOf(Result.Alarm.class);
     assertThat(actions).hasValue(1);
+  }
+
+  @Test
+  void anEffectIsTakenOnlyWithinItsLeaseOrOneThatAFenceHasRenewed() {
+    ReceiverTime then = ((Result.Fenced) fence(channel)).time();
+    EffectCall call = new EffectCall.Fenced(1, "/charge", new byte[0], then, 0);
+
+    assertThat(rig.send(channel, call)).isEqualTo(new Result.LeaseExpired());
+    assertThat(actions).hasValue(0);
+
+    assertFenced(rig.call((it, done) -> it.fence(channel, then.plusMillis(600_000), done)), 0);
+    assertThat(rig.send(channel, call)).isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
+  void aReceiverThatLacksWhatItAcceptedIsAnAlarm() {
+    rig.send(channel, 2, "/charge", "{}");
+    List<Range> both = List.of(new Range(1, 2));
+
+    Result ofCall = rig.send(channel, new EffectCall.Fenced(4, "", new byte[0], null, 3));
+    Result.OfFence ofClosed = rig.call((it, then) -> it.closed(channel, both, 0, then));
+
+    assertThat(List.of(ofCall, ofClosed))
+        .extracting(result -> ((Result.Alarm) result).why())
+        .allMatch(why -> why.contains("has lost effects that it accepted"));
+    assertThat(actions).hasValue(1);
+    assertFenced(rig.call((it, then) -> it.closed(channel, both, 1, then)), 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7", ".7", "a.", "a.-7", "a b.7", "a.4611686018427387904"})
+  void aClockThatCannotBeReadDoesNotSwitchTheLeaseOff(String clock) throws IOException {
+    String reply = "{\"store\":\"s\",\"highest\":0}";
+    pretend(controlEcho(), reply);
+    assertThat(fence(channel)).isEqualTo(new Result.Fenced("s", 0, null));
+
+    pretend(controlEcho().add("semel-clock", clock), reply);
+    assertThat(fence(channel)).isInstanceOf(Result.Failed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Answer.MAX_BODY_BYTES + 1, 20 << 20})
+  void anOutcomeOfAnySizeIsCutAndFlagged(int bytes) throws IOException {
+    String outcome = "x".repeat(bytes);
+    pretend(Headers.of("semel-result", "accepted", "semel-effect", "00c0ffee1234-7-2-1"), outcome);
+    Answer direct = ((Result.Accepted) rig.send(channel, 1, "", "{}")).answer();
+    String text = Base64.getEncoder().encodeToString(outcome.getBytes(UTF_8));
+    pretend(controlEcho(), "{\"taken\":[[1,200,\"" + text + "\"]],\"through\":9}");
+    Answer listed = ((Result.Page) taken(0, 9, 9)).effects().getFirst().answer();
+
+    for (Answer answer : List.of(direct, listed)) {
+      assertThat(describe(answer)).isEqualTo("true 200 " + "x".repeat(Answer.MAX_BODY_BYTES));
+      assertThat(answer.truncated()).isTrue();
+    }
   }
 
   @Test
@@ -183,7 +239,7 @@ class FencedSenderTest {
         "{\"taken\":[[1,200,\"*\"]],\"through\":9}"
       })
   void aMalformedPageIsNotBelieved(String page) throws IOException {
-    pretend(Headers.of("semel-result", "ok", "semel-source", "00c0ffee1234-7-2"), page);
+    pretend(controlEcho(), page);
     assertThat(taken(0, 9, 9)).isEqualTo(new Result.Failed("a malformed reply to taken", true, 0));
   }
 
@@ -210,6 +266,17 @@ class FencedSenderTest {
       Thread.sleep(10);
     }
     assertThat(rig.requests).isNotEmpty().noneMatch(it -> it.headers().contains("semel-view"));
+  }
+
+  private void assertFenced(Result.OfFence reply, long highest) {
+    Result.Fenced fenced = (Result.Fenced) reply;
+    assertThat(fenced.store()).isEqualTo(service.store());
+    assertThat(fenced.highestSequence()).isEqualTo(highest);
+    assertThat(fenced.time()).isNotNull();
+  }
+
+  private static Headers controlEcho() {
+    return Headers.of("semel-result", "ok", "semel-source", "00c0ffee1234-7-2");
   }
 
   private void pretend(Headers headers, String body) throws IOException {

@@ -1,7 +1,9 @@
 package dev.semel.node.effects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpHandler;
@@ -14,12 +16,17 @@ import dev.semel.node.local.FreePorts;
 import dev.semel.node.security.Authority;
 import dev.semel.node.security.Credentials;
 import io.netty.handler.codec.DateFormatter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.function.Function;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,47 +72,90 @@ class ProviderSenderTest {
     assertThat(List.of("content-type", "cko-idempotency-key", "authorization", "semel-view"))
         .extracting(name -> request.headers().get(name))
         .containsExactly(
-            "application/x-www-form-urlencoded",
-            "00c0ffee1234-7-2-42",
-            "Bearer sk_$1_secret",
-            null);
+            "application/x-www-form-urlencoded", "key-42", "Bearer sk_$1_secret", null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {201, 302, 307, 401, 408, 421, 503})
+  void aReplyIsPassedOnAndNeverFollowedOrRepeated(int status) throws IOException {
+    Result.Response response = reply(status, Headers.of("location", "/elsewhere"), new byte[0]);
+
+    assertThat(response.status()).isEqualTo(status);
+    assertThat(response.headers().apply("location")).isEqualTo("/elsewhere");
+    assertThat(rig.requests).hasSize(1);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "'', 201, done",
-    "'', 402, refused",
-    "'', 401, did nothing",
-    "'', 429, did nothing",
-    "'', 302, in doubt",
-    "'', 409, in doubt",
-    "'', 500, in doubt",
-    "replies.done = [409], 409, done",
-    "replies.refused = [403], 403, refused",
-    "replies.retry = [503], 503, did nothing",
-    "replies.doubt = [404], 404, in doubt",
-    "replies.unknown = [500], 500, unknown"
+    "7, 7000",
+    "0, 0",
+    "-3, 0",
+    "soon, 0",
+    "999999999999999999, 3600000",
+    "'Wed, 21 Oct 2015 07:28:00 GMT, Wed, 21 Oct 2015 07:28:00 GMT, Wed, 21 Oct 2015 07:28:00', 0"
   })
-  void aStatusMeansWhatTheSettingsSay(String setting, int status, String meaning)
-      throws IOException {
-    answerWith(status, Headers.of("location", "/elsewhere"), setting);
-
-    assertThat(meaning(rig.send(""))).isEqualTo(meaning);
-    assertThat(rig.requests).as("no retry and no redirect").hasSize(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"7, 7000", "0, 0", "-3, 0", "soon, 0", "999999999999999999, 3600000"})
   void retryAfterIsPassedOn(String header, long millis) throws IOException {
-    answerWith(429, Headers.of("retry-after", header), "");
-    assertThat(rig.send("")).isEqualTo(new Result.Failed("HTTP 429", false, millis));
+    assertThat(reply(429, Headers.of("retry-after", header), new byte[0]).retryAfterMillis())
+        .isEqualTo(millis);
   }
 
   @Test
   void retryAfterMayBeADate() throws IOException {
     String date = DateFormatter.format(Date.from(Instant.now().plusSeconds(600)));
-    answerWith(503, Headers.of("retry-after", date), "");
-    assertThat(((Result.Failed) rig.send("")).retryAfterMillis()).isBetween(500_000L, 600_000L);
+    assertThat(reply(503, Headers.of("retry-after", date), new byte[0]).retryAfterMillis())
+        .isBetween(500_000L, 600_000L);
+  }
+
+  @Test
+  void aReplyThatCannotBeReadStillEndsItsCallInDoubt() {
+    List<Result.OfSend> results = new ArrayList<>();
+    Function<HttpResponse, Result.OfSend> failing =
+        _ -> {
+          throw new IllegalArgumentException("sk_echoed_secret");
+        };
+
+    new Attempt<>(100, failing, results::add, results::add).onResponse(HttpResponse.text(429, ""));
+
+    String why = "HTTP 429 could not be read: java.lang.IllegalArgumentException";
+    assertThat(results).containsExactly(new Result.Failed(why, true, 0));
+  }
+
+  @Test
+  void anEncodedBodyIsDecodedOrFlagged() throws IOException {
+    ByteArrayOutputStream gzip = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(gzip)) {
+      out.write("paid".getBytes(UTF_8));
+    }
+
+    Result.Response known = reply(201, Headers.of("content-encoding", "gzip"), gzip.toByteArray());
+    Result.Response other = reply(201, Headers.of("content-encoding", "br"), gzip.toByteArray());
+
+    assertThat(known.body()).asString(UTF_8).isEqualTo("paid");
+    assertThat(other.body()).isEmpty();
+    assertThat(List.of(known.truncated(), other.truncated())).containsExactly(false, true);
+    assertThat(other.status()).isEqualTo(201);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void aBodyOfAnyLengthGivesItsStatusAndItsStart(String http) throws IOException {
+    Result.Response response =
+        reply(201, new Headers(), new byte[20 << 20], "http = '" + http + "'");
+
+    assertThat(response.status()).isEqualTo(201);
+    assertThat(response.truncated()).isTrue();
+    assertThat(response.body().length).isEqualTo(1 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void aCallThatHasMissedItsDeadlineIsNotSent(String http) throws IOException {
+    rig.start(KEYED, "url = '" + rig.serve(OK) + "'", "http = '" + http + "'");
+    EffectCall late = new EffectCall.ThirdParty(1, "/late", new byte[0], "key", () -> true);
+
+    assertThat(meaning(rig.send(rig.channel(7, 1, ""), late))).isEqualTo("did nothing");
+    assertThat(meaning(rig.send("/timely"))).isEqualTo("HTTP 200");
+    assertThat(rig.requests).extracting(HttpRequest::path).containsExactly("/timely");
   }
 
   @Test
@@ -156,19 +206,20 @@ class ProviderSenderTest {
     assertThat(rig.requests).isEmpty();
 
     rig.start(base, trust, identity);
-    assertThat(meaning(rig.send(""))).isEqualTo("done");
+    assertThat(meaning(rig.send(""))).isEqualTo("HTTP 200");
   }
 
-  private void answerWith(int status, Headers headers, String setting) throws IOException {
-    HttpResponse response = new HttpResponse(status, headers, new byte[0]);
-    rig.start(KEYED, "url = '" + rig.serve((request, out) -> out.respond(response)) + "'", setting);
+  private Result.Response reply(int status, Headers headers, byte[] body, String... settings)
+      throws IOException {
+    HttpResponse response = new HttpResponse(status, headers, body);
+    String url = "url = '" + rig.serve((request, out) -> out.respond(response)) + "'";
+    rig.start(KEYED, url, String.join("\n", settings));
+    return (Result.Response) rig.send("");
   }
 
   private static String meaning(Result.OfSend result) {
     return switch (result) {
-      case Result.Accepted accepted -> accepted.answer().succeeded() ? "done" : "refused";
       case Result.Failed failed -> failed.maybeTaken() ? "in doubt" : "did nothing";
-      case Result.Response _ -> "unknown";
       default -> result.toString();
     };
   }

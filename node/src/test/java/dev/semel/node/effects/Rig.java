@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.semel.engine.port.Channel;
+import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
@@ -93,17 +94,16 @@ final class Rig implements AutoCloseable {
   }
 
   Result.OfSend send(Channel channel, long sequence, String path, String body) {
-    return call(
-        (it, then) ->
-            it.send(
-                channel,
-                new EffectCall.ThirdParty(
-                    sequence,
-                    path,
-                    body.getBytes(UTF_8),
-                    channel.effectId(sequence).toString(),
-                    () -> false),
-                then));
+    byte[] bytes = body.getBytes(UTF_8);
+    return send(
+        channel,
+        channel.destination().kind() == Destination.Kind.FENCED
+            ? new EffectCall.Fenced(sequence, path, bytes, null, 0)
+            : new EffectCall.ThirdParty(sequence, path, bytes, "key-" + sequence, () -> false));
+  }
+
+  Result.OfSend send(Channel channel, EffectCall call) {
+    return call((it, then) -> it.send(channel, call, then));
   }
 
   Result.OfSend send(String path) {
