@@ -156,7 +156,7 @@ class HostScriptsTest {
   }
 
   @Test
-  void afterAPowerCutEveryGroupServesSoonAfterTheThirdBoot() {
+  void afterAPowerCutEveryGroupServesSoonAfterTheFourthBoot() {
     int groups = 16;
     ScriptedCluster semel = new ScriptedCluster(5, groups, SETTINGS);
     for (long gapMillis = 0; gapMillis <= 1_500; gapMillis += 100) {
@@ -166,11 +166,11 @@ class HostScriptsTest {
       for (int i = 0; i < machines.size(); i++) {
         semel.world.after(i * gapMillis * MILLI, machines.get(i)::start);
       }
-      long thirdBootNanos = semel.world.now() + 2 * gapMillis * MILLI;
+      long fourthBootNanos = semel.world.now() + 3 * gapMillis * MILLI;
 
       IntStream.range(0, groups).forEach(semel::primary);
       // One grace period to boot, and one for a later node's report.
-      assertThat(semel.world.now() - thirdBootNanos)
+      assertThat(semel.world.now() - fourthBootNanos)
           .isLessThan(2 * SETTINGS.replica().graceNanos() + SECOND / 2);
       semel.run(5 * SECOND);
     }

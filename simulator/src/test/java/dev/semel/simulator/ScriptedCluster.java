@@ -17,11 +17,14 @@ import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.Shape;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Marks;
 import dev.semel.simulator.service.Services;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +36,7 @@ import java.util.function.BooleanSupplier;
 final class ScriptedCluster {
   private static final long PATIENCE_NANOS = 60 * World.SECOND;
 
-  /** Its one command stores bytes that do not compress. */
+  /** One command stores bytes that do not compress, and the other counts up. */
   private static final class Ballast implements Application {
     private final Random random = new Random(1);
 
@@ -54,13 +57,24 @@ final class ScriptedCluster {
             transaction.put("bytes", bytes);
             return length;
           });
+      registry.command(
+          "count",
+          Integer.class,
+          Set.of(),
+          (transaction, step) -> {
+            long count = transaction.get("count", Long.class).orElse(0L) + step;
+            transaction.put("count", count);
+            return count;
+          });
     }
   }
 
   final World world = new World(1, null);
   final Cluster cluster;
   private final History history = new History(world);
+  private final Set<Long> restoreViews = new HashSet<>();
   private int commands;
+  private boolean mayLose;
 
   ScriptedCluster(int nodes, int groups, HostSettings settings) {
     this(nodes, groups, settings, 0);
@@ -87,10 +101,45 @@ final class ScriptedCluster {
             () -> new Engine(List.of(new Ballast()), Map.of(), List.of(), Limits.DEFAULT),
             new Services(world, history, new Marks()));
     CommittedLogs logs = new CommittedLogs(world, history, new Marks(), cluster.founders());
-    history.add(logs);
-    history.add(new StoredState(logs));
+    history.add(unlessLossIsAllowed(logs));
+    history.add(unlessLossIsAllowed(new StoredState(logs)));
+    history.add(
+        event -> {
+          if (event instanceof Event.Learnt learnt && learnt.entry().followsRestore()) {
+            restoreViews.add(learnt.entry().stamp());
+          }
+        });
     cluster.machines().forEach(Machine::start);
     run(3 * World.SECOND);
+  }
+
+  /** For a script that goes beyond what is promised, after which there is no one true log. */
+  ScriptedCluster allowingLoss() {
+    mayLose = true;
+    cluster.allowDivergence();
+    return this;
+  }
+
+  private Checker unlessLossIsAllowed(Checker checker) {
+    return event -> {
+      if (!mayLose) {
+        checker.observe(event);
+      }
+    };
+  }
+
+  /** How many view starts have committed that are marked as following a restore. */
+  int restores() {
+    return restoreViews.size();
+  }
+
+  /** Adds one to the group's counter, and returns the new count. */
+  long count(int group) {
+    Request command =
+        new Request.Command("ballast", "counter", "count", "" + commands++, "1".getBytes(UTF_8), 0);
+    Reply reply = ask(primary(group), group, command);
+    requireDone(reply);
+    return Long.parseLong(new String(((Reply.Done) reply).body(), UTF_8));
   }
 
   static Optional<GroupStatus> status(Machine machine, int group) {

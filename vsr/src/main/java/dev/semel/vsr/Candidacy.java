@@ -127,6 +127,13 @@ final class Candidacy {
     return reports.size() < seat.members().size() && unflaggedReports() < seat.members().majority();
   }
 
+  /**
+   * Whether the reports are taken on trust, so that later views may exist that none of them knows.
+   */
+  boolean mayHaveForgottenViews() {
+    return restoreView() != 0 || needsOneMoreReport();
+  }
+
   private boolean hasHeardEnough() {
     int majority = seat.members().majority();
     if (reports.size() < majority || !reports.containsKey(seat.self)) {
@@ -136,7 +143,7 @@ final class Candidacy {
       // Copies differ in age, and the operator's command reaches them one by one.
       return silentMembers().noneMatch(this::isUp) || seat.isRestartWaitOver();
     }
-    if (needsOneMoreReport()) {
+    if (needsOneMoreReport() && !seat.isRestartWaitOver()) {
       return false;
     }
     // A flagged report may come from a rolled-back disk, so hear everyone who could contradict it.
@@ -152,7 +159,6 @@ final class Candidacy {
   private boolean needsOneMoreReport() {
     return reports.size() == seat.members().majority()
         && reports.values().stream().noneMatch(DoViewChange::vouches)
-        && !seat.isRestartWaitOver()
         && silentMembers()
             .anyMatch(member -> !abstaining.contains(member) && !seat.host.isReplaced(member));
   }

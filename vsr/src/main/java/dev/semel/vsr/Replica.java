@@ -36,6 +36,12 @@ public final class Replica {
   /** After so many views in a row without a commit, none is skipped: each member gets its turn. */
   static final int FAILURES_BEFORE_TAKING_TURNS = 3;
 
+  /**
+   * Views to skip when the disks may have forgotten some. If one were used twice, its two logs
+   * would have the same stamps, and nothing could tell them apart.
+   */
+  private static final int FORGOTTEN_VIEWS = 1 << 14;
+
   private final Seat seat;
   private final ReplicaLog log;
   private final Answers answers;
@@ -356,7 +362,7 @@ public final class Replica {
     }
     Candidacy candidacy = role.candidacy();
     if (candidacy != null && candidacy.isWon()) {
-      role = new Leadership(seat, candidacy.restoreView(), candidacy.restsOnRestartedDisks());
+      lead(candidacy);
     } else if (role instanceof Recovery recovery && recovery.isDone()) {
       seat.onRecovered();
       bootView = recovery.highestView();
@@ -379,6 +385,16 @@ public final class Replica {
       // The highest wish may always come from one replica that sees the group wrongly.
       long next = failedViews >= FAILURES_BEFORE_TAKING_TURNS ? seat.view() + 1 : wanted;
       enterView(next, complaint == null ? "a majority wished for it" : complaint);
+    }
+  }
+
+  private void lead(Candidacy won) {
+    long firstUnusedView = bootView + FORGOTTEN_VIEWS;
+    if (won.mayHaveForgottenViews() && seat.view() < firstUnusedView) {
+      long view = seat.members().nextViewLedBy(seat.self, firstUnusedView);
+      enterView(view, "it skips the views that an old disk may have forgotten");
+    } else {
+      role = new Leadership(seat, won.restoreView(), won.restsOnRestartedDisks());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.node.cluster.Address;
 import dev.semel.node.settings.BadSetting;
+import dev.semel.vsr.ReplicaSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,8 @@ class ClusterFileTest {
           groups = 16      | groups 16         | not valid TOML at line 1
           "2d"             | "2 weeks"         | idempotency-retention must be a duration
           "2d"             | "5ms"             | idempotency-retention must be from 1s
+          groups = 16      | restart-wait = "5ms"   | restart-wait must be from 1s to 365d, or "forever"
+          groups = 16      | restart-wait = "never" | restart-wait must be a duration
           ["apps/shop.jar"]| "apps/shop.jar"   | applications must be a list
           id = 2           | id = 1            | two nodes have the id 1
           id = 2           | number = 2        | nodes[2].id is missing
@@ -91,6 +94,15 @@ class ClusterFileTest {
   void anApplicationGetsItsNumberAsWritten(String number) throws IOException {
     assertThat(read(SAMPLE.replace("limit = 3", "limit = " + number)).settings())
         .isEqualTo(Map.of("shop", Map.of("limit", number)));
+  }
+
+  @Test
+  void theRestartWaitIsAMinuteUnlessSet() throws IOException {
+    assertThat(read(SAMPLE).replicaSettings().restartWaitNanos()).isEqualTo(60_000_000_000L);
+    assertThat(read("restart-wait = '2m'\n" + SAMPLE).replicaSettings().restartWaitNanos())
+        .isEqualTo(120_000_000_000L);
+    assertThat(read("restart-wait = 'forever'\n" + SAMPLE).replicaSettings().restartWaitNanos())
+        .isEqualTo(ReplicaSettings.FOR_EVER);
   }
 
   @Test

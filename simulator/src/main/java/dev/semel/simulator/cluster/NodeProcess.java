@@ -1,6 +1,5 @@
 package dev.semel.simulator.cluster;
 
-import dev.semel.host.disk.Mark;
 import static dev.semel.simulator.world.World.MICRO;
 import static dev.semel.simulator.world.World.MILLI;
 
@@ -10,6 +9,7 @@ import dev.semel.host.Birth;
 import dev.semel.host.Host;
 import dev.semel.host.HostListener;
 import dev.semel.host.HostPorts;
+import dev.semel.host.disk.Mark;
 import dev.semel.host.port.Loop;
 import dev.semel.host.port.Network;
 import dev.semel.host.wire.Heartbeat;

@@ -102,7 +102,9 @@ final class Restore {
   }
 
   private long groupsAssignedTo(Machine machine) {
-    return stage.cluster.assignment().groups().stream().filter(nodes -> nodes.contains(machine.node())).count();
+    return stage.cluster.assignment().groups().stream()
+        .filter(nodes -> nodes.contains(machine.node()))
+        .count();
   }
 
   private boolean hasPrimary(int group) {

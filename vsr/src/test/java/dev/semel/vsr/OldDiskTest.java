@@ -1,0 +1,239 @@
+package dev.semel.vsr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.vsr.Message.Announce;
+import dev.semel.vsr.Message.DoViewChange;
+import dev.semel.vsr.Message.Prepare;
+import dev.semel.vsr.Message.PrepareOk;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No host exchanges marks here, so an old disk is never exposed by a peer. */
+class OldDiskTest extends Script {
+  private static final long NOW_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+  private static final long RESTORE_VIEW = RestoreViews.after(0, NOW_MILLIS);
+
+  private final List<ScriptedNode> all = List.of(a, b, c, d, e);
+
+  @Test
+  void threeRestartedReplicasWaitForAFourth() {
+    commitAtThreeAndRollOneBack();
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(55_000);
+    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(List.of(c, d, e)).allMatch(node -> node.replica.awaitsAbsentMember());
+
+    b.restart();
+    runMillis(2_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void theyCanBeSetToWaitForEver() {
+    all.forEach(node -> node.settings = node.settings.withRestartWait(ReplicaSettings.FOR_EVER));
+    crash(a, b);
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(600_000);
+
+    assertThat(all).allMatch(node -> node.term == null);
+  }
+
+  @Test
+  void aCommitThatIsLostAfterTheWaitStopsEveryReplica() {
+    commitAtThreeAndRollOneBack();
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(62_000);
+    primary().append("y");
+    runMillis(100);
+
+    a.restart();
+    runMillis(100);
+    d.restart();
+    b.restart();
+    runMillis(5_000);
+
+    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(all).allMatch(node -> node.replica.provenance().divergence() != null);
+    assertThat(c.replica.provenance().divergence().olderNode()).isEqualTo(a.self.node());
+    assertThat(a.committed()).containsExactly("x");
+    assertThat(c.committed()).containsExactly("y");
+  }
+
+  @Test
+  void aViewThatAnOldDiskHasForgottenIsNotUsedAgain() {
+    commitAtThreeAndRollOneBack();
+    List.of(c, d, e).forEach(node -> node.settings = node.settings.withRestartWait(1_000_000_000));
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(3_000);
+
+    assertThat(primary().term.view()).isGreaterThan(a.replica.view() + 10_000);
+  }
+
+  @Test
+  void aLostCommitIsProvedAfterItsPlaceInTheLogHasLeftMemory() {
+    commitAtThreeAndRollOneBack();
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(62_000);
+    primary().append("y");
+    long op = primary().append("z");
+    runMillis(100);
+    List.of(c, d, e).forEach(node -> node.forgetThrough(op));
+
+    a.restart();
+    runMillis(100);
+
+    assertThat(a.replica.provenance().divergence()).isNotNull();
+    assertThat(a.snapshotSource).isNull();
+  }
+
+  @Test
+  void aMemberThatWasOnlyAwayStopsNothing() {
+    a.append("x");
+    runMillis(100);
+    crash(a, b);
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(62_000);
+    long op = primary().append("y");
+    runMillis(100);
+    List.of(c, d, e).forEach(node -> node.forgetThrough(op));
+
+    a.restart();
+    runMillis(2_000);
+
+    assertThat(all).allMatch(node -> node.replica.provenance().divergence() == null);
+    assertThat(a.snapshotSource).isNotNull();
+  }
+
+  @Test
+  void oneRunningMemberSavesTheWait() {
+    crash(a, b);
+    List.of(c, d).forEach(ScriptedNode::restart);
+    runMillis(1_500);
+
+    assertThat(primary()).isIn(c, d, e);
+  }
+
+  @Test
+  void soDoesAMemberThatHasCaughtUpSinceItsRestart() {
+    for (ScriptedNode backup : List.of(c, d, e)) {
+      backup.restart();
+      runMillis(200);
+    }
+    crash(a, b);
+    runMillis(200);
+
+    assertThat(primary()).isIn(c, d, e);
+  }
+
+  @Test
+  void aCopyMakesNoMajorityHoweverLongItWaits() {
+    commitAtThreeAndRollOneBack();
+    sent.clear();
+    c.restartAsCopy();
+    List.of(d, e).forEach(ScriptedNode::restart);
+    runMillis(300_000);
+    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(sentBy(c, PrepareOk.class)).isEmpty();
+
+    a.restart();
+    runMillis(65_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void aCopyVotesOnlyOnceAPrimaryHasCaughtItUp() {
+    Runnable rollBack = c.snapshotDisk();
+    a.append("x");
+    rollBack.run();
+    lose(post -> post.to() == c && post.message() instanceof Prepare);
+    c.restartAsCopy();
+    runMillis(500);
+    crash(a);
+    runMillis(500);
+    assertThat(sentBy(c, Announce.class)).isEmpty();
+    assertThat(sentBy(c, DoViewChange.class)).isEmpty();
+
+    heal();
+    runMillis(500);
+    crash(b);
+    runMillis(500);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void restartedReplicasDoNotWaitForTheReportsOfCopies() {
+    all.forEach(node -> node.settings = node.settings.withRestartWait(ReplicaSettings.FOR_EVER));
+    List.of(a, b).forEach(ScriptedNode::restartAsCopy);
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(10_000);
+
+    assertThat(primary()).isIn(c, d, e);
+  }
+
+  @Test
+  void copiesGoOnFromTheNewestOnceAnOperatorSaysSo() {
+    List<Runnable> rollBacks =
+        List.of(a, b, c, d).stream().map(ScriptedNode::snapshotDisk).toList();
+    a.append("only in the newest copy");
+    rollBacks.forEach(Runnable::run);
+    all.forEach(ScriptedNode::restartAsCopy);
+    runMillis(300_000);
+    assertThat(all).allMatch(node -> node.term == null);
+
+    for (ScriptedNode node : all) {
+      node.replica.restore(RESTORE_VIEW);
+      runMillis(3_000);
+    }
+
+    assertThat(primary().committed()).containsExactly("only in the newest copy");
+    assertRestored();
+  }
+
+  @Test
+  void theMarkAndTheJumpSurviveAPowerCutAfterAnyNumberOfMessages() {
+    for (int delivered = 0; delivered < 200; delivered++) {
+      OldDiskTest group = new OldDiskTest();
+      int[] left = {delivered};
+      group.all.forEach(ScriptedNode::restartAsCopy);
+      group.all.forEach(node -> node.replica.restore(RESTORE_VIEW));
+      group.lose(_ -> left[0]-- <= 0);
+      group.runMillis(200);
+      group.heal();
+      group.all.forEach(ScriptedNode::restart);
+      group.runMillis(2_000);
+
+      group.assertRestored();
+    }
+  }
+
+  @Test
+  void aLaterRestoreOfTheSameCopyJumpsHigher() {
+    long swapsLater = (long) (Members.epochOf(RESTORE_VIEW) + 5) << Integer.SIZE;
+
+    assertThat(RestoreViews.after(0, NOW_MILLIS + 1_000)).isGreaterThan(RESTORE_VIEW + 1_000_000);
+    assertThat(RestoreViews.after(0, NOW_MILLIS + 7_200_000)).isGreaterThan(swapsLater);
+    assertThat(RestoreViews.after(swapsLater, 0)).isGreaterThan(swapsLater);
+  }
+
+  private void assertRestored() {
+    ReplicaLog log = primary().replica.log();
+    assertThat(log.between(0, log.commit())).anyMatch(Entry::followsRestore);
+    assertThat(primary().term.view()).isGreaterThanOrEqualTo(RESTORE_VIEW);
+  }
+
+  /** Commits "x" at a, b and c alone. Then all are down, and the disk of c has forgotten it. */
+  private void commitAtThreeAndRollOneBack() {
+    crash(d, e);
+    Runnable rollBack = c.snapshotDisk();
+    a.append("x");
+    // A restarted replica knows of a commit only from an entry that was written after it.
+    a.replica.leadership().handOverTo(b.self);
+    runMillis(200);
+    b.replica.leadership().handOverTo(a.self);
+    runMillis(200);
+    crash(a, b, c);
+    rollBack.run();
+  }
+}
