@@ -127,7 +127,7 @@ public final class Operator implements AutoCloseable {
         if (condition.test(survey)) {
           return survey;
         }
-        seen = survey.summary();
+        seen = (survey.summary() + "\n" + String.join("\n", survey.advice())).strip();
       } catch (IOException e) {
         seen = e.getMessage();
       }

@@ -97,7 +97,7 @@ class SharedLogDamageTest {
     rig.disk.write(Index.NAME, 0, newer, newer.length);
     assertThatThrownBy(rig::boot)
         .isInstanceOf(NewerFormat.class)
-        .hasMessageContaining("log.index has format version 2");
+        .hasMessageContaining("log.index has format version " + (Index.VERSION + 1));
   }
 
   @Test
