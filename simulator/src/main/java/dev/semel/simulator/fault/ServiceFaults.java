@@ -81,6 +81,7 @@ final class ServiceFaults {
     long leadNanos = dice.millis(100, 500);
     long nanos = dice.millis(1_500, 4_000);
     impose(new Trouble(provider, victim.node(), Mishap.LATE_EFFECT, 0.7), leadNanos + nanos);
+    burstBefore(leadNanos);
     stage.after(
         leadNanos,
         () -> {
@@ -105,6 +106,7 @@ final class ServiceFaults {
     for (Provider provider : stage.cluster.shape().providers()) {
       impose(new Trouble(provider, victim.node(), Mishap.SLOW_CONNECTION, 1), leadNanos);
     }
+    burstBefore(leadNanos);
     stage.after(
         leadNanos,
         () -> {
@@ -115,6 +117,11 @@ final class ServiceFaults {
             stage.after(nanos, () -> {});
           }
         });
+  }
+
+  /** Under a light load, a fault that strikes at that time would find no call under way. */
+  private void burstBefore(long nanos) {
+    stage.after(nanos - dice.millis(20, 100), () -> clients.burst(dice.between(10, 40)));
   }
 
   private boolean mayRestore(Provider provider) {
