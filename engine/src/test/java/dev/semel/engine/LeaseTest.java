@@ -3,9 +3,15 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Answer;
+import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.request.Reply;
+import dev.semel.engine.request.Request;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +59,38 @@ class LeaseTest {
     group.order("b");
     group.runSeconds(3);
     assertThat(group.runningMillis()).isEqualTo(openNextView());
+  }
+
+  @Test
+  void aReceiverWithoutAClockIsAwaitedEvenIfTheOldViewCouldNotReachIt() {
+    pay.outdated = true;
+    group.newView().order("a");
+    pay.down = true;
+    group.order("b");
+    group.runSeconds(3);
+    long startMillis = group.runningMillis();
+    assertThat(openNextView()).isGreaterThanOrEqualTo(startMillis + 500);
+  }
+
+  @Test
+  void aNodeThatLacksADestinationOutwaitsTheLeaseOfAnEffectThatWasGivenUp() {
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    group.newView().order("a");
+    EffectId id = EffectId.parse("000000c0ffee-0-1-1");
+    Answer no = new Answer(false, 400, new byte[0]);
+    group.ask(new Request.ResolveEffect(id, no, EffectReport.State.BACKING_OFF, 0));
+    assertThat(group.report("pay").open()).isZero();
+    group.destinations = List.of(Destination.fenced("ship"));
+    assertThat(openNextView()).isGreaterThan(lastLeaseMillis());
+  }
+
+  @Test
+  void aViewOutwaitsALeaseOnAClockThatIsATenthSlow() {
+    group.newView().order("a");
+    pay.down = true;
+    long startMillis = group.runningMillis();
+    long leftMillis = lastLeaseMillis() - startMillis;
+    assertThat(0.9 * (openNextView() - startMillis)).isGreaterThanOrEqualTo(leftMillis);
   }
 
   @Test

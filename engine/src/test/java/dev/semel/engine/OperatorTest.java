@@ -82,6 +82,38 @@ class OperatorTest {
   }
 
   @Test
+  void anUnknownEffectSaysWhileTheServicesRecordsOfItMayStillChange() {
+    start(Kind.AT_MOST_ONCE);
+    pay.withholdsAnswers = true;
+    group.order("o");
+    group.newView().runSeconds(32);
+    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().mayBeUnderWay()).isTrue();
+    group.runSeconds(4);
+    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().mayBeUnderWay()).isFalse();
+  }
+
+  @Test
+  void givingUpAnEffectDuringAnOutageDoesNotHideThatTheReceiverWasRestored() {
+    start(Kind.FENCED);
+    group.order("booked");
+    pay.down = true;
+    group.order("stuck");
+    EffectId stuck = new EffectId(CHARGE.cluster(), 0, 1, 2);
+    ask(new Request.ResolveEffect(stuck, NO, null, 0));
+    pay.taken.clear();
+    pay.highest = 0;
+    pay.down = false;
+    group.newView().runSeconds(3);
+    String alarm = group.report("pay").alarm();
+    assertThat(alarm).contains("has lost effects");
+
+    ask(new Request.ClearAlarm("pay", alarm));
+    group.order("next");
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactly("booked", "next");
+  }
+
+  @Test
   void anEffectThatIsAlwaysTurnedAwayCanBeGivenUp() {
     start(Kind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(403, "{}");

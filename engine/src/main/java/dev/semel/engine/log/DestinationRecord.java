@@ -11,6 +11,7 @@ import dev.semel.vsr.ByteWriter;
  * @param alarm why the destination is halted, or empty
  * @param forgivenThrough a fenced receiver need not know the closed effects up to here, because an
  *     operator has given one up or has accepted their loss
+ * @param accepted a sequence up to there that the receiver must know all the same, or 0
  * @param leaseMillis for how long after its view has ended a primary's call may still take effect
  * @param restoredThrough the last sequence that had been issued when the log was restored from a
  *     copy, or {@link #NOT_RESTORED}; the copy does not know what happened to those effects later
@@ -23,6 +24,7 @@ public record DestinationRecord(
     boolean paused,
     String alarm,
     long forgivenThrough,
+    long accepted,
     long leaseMillis,
     long restoredThrough) {
   public static final long NOT_RESTORED = -1;
@@ -42,6 +44,7 @@ public record DestinationRecord(
         "",
         0,
         0,
+        0,
         NOT_RESTORED);
   }
 
@@ -51,7 +54,16 @@ public record DestinationRecord(
 
   public DestinationRecord withKeyLifetime(long millis) {
     return new DestinationRecord(
-        name, kind, millis, store, paused, alarm, forgivenThrough, leaseMillis, restoredThrough);
+        name,
+        kind,
+        millis,
+        store,
+        paused,
+        alarm,
+        forgivenThrough,
+        accepted,
+        leaseMillis,
+        restoredThrough);
   }
 
   public DestinationRecord withStore(String identity) {
@@ -63,6 +75,7 @@ public record DestinationRecord(
         paused,
         alarm,
         forgivenThrough,
+        accepted,
         leaseMillis,
         restoredThrough);
   }
@@ -76,6 +89,7 @@ public record DestinationRecord(
         pause,
         alarm,
         forgivenThrough,
+        accepted,
         leaseMillis,
         restoredThrough);
   }
@@ -89,11 +103,13 @@ public record DestinationRecord(
         paused,
         why,
         forgivenThrough,
+        accepted,
         leaseMillis,
         restoredThrough);
   }
 
-  public DestinationRecord forgiving(long sequence) {
+  /** {@code stillAccepted} is a sequence that the receiver must go on knowing, or 0. */
+  public DestinationRecord forgiving(long sequence, long stillAccepted) {
     return new DestinationRecord(
         name,
         kind,
@@ -102,6 +118,7 @@ public record DestinationRecord(
         paused,
         alarm,
         Math.max(forgivenThrough, sequence),
+        stillAccepted,
         leaseMillis,
         restoredThrough);
   }
@@ -115,6 +132,7 @@ public record DestinationRecord(
         paused,
         alarm,
         forgivenThrough,
+        accepted,
         millis,
         restoredThrough);
   }
@@ -128,6 +146,7 @@ public record DestinationRecord(
         paused,
         alarm,
         forgivenThrough,
+        accepted,
         leaseMillis,
         sequence);
   }
@@ -135,7 +154,7 @@ public record DestinationRecord(
   void writeTo(ByteWriter out) {
     out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis);
     out.text(store).bool(paused).text(alarm).varint(forgivenThrough);
-    out.varint(leaseMillis).varint(restoredThrough + 1);
+    out.varint(accepted).varint(leaseMillis).varint(restoredThrough + 1);
   }
 
   static DestinationRecord readFrom(ByteReader in, int version) {
@@ -147,6 +166,7 @@ public record DestinationRecord(
         in.bool(),
         in.text(),
         in.varint(),
+        version == 1 ? 0 : in.varint(),
         version == 1 ? FORMAT_1_WAIT_MILLIS : in.varint(),
         version == 1 ? NOT_RESTORED : in.varint() - 1);
   }

@@ -24,8 +24,13 @@ final class EffectReports {
       Comparator.<EffectReport>comparingInt(effect -> effect.id().destination())
           .thenComparingLong(effect -> effect.id().sequence());
 
-  /** What is known of an effect beside its row. */
-  private record Status(State state, int attempts, boolean mayHaveActed, String detail) {}
+  /**
+   * What is known of an effect beside its row.
+   *
+   * @param underWay whether an earlier primary may still be making a call for it
+   */
+  private record Status(
+      State state, int attempts, boolean mayHaveActed, boolean underWay, String detail) {}
 
   private final GroupClock clock;
 
@@ -82,13 +87,14 @@ final class EffectReports {
     String detail =
         effect.detail.isEmpty() && state == State.WAITING ? lane.whyWaiting() : effect.detail;
     boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
-    Status status = new Status(state, effect.attempts, mayHaveActed, detail);
+    Status status =
+        new Status(state, effect.attempts, mayHaveActed, lane.mayHaveEarlierCall(effect), detail);
     return report(lane.standing().channel(), effect.sequence, effect.row, status, clock.seconds());
   }
 
   EffectReport describeRefusal(Lane lane, long sequence, State state) {
     EffectRow row = requireNonNull(lane.refusals().get(sequence));
-    Status status = new Status(state, 0, false, "");
+    Status status = new Status(state, 0, false, false, "");
     return report(lane.standing().channel(), sequence, row, status, clock.seconds());
   }
 
@@ -100,6 +106,7 @@ final class EffectReports {
       Lane lane, Supplier<List<Spill.Stored>> read, State state, String why) {
     Channel channel = lane.standing().channel();
     long restoredThrough = lane.standing().record().restoredThrough();
+    long earlierCallsThrough = lane.earlierCallsThrough();
     long nowSeconds = clock.seconds();
     return () ->
         read.get().stream()
@@ -108,7 +115,8 @@ final class EffectReports {
                   boolean mayHaveActed =
                       Doubt.ofStored(channel.destination().kind(), stored.row()) != Doubt.NONE
                           || stored.sequence() <= restoredThrough;
-                  Status status = new Status(state, 0, mayHaveActed, why);
+                  boolean underWay = stored.sequence() <= earlierCallsThrough;
+                  Status status = new Status(state, 0, mayHaveActed, underWay, why);
                   return report(channel, stored.sequence(), stored.row(), status, nowSeconds);
                 })
             .toList();
@@ -118,7 +126,7 @@ final class EffectReports {
       Channel channel, long sequence, EffectRow row, Status known, long nowSeconds) {
     Status status =
         known.state() == State.CLOSED
-            ? new Status(State.CLOSED, known.attempts(), known.mayHaveActed(), "")
+            ? new Status(State.CLOSED, known.attempts(), known.mayHaveActed(), false, "")
             : withLogged(row, known);
     return new EffectReport(
         channel.effectId(sequence),
@@ -131,17 +139,25 @@ final class EffectReports {
         status.attempts(),
         row.repeats(),
         status.mayHaveActed() || row.repeats() > 0,
-        status.detail());
+        status.underWay() && status.state() == State.UNKNOWN
+            ? status.detail() + "; " + EffectReport.UNDER_WAY
+            : status.detail());
   }
 
   private static Status withLogged(EffectRow row, Status known) {
     return switch (row.progress()) {
-      case Progress.Unknown(String why) -> new Status(State.UNKNOWN, known.attempts(), true, why);
+      case Progress.Unknown(String why) ->
+          new Status(State.UNKNOWN, known.attempts(), true, known.underWay(), why);
       case Progress.Answered(Answer answer) when row.isKeptRefusal() ->
           new Status(
-              State.REFUSED, 0, false, "HTTP " + answer.status() + ", and no outcome handler");
+              State.REFUSED,
+              0,
+              false,
+              false,
+              "HTTP " + answer.status() + ", and no outcome handler");
       case Progress.Answered(Answer answer) ->
-          new Status(State.OUTCOME_PENDING, known.attempts(), answer.succeeded(), known.detail());
+          new Status(
+              State.OUTCOME_PENDING, known.attempts(), answer.succeeded(), false, known.detail());
       case Progress.Plain _, Progress.Marked _ -> known;
     };
   }

@@ -92,7 +92,8 @@ final class FencedProtocol implements Protocol {
   public void advance(boolean busy, long nowNanos) {
     this.busy = busy;
     if (confirmed || failures > 0) {
-      lease.advance(failures == 0, nowNanos);
+      // An outdated receiver takes a late call at any time, so the next view must try to fence it.
+      lease.advance(failures == 0 || outdated, nowNanos);
     }
     boolean needsReply = suspect || (busy && !outdated && lease.needsReading(nowNanos));
     if ((!confirmed || (needsReply && !standing.record().halted()))
@@ -176,9 +177,9 @@ final class FencedProtocol implements Protocol {
   }
 
   /** A sequence that the receiver must know of, or 0. */
-  private long acknowledged() {
+  long acknowledged() {
     long highest = sequences.highestClosed();
-    return highest > standing.record().forgivenThrough() ? highest : 0;
+    return highest > standing.record().forgivenThrough() ? highest : standing.record().accepted();
   }
 
   private void suspectRestart() {
@@ -237,7 +238,8 @@ final class FencedProtocol implements Protocol {
           "the receiver has taken effects that this group does not know of, up to sequence "
               + highest
               + "; declare the destination under a new name, which gives its effects new IDs");
-    } else if (highest < acknowledged && acknowledged > record.forgivenThrough()) {
+    } else if (highest < acknowledged
+        && (acknowledged > record.forgivenThrough() || acknowledged <= record.accepted())) {
       standing.halt(
           "the receiver has lost effects that it accepted: its highest sequence is "
               + highest

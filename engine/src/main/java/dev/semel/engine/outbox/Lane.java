@@ -173,9 +173,12 @@ public final class Lane {
 
   /** Whether an earlier primary may still be making a call for this effect. */
   boolean mayHaveEarlierCall(OpenEffect effect) {
-    return effect.sequence <= inheritedThrough
-        && effect.isInDoubt()
-        && !protocol.hasFencedEarlierViews(ports.nanos());
+    return effect.isInDoubt() && effect.sequence <= earlierCallsThrough();
+  }
+
+  /** The highest sequence for which an earlier primary may still be making a call, or 0. */
+  long earlierCallsThrough() {
+    return protocol.hasFencedEarlierViews(ports.nanos()) ? 0 : inheritedThrough;
   }
 
   /** Why its effects that wait for a call are not being sent. */
@@ -281,7 +284,7 @@ public final class Lane {
 
   /** Takes the receiver as it is now, whatever it has lost. */
   void clearAlarm() {
-    standing.update(standing.record().withAlarm("").withStore("").forgiving(sequences.issued()));
+    standing.update(standing.record().withAlarm("").withStore("").forgiving(sequences.issued(), 0));
     if (fence != null) {
       fence.fenceAgain();
     }
@@ -351,7 +354,7 @@ public final class Lane {
           throw new IllegalStateException("only a waiting effect is withdrawn");
     }
     if (fence != null && !effect.isAnswered()) {
-      standing.update(standing.record().forgiving(effect.sequence));
+      standing.update(standing.record().forgiving(effect.sequence, fence.acknowledged()));
     }
     acknowledgements.begin(effect);
   }

@@ -41,7 +41,7 @@ final class Lease {
 
   /** How long it takes for a lease to run out on a clock that may be a tenth slower than ours. */
   static long outlastNanos(long leaseMillis) {
-    return TimeUnit.MILLISECONDS.toNanos(leaseMillis + leaseMillis / 10);
+    return TimeUnit.MILLISECONDS.toNanos(leaseMillis + Math.ceilDiv(leaseMillis, 9));
   }
 
   @Nullable ReceiverTime until() {

@@ -184,7 +184,8 @@ public final class Operations {
       return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
     }
     return outbox.laneOf(effect).mayHaveEarlierCall(effect)
-        ? "an earlier primary's call may still be under way; try again when the destination's timeout has passed"
+        ? "an earlier primary's call may still be under way; when the destination's timeout has"
+            + " passed, look at the service's records again"
         : null;
   }
 

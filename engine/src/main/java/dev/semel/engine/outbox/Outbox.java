@@ -79,7 +79,7 @@ public final class Outbox {
     }
     for (int number = 1; number <= logged.size(); number++) {
       DestinationFold inherited = logged.get(number - 1);
-      if (inherited.sequences().open() > 0 && !lanesByNumber.containsKey(number)) {
+      if (needsLane(inherited) && !lanesByNumber.containsKey(number)) {
         NodeShare standIn = new NodeShare(Reconciliation.standIn(inherited.record()));
         lanesByNumber.put(number, new Lane(context, standIn, number, inherited, true));
       }
@@ -87,6 +87,13 @@ public final class Outbox {
     lanes.addAll(lanesByNumber.values());
     lanes.sort(Comparator.comparingInt(Lane::number));
     tick();
+  }
+
+  /** A receiver can still take an effect that an operator gave up, until its lease has run out. */
+  private static boolean needsLane(DestinationFold undeclared) {
+    DestinationRecord record = undeclared.record();
+    return undeclared.sequences().open() > 0
+        || (record.forgivenThrough() > 0 && record.leaseMillis() > 0);
   }
 
   /** The lane for new effects to a destination, or null if this node does not declare it. */
