@@ -88,6 +88,7 @@ final class ServiceFaults {
           NodeProcess process = victim.process();
           if (process != null && stage.mayHarm(victim) && dice.chance(0.3)) {
             process.withHost(Host::handOverAll);
+            stage.after(nanos, () -> replace(victim, process));
           } else {
             stage.split(List.of(victim), nanos);
           }
