@@ -1,5 +1,6 @@
 package dev.semel.lab.chaos;
 
+import dev.semel.node.data.Stamp;
 import dev.semel.storage.Folders;
 import java.io.File;
 import java.io.IOException;
@@ -18,12 +19,14 @@ import java.util.Random;
 /** The ways in which a node can come back with a bad disk. */
 enum Spoilage {
   EMPTIED("emptied"),
-  /** A copy made while it ran, as by a snapshot of its volume. */
+  /** A snapshot of its volume, made while it ran. Only its peers can tell that it is old. */
   SAME_BOOT("rolled back to earlier in its last run"),
-  /** A copy made before it was last started. */
+  /** Such a snapshot, made before it was last started. */
   EARLIER_BOOT("rolled back to before its last run"),
   LOG_ROT("given flipped bits in its log"),
-  STORE_ROT("given flipped bits in its store");
+  STORE_ROT("given flipped bits in its store"),
+  /** A copy made file by file, which the node can recognise by itself. */
+  COPIED("put back from a copy of its files");
 
   private static final int BLOCK_BYTES = 4096;
 
@@ -37,7 +40,7 @@ enum Spoilage {
   void befall(Drill drill, int node) throws Exception {
     Path data = drill.nodes.data(node);
     Path copy = data.resolveSibling(data.getFileName() + ".copy");
-    if (this == SAME_BOOT || this == EARLIER_BOOT) {
+    if (this == SAME_BOOT || this == EARLIER_BOOT || this == COPIED) {
       drill.nodes.pause(node);
       copy(data, copy);
       runOn(drill, node);
@@ -49,7 +52,7 @@ enum Spoilage {
     drill.stage.mark("node " + node + " is killed and " + done);
     switch (this) {
       case EMPTIED -> Folders.delete(data);
-      case SAME_BOOT, EARLIER_BOOT -> {
+      case SAME_BOOT, EARLIER_BOOT, COPIED -> {
         Folders.delete(data);
         Files.move(copy, data);
       }
@@ -92,9 +95,21 @@ enum Spoilage {
         .toList();
   }
 
-  private static void copy(Path from, Path to) throws IOException {
+  /**
+   * A snapshot of a volume keeps the inode of the stamp, by which a node recognises a copy. A hard
+   * link does so too, and keeps the old contents, because the node replaces that file by a rename.
+   */
+  private void copy(Path from, Path to) throws IOException {
     for (Path path : tree(from)) {
-      Files.copy(path, to.resolve(from.relativize(path)));
+      Path target = to.resolve(from.relativize(path));
+      if (this != COPIED && path.endsWith("stamp")) {
+        Files.createLink(target, path);
+      } else {
+        Files.copy(path, target);
+      }
+    }
+    if (Stamp.read(to.resolve("current/log")).copied() != (this == COPIED)) {
+      throw new IOException("the stamp in " + to + " does not fit a disk that is " + done);
     }
   }
 
