@@ -39,10 +39,10 @@ final class ColdDrain implements Scenario {
 
   @Override
   public void play(Drill drill) throws Exception {
-    int backlog = drill.sized(60_000, 5_000);
+    int backlog = drill.sized(60_000, 20_000);
     drill.stage.mark("the payment service answers 503");
     drill.outside.set(SERVICE, "outage", Conditions.Outage.UNAVAILABLE);
-    drill.stage.pace(drill.sized(3, 5));
+    drill.stage.pace(drill.sized(3, 8));
     for (int step = 1; step <= STEPS; step++) {
       long wanted = (long) backlog * step / STEPS;
       drill.await(wanted + " charges wait", survey -> open(survey) >= wanted);
