@@ -56,8 +56,13 @@ class ValuesTest {
   @Test
   void changingAnArrayThatWasReadChangesNoRecord() {
     run(tx -> tx.put("a", 1));
-    run(tx -> tx.get("a", byte[].class).orElseThrow()[0] = '2');
-    assertThat(read("a")).isEqualTo("1");
+    run(
+        tx -> {
+          tx.get("a", byte[].class).orElseThrow()[0] = '2';
+          tx.put("b", tx.get("a", byte[].class).orElseThrow());
+          tx.get("b", byte[].class).orElseThrow()[0] = '3';
+        });
+    assertThat(List.of(read("a"), read("b"))).containsOnly("1");
   }
 
   @Test
