@@ -41,6 +41,9 @@ class SecurityTest extends ProcessTest {
     assertThat(status(files, "GET", "/healthz", "none")).isEqualTo(200);
     assertThat(status(files, "GET", "/v1/status", "none")).isEqualTo(401);
     assertThat(status(files, "GET", "/v1/status", files.clientToken())).isEqualTo(200);
+    assertThat(status(files, "GET", "/v1/status", files.monitorToken())).isEqualTo(200);
+    assertThat(status(files, "GET", "/metrics", files.monitorToken())).isEqualTo(200);
+    assertThat(status(files, "GET", "/v1/groups/0/effects", files.monitorToken())).isEqualTo(403);
     assertThat(status(files, "POST", "/v1/apps/outbox/k/transact", files.monitorToken()))
         .isEqualTo(403);
     assertThat(status(files, "GET", "/v1/apps/outbox/k/version", files.monitorToken()))

@@ -43,7 +43,7 @@ record Report(
         null,
         null,
         Base64.getEncoder().encodeToString(kept),
-        outcome.truncated() || kept.length < whole.length ? true : null);
+        (outcome.truncated() || kept.length < whole.length) ? true : null);
   }
 
   /** A stored answer as a client gets it. One that was cut is never JSON, even if it parses. */
