@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
@@ -14,6 +15,8 @@ import dev.semel.node.local.LocalCluster;
 import dev.semel.storage.Folders;
 import dev.semel.storage.rocks.RocksStore;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Data folders that go back in time, in a group of three. */
@@ -109,13 +113,58 @@ class RecoverTest extends ProcessTest {
     assertThat(Run.on(cluster, "status").exitedWith(1).out()).contains("semel recover copies");
 
     Run.on(cluster, "recover", "copies").succeeded();
-    Added next = add();
+    Result next = add();
     assertThat(next.text()).isEqualTo("4");
     assertThat(next.view()).isGreaterThan(lostView + (1L << 40));
     assertThat(disks(cluster.await(Survey::healthy))).isEqualTo(disks(before));
     assertThat(cluster.node(1).output()).contains("an operator lets groups");
     assertThat(Run.on(cluster, "recover", "copies").succeeded().out())
         .contains("nothing was changed");
+  }
+
+  @Test
+  void anEffectThatWasSentAfterTheCopyWasTakenIsNotSentAgain() throws Exception {
+    AtomicInteger calls = new AtomicInteger();
+    HttpServer sms =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    sms.createContext(
+        "/send",
+        exchange -> {
+          calls.incrementAndGet();
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    sms.start();
+    try {
+      String destination =
+          "destinations.sms = { kind = 'at-most-once', url = 'http://127.0.0.1:%s' }";
+      cluster
+          .configure(ONE_GROUP + destination.formatted(sms.getAddress().getPort()), 1)
+          .startAll();
+      Run.on(cluster, "destinations", "pause", "sms").succeeded();
+      send(
+          "outbox",
+          "transact",
+          "{\"effects\":[{\"destination\":\"sms\",\"path\":\"/send\",\"text\":\"hi\"}]}");
+      backUp(1);
+      cluster.await(Survey::healthy);
+      Run.on(cluster, "destinations", "resume", "sms").succeeded();
+      await().atMost(LocalCluster.PATIENCE).until(() -> calls.get() == 1);
+
+      cluster.close();
+      copy(backup(1), cluster.data(1));
+      start(1);
+      awaitStall(Stall.COPIES);
+      Run.on(cluster, "recover", "copies").succeeded();
+      Run.on(cluster, "destinations", "resume", "sms").succeeded();
+
+      await()
+          .atMost(LocalCluster.PATIENCE)
+          .until(() -> Run.on(cluster, "effects", "list").out().contains("unknown"));
+      assertThat(calls).hasValue(1);
+    } finally {
+      sms.stop(0);
+    }
   }
 
   @Test
@@ -208,14 +257,18 @@ class RecoverTest extends ProcessTest {
             other -> survey.answers().get(node).groups().get(other.group()).commit() >= other.op());
   }
 
-  private record Added(String text, long op, long view) {}
+  private record Result(String text, long op, long view) {}
 
-  private Added add() throws IOException {
+  private Result add() throws IOException {
+    return send("tally", "add", "{}");
+  }
+
+  private Result send(String app, String command, String body) throws IOException {
     try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
       Call call =
-          Call.command("tally", "key", "add", UUID.randomUUID().toString(), "{}".getBytes(UTF_8));
+          Call.command(app, "key", command, UUID.randomUUID().toString(), body.getBytes(UTF_8));
       Answer answer = client.send(call.withDeadline(Duration.ofMinutes(1))).join();
-      return new Added(new String(answer.body(), UTF_8), answer.op(), answer.view());
+      return new Result(new String(answer.body(), UTF_8), answer.op(), answer.view());
     }
   }
 
