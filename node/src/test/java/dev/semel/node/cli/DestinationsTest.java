@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.client.Call;
+import dev.semel.client.Keys;
 import dev.semel.client.SemelClient;
 import dev.semel.http.ClientOptions;
 import dev.semel.http.Headers;
@@ -150,12 +151,22 @@ class DestinationsTest extends ProcessTest {
 
   @Test
   void anAlarmOutlastsResumeAndYieldsOnlyToItsOwnText() throws Exception {
+    // A group notices another store only when it calls, so each needs effects of its own.
+    String otherKey =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "k" + i)
+            .filter(key -> Keys.groupOf(key, 2) != Keys.groupOf("ada", 2))
+            .findFirst()
+            .orElseThrow();
+    String otherEffect = "{'effects': [{'destination': 'shop', 'path': '/other'}]}";
     emit("shop", "before");
-    awaitOutcome("before", "succeeded");
+    command("outbox", otherKey, "transact", otherEffect);
+    eventually(() -> assertThat(json("effects", "list").get("effects")).isEmpty());
     FencedService lost = shop;
     shop = openShop("empty");
     lost.close();
     String id = emit("shop", "held");
+    command("outbox", otherKey, "transact", otherEffect);
     eventually(
         () -> assertThat(status()).contains("halted in groups [0, 1]: the receiver's store"));
 
@@ -164,7 +175,7 @@ class DestinationsTest extends ProcessTest {
     assertThat(semel("destinations", "clear-alarm", "shop", "--alarm=other").exitedWith(2).out())
         .contains("Cleared no alarm", "the receiver's store");
     assertThat(json("effects", "show", id).get("state").asText()).isIn("waiting", "backing-off");
-    assertThat(actions).containsExactly("/before");
+    assertThat(actions).containsExactlyInAnyOrder("/before", "/other");
 
     JsonNode result = json("destinations", "clear-alarm", "shop", "--alarm=the receiver's store");
     assertThat(result.get("cleared")).hasSize(2);
