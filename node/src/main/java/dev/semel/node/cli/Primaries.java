@@ -112,6 +112,9 @@ final class Primaries implements AutoCloseable {
             .filter(it -> serves(survey, it))
             .max(Comparator.comparingLong(it -> survey.ledBy(it.id())))
             .orElseThrow(() -> new IOException("no node is serving"));
+    int id = entry.id();
+    // The survey asked the file's address. After a move, the map's may lead to another machine.
+    entry = file.nodes().stream().filter(it -> it.id() == id).findFirst().orElse(entry);
     ClientOptions options = new ClientOptions();
     Credentials credentials = file.credentials();
     if (credentials != null) {

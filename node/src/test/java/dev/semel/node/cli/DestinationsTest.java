@@ -19,14 +19,19 @@ import dev.semel.http.Transport;
 import dev.semel.node.admin.Survey;
 import dev.semel.node.cluster.Json;
 import dev.semel.node.effects.FencedService;
+import dev.semel.node.local.FreePorts;
 import dev.semel.node.local.LocalCluster;
 import dev.semel.receiver.Outcome;
+import dev.semel.receiver.http.FencedHttp;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -55,6 +60,7 @@ class DestinationsTest extends ProcessTest {
 
   private volatile int smsStatus = 200;
   private volatile boolean shopIsDown;
+  private volatile boolean shopIsOutdated;
   private volatile FencedService shop;
   private SemelClient client;
 
@@ -236,19 +242,70 @@ class DestinationsTest extends ProcessTest {
     assertThat(metrics()).contains("semel_destination_breaker_open{destination=\"sms\"} 1.0");
   }
 
+  @Test
+  void theLatestRefusalsAreKeptAndDiscardedPageByPage() throws Exception {
+    smsStatus = 422;
+    String effects = String.join(",", Collections.nCopies(50, "{'destination': 'sms'}"));
+    for (int i = 0; i < 22; i++) {
+      command("outbox", "ada", "transact", "{'effects': [" + effects + "]}");
+    }
+    eventually(() -> assertThat(status()).containsPattern("sms +at-most-once +0 +0 +1024 "));
+
+    assertThat(json("destinations", "discard-refusals", "sms").get("discarded")).hasSize(1024);
+    assertThat(json("effects", "list").get("effects")).isEmpty();
+  }
+
+  @Test
+  void anOutdatedReceiverStillWorksAndStatusSaysWhatItLacks() throws Exception {
+    assertThat(status()).doesNotContain("lacks");
+    shopIsOutdated = true;
+    cluster.start(1);
+
+    emit("shop", "it");
+    awaitOutcome("it", "succeeded");
+    eventually(() -> assertThat(status()).containsPattern("shop +its receiver lacks leases"));
+    assertThat(metrics()).contains("semel_destination_outdated_receiver{destination=\"shop\"} 1.0");
+  }
+
+  @Test
+  void commandsUseTheAddressInTheClusterFileAfterANodeHasMoved() throws Exception {
+    restartWith(":" + cluster.urls().getFirst().getPort(), ":" + FreePorts.next());
+
+    assertThat(semel("destinations", "pause", "sms").succeeded().out()).contains("2 of 2");
+  }
+
+  /** Its replies all differ, as a real service's do, so that they do not look like a gateway's. */
   private void sms(HttpRequest request, Responder responder) {
     if (request.method().equals("POST") && smsStatus == 200) {
       actions.add(request.path());
     }
-    responder.respond(HttpResponse.json(smsStatus, "{}".getBytes(UTF_8)));
+    responder.respond(
+        HttpResponse.json(smsStatus, Json.write(Map.of("request", UUID.randomUUID()))));
   }
 
   private void shop(HttpRequest request, Responder responder) {
     if (shopIsDown) {
       responder.respond(HttpResponse.text(503, ""));
+    } else if (shopIsOutdated) {
+      shop.serve(request, response -> responder.respond(withoutClock(response)));
     } else {
       shop.handle(request, responder);
     }
+  }
+
+  private static HttpResponse withoutClock(HttpResponse response) {
+    Headers kept = new Headers();
+    for (String name :
+        List.of(
+            "content-type",
+            FencedHttp.RESULT,
+            FencedHttp.STORE,
+            FencedHttp.VIEW,
+            FencedHttp.EFFECT,
+            FencedHttp.SOURCE)) {
+      Optional.ofNullable(response.headers().get(name)).ifPresent(value -> kept.add(name, value));
+    }
+    return new HttpResponse(response.status(), kept, response.body());
   }
 
   private FencedService openShop(String store) throws IOException {

@@ -26,6 +26,8 @@ class FoundingTest extends ProcessTest {
     Run first = Run.on(cluster, "init").succeeded();
     String name = cluster.await(Survey::healthy).map().cluster();
     assertThat(first.out()).contains(name);
+    assertThat(cluster.node(1).output() + cluster.node(2).output() + cluster.node(3).output())
+        .contains("an operator founds cluster " + name);
     assertThat(rival.join().succeeded().out()).contains(name);
 
     try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {

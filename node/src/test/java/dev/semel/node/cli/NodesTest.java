@@ -28,6 +28,13 @@ class NodesTest extends ProcessTest {
 
       Survey end = cluster.await(Survey::healthy);
       assertThat(end.map().nodes()).extracting(NodeEntry::id).containsExactly(2, 4, 5, 6, 7);
+      StringBuilder logs = new StringBuilder();
+      for (int node = 1; node <= 7; node++) {
+        logs.append(cluster.node(node).output());
+      }
+      assertThat(logs)
+          .contains("an operator proposed version 2 of the map: node 6 is added")
+          .contains("node 2 becomes draining", "node 3 becomes leaving", "node 1 is forgotten");
       cluster.node(1).kill();
       cluster.node(4).kill();
       cluster.node(5).kill();

@@ -46,6 +46,11 @@ class StatusPageTest extends OnHarness {
             assertThat(text(page, "#figures")).containsPattern("Queries/s\\s+[1-9]");
           });
 
+      for (int i = 0; i < 10; i++) {
+        nodes.emit("lost", "again-" + i, "/lost");
+      }
+      eventually(() -> assertThat(text(page, "#destinations")).contains("the breaker is open"));
+
       nodes.cluster.node(victim).kill();
       eventually(() -> assertThat(text(page, "#warnings")).contains("short of members: 4"));
       assertThat(page.findElements(By.cssSelector("#nodes .down"))).hasSize(Harness.GROUPS);
