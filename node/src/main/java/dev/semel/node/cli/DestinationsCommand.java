@@ -82,7 +82,7 @@ final class DestinationsCommand {
 
   /** Sets a destination's switch. */
   abstract static class Switch extends Change {
-    private record Result(
+    private record Switched(
         String destination,
         boolean paused,
         Set<Integer> groups,
@@ -95,7 +95,7 @@ final class DestinationsCommand {
       round.throwIfAllRefused();
       Map<Integer, String> alarms = alarms(primaries.surveyAgain(), groups);
       output.result(
-          new Result(name, paused, round.answers().keySet(), round.failures(), alarms),
+          new Switched(name, paused, round.answers().keySet(), round.failures(), alarms),
           "%s %s in %d of %d groups.%s%s"
               .formatted(
                   paused ? "Paused" : "Resumed",
@@ -142,7 +142,7 @@ final class DestinationsCommand {
         description = "The alarm that `semel status` showed, or its beginning. Other alarms stay.")
     private String seen;
 
-    private record Result(
+    private record Cleared(
         String destination,
         Map<Integer, String> cleared,
         Map<Integer, String> failures,
@@ -175,7 +175,7 @@ final class DestinationsCommand {
       }
       matching.keySet().retainAll(round.answers().keySet());
       output.result(
-          new Result(name, matching, round.failures(), alarms),
+          new Cleared(name, matching, round.failures(), alarms),
           (matching.isEmpty()
                   ? "Cleared no alarm of " + name + "."
                   : "Cleared the alarm of " + name + " in groups " + matching.keySet() + ".")
@@ -193,7 +193,7 @@ final class DestinationsCommand {
   static final class DiscardRefusals extends Change {
     private static final int PAGE = 1000;
 
-    private record Result(
+    private record Discarded(
         String destination,
         List<JsonNode> discarded,
         Map<Integer, String> failures,
@@ -201,7 +201,7 @@ final class DestinationsCommand {
 
     @Override
     int change(Primaries primaries, List<Integer> groups) {
-      Result result = new Result(name, new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
+      Discarded result = new Discarded(name, new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
       String query = "/effects?stuck=true&limit=" + PAGE + "&destination=" + escape(name);
       Map<Integer, String> cursors = new TreeMap<>();
       groups.forEach(group -> cursors.put(group, ""));
@@ -236,7 +236,7 @@ final class DestinationsCommand {
       return result.failures.isEmpty() && result.failedEffects.isEmpty() ? 0 : 1;
     }
 
-    private static void discardAmong(Primaries primaries, JsonNode effects, Result result) {
+    private static void discardAmong(Primaries primaries, JsonNode effects, Discarded result) {
       List<JsonNode> refusals =
           effects.valueStream().filter(it -> it.path("state").asText().equals("refused")).toList();
       Primaries.Round<String> round =
