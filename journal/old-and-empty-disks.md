@@ -51,3 +51,4 @@ An entry's own record needs no such stamp, since its commit number is below it, 
 
 A disk that is rolled back while the only nodes that saw its lost writes are unreachable looks like an
 honest restart. With an entry on three disks, that takes three faulty replicas of five.
+[Copies and late holders](copies-and-late-holders.md) narrows that limit.

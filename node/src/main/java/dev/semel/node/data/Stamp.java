@@ -54,7 +54,8 @@ public final class Stamp {
       return Envelope.unwrap(
           file.toString(), Files.readAllBytes(file), FORMAT, in -> compare(in, now));
     } catch (DamagedDisk unreadable) {
-      return new Origin(true, Mark.NONE); // A copy that was cut short looks like this too.
+      // An operator empties the stamp to declare a copy that cannot tell by itself.
+      return new Origin(true, Mark.NONE);
     }
   }
 

@@ -39,7 +39,8 @@ class StampTest {
         "cat backup/stamp > log/stamp",
         "tar xf backup.tar",
         "cp -a log fresh && rm -r log && mv fresh log",
-        "truncate -s 10 log/stamp"
+        "truncate -s 10 log/stamp",
+        ": > log/stamp"
       })
   void aCopyShows(String command) throws Exception {
     shell(command);
