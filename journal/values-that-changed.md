@@ -6,7 +6,7 @@ refusing and repairing, and applications written for 1.0.0 had to keep working.
 | Problem | Rejected | Chosen |
 |---|---|---|
 | A reused `byte[]` sent one customer's body in another's call | A warning, which the API had; copying only effects | Every array is copied in and out. `rawInput()` is one copy for the whole run: with a copy for each call, a handler that masks a card number and then stores `rawInput()` would store the number. |
-| Half a surrogate pair was stored as `?`, so two names were one | A record of its own, which would silently hide what 1.0.0 stored under the `?` | The handler throws; the built-in outbox answers 400. |
+| Half a surrogate pair was stored as `?`, so two names were one | A record of its own, which would silently hide what 1.0.0 stored under the `?` | The run fails, and a command gets 400. |
 | `19.99` bound to a `long` as 19, and milliseconds to an `Instant` as seconds | Refusing every float and every numeric time: providers send `20.0`, and Stripe sends seconds | Inputs are strict. Records and outcomes take a number only where it has one meaning. |
 | `"k"` and `k` were two idempotency keys | Unquoting at the door, which loses the quoted receipts of 1.0.0 | A receipt is stored under the bare key, and looked for under both. |
 

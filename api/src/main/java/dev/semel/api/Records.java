@@ -12,7 +12,7 @@ public interface Records {
    * ignored, so that old and new code can run side by side. {@code byte[].class} gives a copy of
    * the stored bytes.
    *
-   * @throws IllegalArgumentException if the name has half of a surrogate pair, as for a write
+   * <p>Here and in a write, a name with half of a surrogate pair fails the run: a command gets 400.
    */
   <T> Optional<T> get(String name, Class<T> type);
 }

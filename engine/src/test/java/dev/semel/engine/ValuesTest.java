@@ -110,7 +110,7 @@ class ValuesTest {
                 tx -> tx.put("copy", tx.get(cut, Integer.class).orElse(0)),
                 tx -> tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, cut))))
         .map(handler -> problem(run(handler)))
-        .containsOnly(Problem.HANDLER_FAILED);
+        .containsOnly(Problem.MALFORMED);
     assertThat(read("paid?")).isEqualTo("1");
 
     run(tx -> tx.put("paid😀", cut));

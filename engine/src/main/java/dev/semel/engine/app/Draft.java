@@ -236,7 +236,8 @@ public abstract class Draft<R> implements Transaction {
   /** Refuses text that UTF-8 cannot hold. It would be stored with a '?', as some other text is. */
   private static long utf8Length(String what, String text) {
     if (!Unicode.isWellFormed(text)) {
-      throw new IllegalArgumentException(what + " has half of a surrogate pair");
+      // Such text nearly always comes from a client, so a command gets 400 and the reason.
+      throw new MalformedInput(what + " has half of a surrogate pair");
     }
     return text.getBytes(UTF_8).length;
   }
