@@ -43,7 +43,7 @@ final class LoadedPrimary {
     outbox = new Outbox(view, log, clock, tip);
     runner = new Runner(view, log, clock, tip, outbox, apps);
     operations = new Operations(view, log, clock, outbox);
-    outbox.start(destinations, tally.destinations(), runner);
+    outbox.start(destinations, tally, runner);
   }
 
   boolean isOpened() {

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FencedOutboxTest {
   private final TestGroup group = new TestGroup(1);
@@ -135,10 +137,12 @@ class FencedOutboxTest {
     assertThat(ship.actions).hasSize(100);
   }
 
-  @Test
-  void anOutageSpillsIsProbedSlowlyAndDrainsByARamp() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void anOutageSpillsIsProbedSlowlyAndDrainsByARamp(boolean controlCallsFailToo) {
     group.limits = Limits.DEFAULT.withLittleMemory(100);
     group.newView();
+    ship.down = controlCallsFailToo;
     ship.instead = _ -> FakeServices.REFUSED;
     for (int i = 0; i < 1000; i++) {
       group.ask(group.command("flood", "20"));
@@ -147,6 +151,9 @@ class FencedOutboxTest {
     group.checkpoint();
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(19_000);
     assertThat(ship.calls).hasSizeLessThan(600);
+    assertThat(group.report("ship").unreachable() || !controlCallsFailToo).isTrue();
+
+    ship.down = false;
     ship.instead = _ -> null;
     group.runSeconds(1);
     assertThat(ship.actions).hasSizeBetween(1, 200);

@@ -90,7 +90,7 @@ class LeaseTest {
     pay.down = true;
     long startMillis = group.runningMillis();
     long leftMillis = lastLeaseMillis() - startMillis;
-    assertThat(0.9 * (openNextView() - startMillis)).isGreaterThanOrEqualTo(leftMillis);
+    assertThat(0.9 * (openNextView() - startMillis)).isGreaterThanOrEqualTo((double) leftMillis);
   }
 
   @Test

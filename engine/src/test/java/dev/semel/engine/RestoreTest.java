@@ -68,6 +68,21 @@ class RestoreTest {
   }
 
   @Test
+  void whatFollowsFromAnEffectThatWasOpenInTheCopyIsNotSentAgain() {
+    Service ship = group.services.get("ship");
+    group.destinations =
+        List.of(
+            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
+    group.newView();
+    sendAfterACopyAndRestore(Duration.ZERO);
+    group.checkpoint();
+    group.newView().order("later");
+    assertThat(ship.actions).containsExactly("o", "later");
+    assertThat(group.report("ship").unknown()).isEqualTo(1);
+  }
+
+  @Test
   void anOpenKeyedEffectBecomesUnknownOnceItsKeyMayBeForgotten() {
     start(Kind.IDEMPOTENCY_KEY);
     sendAfterACopyAndRestore(Duration.ofSeconds(95));

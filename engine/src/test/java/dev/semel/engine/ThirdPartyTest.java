@@ -59,6 +59,8 @@ class ThirdPartyTest {
     start(Kind.AT_MOST_ONCE);
     orderUpToTheMark();
     group.newView(1);
+    group.runSeconds(30);
+    assertThat(state()).as("its call could still be under way").isEqualTo(State.IN_FLIGHT);
     group.runSeconds(10);
     assertThat(pay.calls).isEmpty();
     assertThat(state()).isEqualTo(State.UNKNOWN);
@@ -109,7 +111,7 @@ class ThirdPartyTest {
     pay.losesReply = _ -> true;
     group.order("o");
     group.wallMillis += 95_000;
-    group.newView();
+    group.newView().runSeconds(40);
     assertThat(pay.calls).hasSize(1);
     assertThat(state()).isEqualTo(State.UNKNOWN);
   }

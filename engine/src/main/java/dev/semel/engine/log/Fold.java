@@ -48,6 +48,7 @@ public final class Fold {
           if (entry.kind() == Entry.Kind.DECISIONS) {
             read(entry.body(), unpacker);
           } else if (entry.followsRestore()) {
+            tally.restoredOrigin = tally.lastOrigin;
             tally.destinations.forEach(DestinationFold::onRestore);
           }
         }

@@ -14,6 +14,7 @@ public final class Tally {
   long clockMillis;
   long horizonSeconds;
   long lastOrigin;
+  long restoredOrigin;
   byte[] dictionary = new byte[0];
 
   /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
@@ -36,6 +37,7 @@ public final class Tally {
       tally.lastOrigin = in.varint();
       tally.dictionary = in.bytes();
       tally.destinations.addAll(in.list(item -> DestinationFold.readFrom(item, version)));
+      tally.restoredOrigin = version == 1 ? Origin.NONE : in.varint();
     }
     return tally;
   }
@@ -43,7 +45,7 @@ public final class Tally {
   Change toChange() {
     ByteWriter out = new ByteWriter().int8(Format.VERSION);
     out.varint(op).varint(clockMillis).varint(horizonSeconds).varint(lastOrigin).bytes(dictionary);
-    out.list(destinations, DestinationFold::writeTo);
+    out.list(destinations, DestinationFold::writeTo).varint(restoredOrigin);
     return new Change(Key.ofTally(), out.toArray(), Row.PERMANENT, storedIn);
   }
 
@@ -63,6 +65,13 @@ public final class Tally {
 
   public long lastOrigin() {
     return lastOrigin;
+  }
+
+  /**
+   * The last origin in the copy that the log was last restored from; {@link Origin#NONE} if never.
+   */
+  public long restoredOrigin() {
+    return restoredOrigin;
   }
 
   /** What the next entry is compressed with; empty if nothing. */

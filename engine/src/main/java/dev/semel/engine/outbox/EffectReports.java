@@ -139,15 +139,16 @@ final class EffectReports {
         status.attempts(),
         row.repeats(),
         status.mayHaveActed() || row.repeats() > 0,
-        status.underWay() && status.state() == State.UNKNOWN
-            ? status.detail() + "; " + EffectReport.UNDER_WAY
-            : status.detail());
+        status.detail());
   }
 
   private static Status withLogged(EffectRow row, Status known) {
     return switch (row.progress()) {
+      // An operator who saw "unknown" would look at the service's records too early.
+      case Progress.Unknown _ when known.underWay() ->
+          new Status(State.IN_FLIGHT, known.attempts(), true, true, EffectReport.UNDER_WAY);
       case Progress.Unknown(String why) ->
-          new Status(State.UNKNOWN, known.attempts(), true, known.underWay(), why);
+          new Status(State.UNKNOWN, known.attempts(), true, false, why);
       case Progress.Answered(Answer answer) when row.isKeptRefusal() ->
           new Status(
               State.REFUSED,

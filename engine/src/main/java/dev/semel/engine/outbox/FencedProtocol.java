@@ -73,6 +73,11 @@ final class FencedProtocol implements Protocol {
     return outdated;
   }
 
+  /** Whether the last control call failed. */
+  boolean isFailing() {
+    return failures > 0;
+  }
+
   /** Starts again, to learn the identity of a store that an operator has accepted. */
   void fenceAgain() {
     confirmed = false;

@@ -136,8 +136,17 @@ public final class Lane {
     long sequence = sequences.issue(row.intent().hasHandler());
     OpenEffect effect = new OpenEffect(standing, sequence, row, log.tipOp());
     backlog.add(effect);
-    queues.addFresh(effect);
-    throttle.onEmit();
+    if (row.origin() > context.restoredOrigin()) {
+      queues.addFresh(effect);
+      throttle.onEmit();
+    } else {
+      // Its handler may have run after the copy was taken, and emitted it under another ID and key.
+      String why =
+          "it follows an effect that was open in a restored copy, and may have been sent before";
+      progress.amendWithinDecision(effect, row.with(new Progress.Unknown(why)));
+      effect.addDoubt(Doubt.UNANSWERED);
+      stuck.park(effect);
+    }
     view.counters().count(Event.EFFECT_EMITTED);
     return effectId(sequence);
   }
@@ -224,6 +233,9 @@ public final class Lane {
   }
 
   void tick(long nowNanos) {
+    if (fence != null && fence.isFailing() && standing.isUnreachable()) {
+      throttle.slowToProbes(); // No effect can be sent to fail, and the drain must still ramp up.
+    }
 
     throttle.tick(queues.peek(true) == null && backlog.spill().isEmpty(), nowNanos);
     stuck.tick(nowNanos);
@@ -435,6 +447,7 @@ public final class Lane {
       if (effect.sequence <= inheritedThrough) {
         effect.addDoubt(Doubt.ofStored(declared.kind(), stored.row()));
         markIfRestored(effect);
+        bindIfUnbound(effect);
       }
       switch (effect.row.progress()) {
         case Progress.Plain _ when fence != null && effect.sequence <= inheritedThrough ->
@@ -448,6 +461,16 @@ public final class Lane {
       }
     }
     takeOver.add(toCheck);
+  }
+
+  /** A mark of format 1 has no address. The first primary to see it takes the present one. */
+  private void bindIfUnbound(OpenEffect effect) {
+    if (!undeclared
+        && effect.row.progress() instanceof Progress.Marked mark
+        && mark.address().isEmpty()) {
+      String address = standing.channel().address();
+      progress.amend(effect, new Progress.Marked(mark.wallMillis(), mark.clockMillis(), address));
+    }
   }
 
   /** A copy of the log cannot know which calls were made after it was taken. */

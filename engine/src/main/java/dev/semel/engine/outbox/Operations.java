@@ -153,12 +153,12 @@ public final class Operations {
     }
     return switch (change) {
       case Request.RepeatEffect repeat ->
-          state == State.UNKNOWN
+          effect.stage == Stage.PARKED
               ? unseenCall(effect, repeat.repeats())
               : "only an unknown effect can be repeated";
       case Request.ResolveEffect resolve -> objectionToResolving(resolve, state, effect);
       case Request.RetryEffect _, Request.DiscardEffect _ ->
-          state == State.UNKNOWN
+          effect.stage == Stage.PARKED
               ? "sending it again could repeat the action, so it must be resolved or repeated"
               : null;
     };
@@ -168,8 +168,10 @@ public final class Operations {
       Request.ResolveEffect resolve, State state, OpenEffect effect) {
     State expected = resolve.expected();
     boolean givesUpRejected = !resolve.answer().succeeded() && effect.doubt != Doubt.UNANSWERED;
-    if (state == State.IN_FLIGHT) {
+    if (state == State.IN_FLIGHT && effect.stage != Stage.PARKED) {
       return "try again when its call has ended, and pause the destination if it never rests";
+    } else if (state == State.IN_FLIGHT) {
+      return unseenCall(effect, resolve.repeats());
     } else if (expected != null && expected != state) {
       return "it was expected to be " + expected.label();
     } else if (expected == null && state != State.UNKNOWN && !givesUpRejected) {

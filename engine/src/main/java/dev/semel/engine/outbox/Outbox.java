@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.engine.log.DestinationFold;
 import dev.semel.engine.log.DestinationRecord;
+import dev.semel.engine.log.Tally;
 import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.EffectId;
@@ -52,12 +53,18 @@ public final class Outbox {
   }
 
   /** Makes the lanes, and starts to fence. */
-  public void start(
-      Collection<NodeShare> declared, List<DestinationFold> logged, OutcomeTaker taker) {
+  public void start(Collection<NodeShare> declared, Tally tally, OutcomeTaker taker) {
+    List<DestinationFold> logged = tally.destinations();
     outcomes = taker;
     OutboxContext context =
         new OutboxContext(
-            view, log, clock, origins, () -> opened && view.term().inContact(), this::onOutcome);
+            view,
+            log,
+            clock,
+            tally.restoredOrigin(),
+            origins,
+            () -> opened && view.term().inContact(),
+            this::onOutcome);
     int lastNumber = logged.size();
     for (NodeShare share : declared) {
       Destination destination = share.destination();

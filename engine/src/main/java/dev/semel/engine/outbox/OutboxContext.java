@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 /**
  * What the lanes of one outbox share.
  *
+ * @param restoredOrigin the commands up to this one ran before the log was last restored
  * @param origins of the effects in memory, so that a client can wait for all that a command led to
  * @param maySend whether the view is opened and its majority is in contact
  * @param onOutcome takes an effect's answer, and sees to it that the effect is closed or postponed
@@ -18,6 +19,7 @@ record OutboxContext(
     ViewContext view,
     DecisionLog log,
     GroupClock clock,
+    long restoredOrigin,
     Multiset origins,
     BooleanSupplier maySend,
     BiConsumer<OpenEffect, Answer> onOutcome) {}

@@ -28,6 +28,11 @@ final class ProgressLog {
 
   void amend(OpenEffect effect, EffectRow row) {
     log.sealIfFull();
+    amendWithinDecision(effect, row);
+  }
+
+  /** Never ends the open entry, so the change commits with what has just been decided. */
+  void amendWithinDecision(OpenEffect effect, EffectRow row) {
     count(effect.row, -1);
     count(row, 1);
     effect.row = row;

@@ -141,7 +141,7 @@ final class ThirdPartyProtocol implements Protocol {
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);
       case DUPLICATE ->
-          effect.doubt == Doubt.UNANSWERED || effect.row.repeats() > 0
+          effect.doubt == Doubt.UNANSWERED
               ? verdict(true, response)
               : unknown(effect, response + " says that it was done before, but not by this effect");
       case REFUSED -> judgeRefusal(effect, response, reading);

@@ -77,6 +77,12 @@ final class Throttle {
     burst = true;
   }
 
+  void slowToProbes() {
+    setPaced(true);
+    callsPerSecond = PROBES_PER_SECOND;
+    tokens = Math.min(tokens, 1);
+  }
+
   void onFirstAttempt() {
     firstAttempts++;
   }
