@@ -27,7 +27,7 @@ final class RecoverCommand {
 
   private record Result(List<Integer> groups) {}
 
-  private abstract static class Step implements Callable<Integer> {
+  abstract static class Step implements Callable<Integer> {
     @Mixin private ConfigOption config;
     @Mixin private WaitOption wait;
     @Mixin private Output output;

@@ -136,11 +136,9 @@ class RecoverTest extends ProcessTest {
         });
     sms.start();
     try {
-      String destination =
-          "destinations.sms = { kind = 'at-most-once', url = 'http://127.0.0.1:%s' }";
-      cluster
-          .configure(ONE_GROUP + destination.formatted(sms.getAddress().getPort()), 1)
-          .startAll();
+      String url = "http://127.0.0.1:" + sms.getAddress().getPort();
+      String destination = "destinations.sms = { kind = 'at-most-once', url = '" + url + "' }";
+      cluster.configure(ONE_GROUP + destination, 1).startAll();
       Run.on(cluster, "destinations", "pause", "sms").succeeded();
       send(
           "outbox",
