@@ -133,3 +133,50 @@ snapshots could be joined after a late copy of the first request, and a candidat
 The fix changed the log's bytes, and so the timing of every script. One then failed, because it sent a command to a primary just after a planned
 hand-over and took the redirect for an error. That script now follows one redirect. A second reader found it as strict for what it claims,
 though it no longer fails by chance on an unplanned change of view.
+
+## False outcomes, leases and operators
+
+The simulator of 1.0.0 passed hundreds of thousands of seeds while real gateways made Semel report false outcomes. Its third parties
+handed the engine a finished verdict, its operator only ever refused unknown effects, and its fence checker allowed any view to show after
+100 ms. So the model was rebuilt from the promises, by a model that had not written the engine's half.
+
+- **Third parties give raw responses.** The alternative, verdicts drawn at random, would leave out the reply rules, where the false outcomes came from.
+- **An effect's path holds its number.** An operator sees paths and not bodies, so the checkers can now follow an effect that was never sent.
+  Before, they could only compare counts of resolved and unsent effects.
+- **The operator's word says how sure it is.** Status 498 means "the records are final and show nothing", and such an effect must never happen.
+  Status 499 means "given up", and may happen only if the reply said that it might. With one status, the rule would have been empty, since every unknown effect may have acted.
+- **The records show a call that has left its node, but not one that is still queued.** No sender can help the first. The second is what the deadline is for.
+- **The fence checker has no allowance** for a receiver with a clock. It replaces the rule about 100 ms, which a view that has no lease to wait for rightly breaks.
+
+The new mistakes, on the commit "Aim the planted question before the fence at a known store" or just before it. Each figure is one sample.
+
+| | Mistake | Seeds | Caught by |
+|---|---|---:|---|
+| 15 | A primary asks before it fences | 42 | An old view's effect is taken |
+| 17 | A view waits only half of an unfenced lease | 678 | An old view's effect is taken |
+| 18 | A refusal is believed after a doubt | 12 | A kept refusal is not the service's verdict |
+| 23 | A call has no deadline | 267 | A card is charged twice |
+| 24 | An operator need not wait for an earlier primary's calls | 87 | A call is written after the operator's word |
+| 25 | A key is trusted at a new address | 53 | A card is charged twice |
+| 26 | A receiver closes effects that it has lost | 49 | No alarm follows a loss |
+
+At first an old call reached an unfenced receiver in only 2 of 600 seeds, and a deadline passed in 37 calls of 1,500 seeds. Most seeds are
+lightly loaded, so those faults now begin with a burst of requests, and a quarter of the seeds use every fault of services.
+
+### What it found
+
+Each has a test in the engine that failed before the fix.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| After one failed control call, the log said that no lease was out. The next view then did not wait at all for a receiver without a clock, which took a late call 100 ms into it | 1 of 4,000 seeds | The wait stays in the log for such a receiver |
+| A deposed primary raised a false alarm, because the next view's operator had closed an effect whose call was still running | 1 of 8,000 seeds | It calls again, and only a second "closed" is an alarm |
+| Giving up one effect during an outage hid the loss of every earlier one from a restored receiver | Writing the checker, which needed an exemption for it | The log keeps the highest sequence that was accepted before |
+| An effect was listed as unknown while an earlier primary could still call for it. An operator who read the records then, and whose decision arrived after the wait, could repeat a charge | Writing the operator, who had no way to be honest | Its detail says so until the wait is over |
+| A node that lacks a destination did not wait for its lease if no effect was open, although one that was given up can still be taken | Reading | It waits |
+| A lease on a clock that is a tenth slow lasts a ninth longer, and the view waited a tenth | Choosing the clocks' rates | It waits a ninth |
+
+No seed had shown the last four, in about 6,000. The third is narrowed and not closed: a loss that lies below a given-up sequence, and
+does not include the highest sequence accepted before it, raises no alarm. The fenced protocol has one number for what it vouches for.
+
+Two failures were the simulator's own. A new fault told a node to hand its groups over and never restarted it, so it stayed unfit to lead for ever.

@@ -238,6 +238,7 @@ class FencedOutboxTest {
   void closedForAnOpenEffectRaisesAnAlarm() {
     pay.closed.add(1L);
     group.newView().order("a");
+    group.runSeconds(1);
     assertThat(group.report("pay").alarm()).contains("is closed: 000000c0ffee-0-1-1");
   }
 

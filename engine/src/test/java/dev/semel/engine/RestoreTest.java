@@ -6,6 +6,7 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.Result;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,20 @@ class RestoreTest {
     group.order("b");
     assertThat(group.report("pay").alarm()).isNotNull();
     assertThat(pay.actions).containsExactly("a");
+  }
+
+  @Test
+  void anEffectThatALaterViewClosedDuringItsCallRaisesNoAlarm() {
+    start(Kind.FENCED);
+    pay.instead =
+        _ -> {
+          pay.fence = Long.MAX_VALUE;
+          return new Result.Closed();
+        };
+    group.order("o");
+    group.runSeconds(1);
+    assertThat(group.report("pay").alarm()).isNull();
+    assertThat(group.report("pay").lastError()).contains("later view");
   }
 
   @Test

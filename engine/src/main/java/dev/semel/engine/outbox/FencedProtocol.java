@@ -165,6 +165,13 @@ final class FencedProtocol implements Protocol {
       case Result.LeaseExpired _ -> {
         return new Again("it reached the receiver after its lease had run out", false, 0);
       }
+      case Result.Closed _ when !effect.saidClosed -> {
+        // A later view may have closed it while the call ran. A second call is then told of that
+        // view.
+        effect.saidClosed = true;
+        effect.addDoubt(Doubt.UNANSWERED);
+        return new Again("the receiver says that it is closed", false, 0);
+      }
       case Result.Closed _ -> {
         standing.halt("the receiver says that an open effect is closed: " + effect);
         return new Unknown("the receiver has closed it, and forgotten its outcome");

@@ -59,6 +59,9 @@ public final class OpenEffect {
 
   Doubt doubt = Doubt.NONE;
 
+  /** Whether a fenced receiver has answered that it is closed. */
+  boolean saidClosed;
+
   /** The group time of the first refusal that could not be believed, or the most a long holds. */
   long firstRefusalMillis = Long.MAX_VALUE;
 
