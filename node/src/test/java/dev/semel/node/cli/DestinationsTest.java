@@ -326,8 +326,10 @@ class DestinationsTest extends ProcessTest {
 
   /** Emits a named effect, whose path is its name, and returns its ID. */
   private String emit(String destination, String name) {
-    String json = "{'effects': [{'destination': '%s', 'name': '%s', 'path': '/%s'}]}";
-    return command("outbox", "ada", "transact", json.formatted(destination, name, name));
+    String json =
+        "{'effects': [{'destination': '%s', 'name': '%s', 'path': '/%s'}]}"
+            .formatted(destination, name, name);
+    return command("outbox", "ada", "transact", json);
   }
 
   private String command(String app, String key, String name, String json) {
