@@ -22,7 +22,7 @@ import java.util.TreeMap;
  */
 record Catalog(long flush, int nextGeneration, Map<Integer, GroupState> groups) {
   static final String NAME = "catalog";
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** Generation 0 holds the store's own row. */
   static final Catalog BLANK = new Catalog(0, 1, Map.of());

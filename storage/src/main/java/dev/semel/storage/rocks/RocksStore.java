@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -127,7 +128,12 @@ public final class RocksStore implements StateStore {
     }
     // The last process may have died between renaming the catalog and syncing that.
     Folders.sync(folder);
-    return Catalog.read(folder);
+    Catalog catalog = Catalog.read(folder);
+    // An older release opens the store first, so only the catalog's version stops it in time.
+    if (!Arrays.equals(catalog.encode(), Files.readAllBytes(folder.resolve(Catalog.NAME)))) {
+      catalog.write(folder);
+    }
+    return catalog;
   }
 
   @Override

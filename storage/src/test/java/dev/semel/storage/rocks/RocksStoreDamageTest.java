@@ -152,7 +152,7 @@ class RocksStoreDamageTest {
     List<Path> files = vitalFiles();
     assertThatThrownBy(() -> RocksStore.open(sound))
         .isInstanceOf(NewerFormat.class)
-        .hasMessageContaining("catalog has format version 2");
+        .hasMessageContaining("catalog has format version " + (Catalog.VERSION + 1));
     assertThat(vitalFiles()).isEqualTo(files);
   }
 
