@@ -172,7 +172,7 @@ Each has a test in the engine that failed before the fix.
 | After one failed control call, the log said that no lease was out. The next view then did not wait at all for a receiver without a clock, which took a late call 100 ms into it | 1 of 4,000 seeds | The wait stays in the log for such a receiver |
 | A deposed primary raised a false alarm, because the next view's operator had closed an effect whose call was still running | 1 of 8,000 seeds | It calls again, and only a second "closed" is an alarm |
 | Giving up one effect during an outage hid the loss of every earlier one from a restored receiver | Writing the checker, which needed an exemption for it | The log keeps the highest sequence that was accepted before |
-| An effect was listed as unknown while an earlier primary could still call for it. An operator who read the records then, and whose decision arrived after the wait, could repeat a charge | Writing the operator, who had no way to be honest | Its detail says so until the wait is over |
+| An effect was listed as unknown while an earlier primary could still call for it. An operator who read the records then, and whose decision arrived after the wait, could repeat a charge | Writing the operator, who had no way to be honest | It is listed as in flight until the wait is over |
 | A node that lacks a destination did not wait for its lease if no effect was open, although one that was given up can still be taken | Reading | It waits |
 | A lease on a clock that is a tenth slow lasts a ninth longer, and the view waited a tenth | Choosing the clocks' rates | It waits a ninth |
 
@@ -180,3 +180,4 @@ No seed had shown the last four, in about 6,000. The third is narrowed and not c
 does not include the highest sequence accepted before it, raises no alarm. The fenced protocol has one number for what it vouches for.
 
 Two failures were the simulator's own. A new fault told a node to hand its groups over and never restarted it, so it stayed unfit to lead for ever.
+After all these fixes, seeds 200,000 to 205,999 were clean.

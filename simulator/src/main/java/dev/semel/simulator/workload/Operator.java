@@ -101,7 +101,7 @@ public final class Operator {
     boolean misnamed = Provider.named(seen.destination()).mistakenName().equals(seen.destination());
     if (state == State.REFUSED || (state == State.OUTCOME_PENDING && dice.chance(impatience))) {
       send(seen, new Request.DiscardEffect(seen.id(), state), Rare.EFFECT_DISCARDED);
-    } else if (state == State.UNKNOWN && !seen.mayBeUnderWay()) {
+    } else if (state == State.UNKNOWN) {
       settle(seen, finding);
     } else if (misnamed || dice.chance(impatience)) {
       resolve(seen, resolutionOf(finding, Resolution.GIVEN_UP), Rare.OPEN_EFFECT_GIVEN_UP);
