@@ -48,6 +48,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   private @Nullable PendingRequest current;
   private io.netty.handler.codec.http.@Nullable HttpResponse head;
 
+  /** The current request's whole response, until the read that brought it has ended. */
+  private @Nullable HttpResponse answer;
+
+  private boolean reusable;
+
   Http1ClientConnection(Channel channel, Origin origin, ClientOptions options, Pool pool) {
     this.channel = channel;
     this.origin = origin;
@@ -154,7 +159,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    if (current == null) {
+    if (current == null || answer != null) {
       close(Kind.INVALID, "the server spoke unasked");
     } else if (part.decoderResult().isFailure()) {
       Throwable cause = part.decoderResult().cause();
@@ -167,7 +172,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
         body.fill(content.content(), options.maxBodyBytes);
         cutShort(current, head);
       } else if (content instanceof LastHttpContent) {
-        complete(current, head);
+        complete(head);
       }
     }
   }
@@ -180,18 +185,32 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     HttpClient.onTooLarge(pending, start, options);
   }
 
-  private void complete(PendingRequest pending, io.netty.handler.codec.http.HttpResponse last) {
-    current = null;
+  private void complete(io.netty.handler.codec.http.HttpResponse last) {
     head = null;
-    HttpResponse response =
-        new HttpResponse(last.status().code(), Http1.read(last.headers()), body.take());
+    answer = new HttpResponse(last.status().code(), Http1.read(last.headers()), body.take());
     // After an early response, the next request would wait in a buffer behind the rest of this one.
-    if (HttpUtil.isKeepAlive(last) && !writing && channel.isActive()) {
-      pool.onRoom(this);
-    } else {
-      close(Kind.CLOSED, "the server asked to close");
+    reusable = HttpUtil.isKeepAlive(last) && !writing;
+  }
+
+  /**
+   * The connection is used again only after all that has arrived is read. Otherwise a server that
+   * answers one request twice would have its second answer taken for the next request's.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    PendingRequest pending = current;
+    HttpResponse response = answer;
+    if (pending == null || response == null) {
+      return;
     }
-    pending.succeed(response);
+    if (reusable && channel.isActive()) {
+      current = null;
+      answer = null;
+      pool.onRoom(this);
+      pending.succeed(response);
+    } else {
+      close(Kind.CLOSED, "the connection cannot be used again");
+    }
   }
 
   /** HTTP/1.1 has no other way to withdraw a request. */
@@ -210,13 +229,15 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     closed = true;
     PendingRequest open = current;
     current = null;
-    if (open == null && !writing) {
+    if ((open == null || answer != null) && !writing) {
       channel.close();
     } else {
       Transport.abort(channel);
     }
     pool.onClosed(this, why);
-    if (open != null) {
+    if (open != null && answer != null) {
+      open.succeed(answer);
+    } else if (open != null) {
       open.fail(new HttpFailure(kind, true, why));
     }
   }

@@ -2,6 +2,7 @@ package dev.semel.http;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -56,7 +57,11 @@ public final class Transport {
   /** Closes with a reset, so that what Netty or the kernel has not sent is never delivered. */
   static void abort(Channel channel) {
     if (channel.isActive()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      try {
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      } catch (ChannelException alreadyReset) {
+        // Some systems refuse options once the peer has reset the socket, which then holds nothing.
+      }
       // This passes over the TLS handler, which would first go on writing for some seconds.
       channel.pipeline().firstContext().close();
     } else {

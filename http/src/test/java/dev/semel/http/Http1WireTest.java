@@ -1,6 +1,7 @@
 package dev.semel.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.http.HttpFailure.Kind;
@@ -9,12 +10,33 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** HTTP/1.1 as other programs write it. */
 class Http1WireTest extends Loopback {
   private static final String LAST = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+  @Test
+  void aSecondAnswerToOneRequestIsNotGivenToTheNext() throws Exception {
+    String answer = "HTTP/1.1 %d Any\r\ncontent-length: 0\r\n\r\n";
+    try (ServerSocket listener = listen()) {
+      ClientOptions options = new ClientOptions().http2(false).maxConnections(1);
+      HttpClient client = client(url(listener.getLocalPort()), options);
+      var first = client.send(post(new byte[0]), WAIT);
+      var next = client.send(post(new byte[0]), WAIT);
+      for (String reply :
+          List.of(answer.formatted(200) + answer.formatted(402), answer.formatted(201))) {
+        try (Socket server = listener.accept()) {
+          assertThat(server.getInputStream().read(new byte[1000])).isPositive();
+          server.getOutputStream().write(reply.getBytes(US_ASCII));
+          assertThat(first.get().status()).isEqualTo(200);
+        }
+      }
+      assertThat(next.get().status()).isEqualTo(201);
+    }
+  }
 
   @Test
   void answersPipelinedRequestsInOrder() throws Exception {

@@ -1,6 +1,6 @@
 /**
  * Sends effects over HTTP: the destinations of the cluster file, and the engine's sender port. It
- * makes single attempts and classifies their replies; when to try again is the engine's decision.
+ * makes single attempts and decodes their replies. The engine judges them and decides on repeats.
  * Start at {@link dev.semel.node.effects.Destinations}.
  *
  * <p>Depends on the engine's ports and on {@code http}.
