@@ -52,7 +52,9 @@ abstract class Loopback {
   }
 
   static ServerSocket listen() throws IOException {
-    return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    listener.setSoTimeout((int) WAIT); // A test's timeout cannot interrupt accept.
+    return listener;
   }
 
   static URI url(int port) {
