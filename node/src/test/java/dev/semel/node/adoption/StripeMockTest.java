@@ -50,10 +50,10 @@ class StripeMockTest {
       loops = 1
 
       [destinations.keyed]
-      %s
+      FROM_THE_MANUAL
       [destinations.once]
       kind = "at-most-once"
-      url = "%s"
+      url = "URL"
       content-type = "application/x-www-form-urlencoded"
       headers.authorization = "Bearer ${file:stripe.key}"
       """;
@@ -74,7 +74,9 @@ class StripeMockTest {
     try (Program stripe = new Program(folder, Map.of(), "node", server, port);
         LocalCluster cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS)) {
       stripe.awaitListening(port);
-      cluster.configure(DESTINATIONS.formatted(fromTheManual, url), 3).startAll();
+      cluster
+          .configure(DESTINATIONS.replace("URL", url).replace("FROM_THE_MANUAL", fromTheManual), 3)
+          .startAll();
       try (SemelClient client = Requests.client(cluster.urls())) {
         for (int kill = 0; kill < KILLS; kill++) {
           killAPrimaryUnderLoad(cluster, client);
