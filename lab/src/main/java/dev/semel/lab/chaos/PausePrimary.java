@@ -30,7 +30,7 @@ final class PausePrimary implements Scenario {
     List<Long> written = new ArrayList<>();
     List<CompletableFuture<Probe.Attempt>> reads = new ArrayList<>();
     for (int group : groups) {
-      written.add(drill.probe.write(drill.nodes.running().getFirst(), group).join().version());
+      written.add(write(drill, group));
       reads.add(drill.probe.readAlone(sleeper, group));
     }
     drill.hold(1);
@@ -51,6 +51,18 @@ final class PausePrimary implements Scenario {
   @Override
   public void judge(Report report, Claims claims) {
     claims.atLeast("their ledgers show it", report.audit().staleViewRejects(), 1, "calls");
+  }
+
+  /** Gives the version after a command that a successor acknowledged. A busy one may answer 429. */
+  private static long write(Drill drill, int group) throws Exception {
+    long[] version = {0};
+    Drill.until(
+        "a successor takes a command",
+        () -> {
+          version[0] = drill.probe.write(drill.nodes.running().getFirst(), group).join().version();
+          return version[0] > 0;
+        });
+    return version[0];
   }
 
   private static long rejected(Drill drill) throws IOException {

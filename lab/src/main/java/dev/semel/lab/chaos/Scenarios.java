@@ -22,7 +22,9 @@ public final class Scenarios {
     ALL.put("outage", Outage::new);
     ALL.put("cold-drain", ColdDrain::new);
     ALL.put("empty-disk", () -> new BadDisk(List.of(Spoilage.EMPTIED)));
-    ALL.put("old-disk", () -> new BadDisk(List.of(Spoilage.SAME_BOOT, Spoilage.EARLIER_BOOT, Spoilage.COPIED)));
+    ALL.put(
+        "old-disk",
+        () -> new BadDisk(List.of(Spoilage.SAME_BOOT, Spoilage.EARLIER_BOOT, Spoilage.COPIED)));
     ALL.put("damaged-disk", () -> new BadDisk(List.of(Spoilage.LOG_ROT, Spoilage.STORE_ROT)));
     ALL.put("full-disk", FullDisk::new);
     ALL.put("overload", Overload::new);
