@@ -13,6 +13,7 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 
 - [Noticing a dead primary without election storms](failure-detection.md)
 - [Old, damaged and empty disks](old-and-empty-disks.md)
+- [Copied folders, late holders and lost commits](copies-and-late-holders.md)
 - [Catching up](catching-up.md)
 - [The cluster map, and founding](cluster-map.md)
 - [Placing groups on nodes](placement.md)
@@ -31,6 +32,10 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 
 - [A backlog larger than memory](spill.md)
 - [What a third party's reply means](replies-of-third-parties.md)
+- [An outcome is the service's own verdict](true-outcomes.md)
+- [A call at its socket](calls-at-the-socket.md)
+- [A fence with no gap, and a receiver that notices its restore](fence-lease.md)
+- [Sharing a service's database](sharing-a-services-database.md)
 - [The receiver's stores, and the simulated services](receiver.md)
 - [Handlers that hang](handlers-that-hang.md)
 - [How Larkfield keeps an order](larkfield-records.md)

@@ -16,7 +16,7 @@ the simulator had an allowance for it, and the simulator's was looser than the m
 | **A lease on the receiver's own clock** | Needs only that the clocks' rates agree to a tenth |
 
 The receiver tells its time. The primary then has a majority confirm its view, and only afterwards sends that time plus L.
-The reading is older than the round, and the round is older than any later view. So a new primary that waits L and a tenth
+The reading is older than the round, and the round is older than any later view. So a new primary that waits L and a ninth
 has outlasted every lease, without knowing any. "At most once" still rests on the receiver's record alone.
 
 ## The length

@@ -87,3 +87,18 @@ log holds the window plus the timeout, and a new primary refuses `repeat` and `r
   would ever have started. A round needs no disk.
 - `repeat` was to name only the state, "unknown". But an effect can be repeated and become unknown again between an
   operator's look and their command, and a forwarded request can arrive twice. The row counts its repeats for that.
+
+## What an independent check found in the first version
+
+A model that had not written the code ran real nodes against it, and showed three wrong results that 445 engine tests had passed.
+
+- **Effects that follow a restored one.** A keyed charge that was open in the copy was repeated safely, but its handler then
+  booked the courier a second time, under a new ID and key. The log now holds the last command of the copy, and whatever those
+  commands still lead to starts as unknown.
+- **Unknown too early.** We refused `repeat` while an earlier primary's call could be under way, but showed the effect as
+  unknown. An operator looked at the provider in that time, saw nothing, and repeated later. What must wait is the look, so such
+  an effect now shows as in flight.
+- **A clash after `repeat`.** We took a 409 after a repeat for the first call's success. But `repeat` says that the first call did nothing.
+
+It also found that a test had been made to pass by changing its outage: with no lease no call was sent, so none failed, and the
+drain no longer ramped up. The throttle now slows when control calls fail, and the test plays both kinds of outage.
