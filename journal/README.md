@@ -38,6 +38,11 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [Sharing a service's database](sharing-a-services-database.md)
 - [The receiver's stores, and the simulated services](receiver.md)
 - [Handlers that hang](handlers-that-hang.md)
+- [Operators' commands name what they expect](operators-commands.md)
+- [A stalled drain, on one machine](stalled-drain.md)
+- [Rows for waiting handlers](rows-for-waiting-handlers.md)
+- [Entries that cannot be read](entries-that-cannot-be-read.md)
+- [Values that changed silently](values-that-changed.md)
 - [How Larkfield keeps an order](larkfield-records.md)
 - [One lean HTTP layer](http.md)
 - [One hot group, and 200,000 effects in doubt](one-hot-group.md)

@@ -87,9 +87,9 @@ class OperatorTest {
     pay.withholdsAnswers = true;
     group.order("o");
     group.newView().runSeconds(32);
-    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().mayBeUnderWay()).isTrue();
+    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().state()).isEqualTo(State.IN_FLIGHT);
     group.runSeconds(4);
-    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().mayBeUnderWay()).isFalse();
+    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().state()).isEqualTo(State.UNKNOWN);
   }
 
   @Test

@@ -24,13 +24,9 @@ public record EffectReport(
     int repeats,
     boolean mayHaveActed,
     String detail) {
-  /** Ends the detail for as long as the service's records of the effect may still change. */
+  /** The detail for as long as an earlier primary's call may still change the service's records. */
   public static final String UNDER_WAY =
       "an earlier primary's call may still be under way, so do not go by the service's records yet";
-
-  public boolean mayBeUnderWay() {
-    return detail.endsWith(UNDER_WAY);
-  }
 
   public EffectReport withMayHaveActed(boolean may) {
     return new EffectReport(
