@@ -15,6 +15,8 @@
 
   <modules>
     <module>api</module>
+    <module>base</module>
+    <module>rows</module>
     <module>http</module>
     <module>client</module>
     <module>receiver</module>
@@ -23,10 +25,11 @@
     <module>testkit</module>
     <module>storage</module>
     <module>host</module>
-    <module>node</module>
-    <module>simulator</module>
-    <module>larkfield</module>
-    <module>lab</module>
+    <module>server</module>
+    <module>cli</module>
+    <module>testing/simulator</module>
+    <module>examples/larkfield</module>
+    <module>testing/lab</module>
   </modules>
 
   <properties>
@@ -211,8 +214,7 @@
           <java>
             <includes>
               <include>src/*/java/**/*.java</include>
-              <include>examples/*/src/**/*.java</include>
-              <include>experiments/**/*.java</include>
+              <include>examples/tickets/src/**/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>1.34.1</version>
@@ -228,10 +230,10 @@
     <profile>
       <id>peers</id>
       <modules>
-        <module>bench/peers</module>
+        <module>testing/peers</module>
       </modules>
     </profile>
-    <!-- The experiments and examples, which are otherwise built by whoever runs them. -->
+    <!-- The example that users build by themselves, outside this tree of modules. -->
     <profile>
       <id>loose</id>
       <modules>

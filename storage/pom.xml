@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.semel</groupId>
-      <artifactId>semel-engine</artifactId>
+      <artifactId>semel-rows</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.semel</groupId>
+      <artifactId>semel-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

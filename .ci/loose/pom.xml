@@ -8,18 +8,16 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>semel-loose</artifactId>
-  <description>Compiles and lints the Java that no module holds: experiments and examples</description>
+  <description>Compiles and lints the Java that no module holds: the example that users build</description>
 
   <properties>
-    <!-- An experiment is run from its source file, and needs no package. -->
-    <errorprone.exceptions>-Xep:DefaultPackage:OFF</errorprone.exceptions>
     <tickets>${project.basedir}/../../examples/tickets/src</tickets>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.semel</groupId>
-      <artifactId>semel-lab</artifactId>
+      <artifactId>semel-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -27,10 +25,6 @@
       <artifactId>semel-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
     </dependency>
   </dependencies>
 
@@ -44,7 +38,6 @@
             <id>default-compile</id>
             <configuration>
               <compileSourceRoots>
-                <root>${project.basedir}/../../experiments</root>
                 <root>${tickets}/main/java</root>
               </compileSourceRoots>
             </configuration>

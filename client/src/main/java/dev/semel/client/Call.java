@@ -1,6 +1,6 @@
 package dev.semel.client;
 
-import dev.semel.http.HttpClient;
+import dev.semel.http.client.HttpClient;
 import java.net.URI;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

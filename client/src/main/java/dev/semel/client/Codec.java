@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.semel.client.routing.Wire;
+import dev.semel.client.routing.ApiNames;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
@@ -28,7 +28,8 @@ final class Codec {
   private Codec() {}
 
   static HttpRequest request(Call call, Headers common) {
-    StringBuilder target = new StringBuilder(96).append(Wire.APPS_PATH).append(escape(call.app()));
+    StringBuilder target =
+        new StringBuilder(96).append(ApiNames.APPS_PATH).append(escape(call.app()));
     target.append('/').append(escape(call.key())).append('/').append(escape(call.name()));
     String[] parameters = call.parameters();
     for (int i = 0; i < parameters.length; i += 2) {
@@ -45,7 +46,7 @@ final class Codec {
         new Headers()
             .addAll(common)
             .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-            .add(Wire.IDEMPOTENCY_KEY, call.idempotencyKey());
+            .add(ApiNames.IDEMPOTENCY_KEY, call.idempotencyKey());
     return HttpRequest.post(target.toString(), headers, call.body());
   }
 
@@ -59,7 +60,7 @@ final class Codec {
    * @throws SemelException if the response is anything else
    */
   static Answer answer(HttpResponse response) {
-    if (response.headers().contains(Wire.APPLIED)) {
+    if (response.headers().contains(ApiNames.APPLIED)) {
       throw failure(response);
     }
     try (JsonParser parser = JSON.createParser(response.body())) {
@@ -116,7 +117,7 @@ final class Codec {
     return new SemelException(
         response.status(),
         problem.path("code").asText("unexpected"),
-        !Wire.NO.equals(response.headers().get(Wire.APPLIED)),
+        !ApiNames.NO.equals(response.headers().get(ApiNames.APPLIED)),
         problem.path("detail").asText("unexpected response with status " + response.status()));
   }
 }

@@ -3,16 +3,16 @@ package dev.semel.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.semel.client.routing.ApiNames;
 import dev.semel.client.routing.Delivery;
-import dev.semel.client.routing.Dispatcher;
+import dev.semel.client.routing.RequestRouter;
 import dev.semel.client.routing.Routing;
-import dev.semel.client.routing.Wire;
-import dev.semel.http.ClientOptions;
 import dev.semel.http.Headers;
-import dev.semel.http.HttpClient;
-import dev.semel.http.HttpFailure;
 import dev.semel.http.HttpResponse;
-import dev.semel.http.ResponseHandler;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.client.ResponseHandler;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.ArrayList;
@@ -41,11 +41,11 @@ final class LoopClient {
   /** For requests that are meant for a given node and not for a primary. */
   private final Map<URI, HttpClient> nodes = new HashMap<>();
 
-  private final List<Job> awaitingRouting = new ArrayList<>();
-  private final Set<Job> backingOff = new HashSet<>();
+  private final List<PendingCall> awaitingRouting = new ArrayList<>();
+  private final Set<PendingCall> backingOff = new HashSet<>();
   private final RetryBudget budget = new RetryBudget(System.nanoTime());
 
-  private @Nullable Dispatcher dispatcher;
+  private @Nullable RequestRouter router;
   private int delivering;
   private boolean closed;
 
@@ -55,13 +55,13 @@ final class LoopClient {
     this.options = options;
     this.maxCalls = maxCalls;
     this.credentials = credentials;
-    this.direct = Headers.of(Wire.DIRECT, Wire.TRUE).addAll(credentials);
+    this.direct = Headers.of(ApiNames.DIRECT, ApiNames.TRUE).addAll(credentials);
     this.fetcher = new RoutingFetcher(seeds, this::node, credentials, this::follow);
     // A bad URL or certificate file then fails the builder, and not some later call.
     seeds.forEach(this::node);
   }
 
-  void send(Job job) {
+  void send(PendingCall job) {
     if (closed) {
       job.giveUp(null, CLOSED);
     } else if (delivering + awaitingRouting.size() + backingOff.size() >= maxCalls) {
@@ -69,9 +69,9 @@ final class LoopClient {
       loop.execute(() -> job.fail(full));
     } else if (job.call.node() != null) {
       sendOnce(job, job.call.node());
-    } else if (dispatcher != null) {
+    } else if (router != null) {
       delivering++;
-      dispatcher.deliver(Keys.groupOf(job.call.key(), dispatcher.groups()), new Sending(job));
+      router.deliver(Keys.groupOf(job.call.key(), router.groups()), new Sending(job));
     } else {
       awaitingRouting.add(job);
       if (awaitingRouting.size() == 1) {
@@ -83,8 +83,8 @@ final class LoopClient {
   void close() {
     closed = true;
     nodes.values().forEach(HttpClient::close);
-    if (dispatcher != null) {
-      dispatcher.close();
+    if (router != null) {
+      router.close();
     }
     resend(awaitingRouting);
     resend(backingOff);
@@ -94,7 +94,7 @@ final class LoopClient {
     return nodes.computeIfAbsent(url, unused -> new HttpClient(loop, url, options));
   }
 
-  private void sendOnce(Job job, URI url) {
+  private void sendOnce(PendingCall job, URI url) {
     node(url)
         .send(
             Codec.request(job.call, credentials),
@@ -117,10 +117,10 @@ final class LoopClient {
     SemelException trouble = fetcher.trouble();
     boolean hopeless = trouble.status() == 401;
     long nowNanos = System.nanoTime();
-    List<Job> failed = new ArrayList<>();
+    List<PendingCall> failed = new ArrayList<>();
     awaitingRouting.removeIf(
         job -> (hopeless || nowNanos - job.deadlineNanos >= 0) && failed.add(job));
-    if (!closed && dispatcher == null) {
+    if (!closed && router == null) {
       fetcher.fetch(null);
     }
     if (!awaitingRouting.isEmpty()) {
@@ -132,22 +132,22 @@ final class LoopClient {
   }
 
   private void follow(Routing routing) {
-    if (dispatcher != null) {
-      dispatcher.follow(routing);
+    if (router != null) {
+      router.follow(routing);
     } else if (!closed) {
-      dispatcher = new Dispatcher(loop, options, routing, fetcher::fetch);
+      router = new RequestRouter(loop, options, routing, fetcher::fetch);
       resend(awaitingRouting);
     }
   }
 
-  private void resend(Collection<Job> waiting) {
-    List<Job> jobs = List.copyOf(waiting);
+  private void resend(Collection<PendingCall> waiting) {
+    List<PendingCall> jobs = List.copyOf(waiting);
     waiting.clear();
     jobs.forEach(this::send);
   }
 
   /** Waits a random, growing time after a 429, unless the deadline comes first. */
-  private void backOff(Job job, HttpResponse overloaded) {
+  private void backOff(PendingCall job, HttpResponse overloaded) {
     long mostNanos = FIRST_BACK_OFF_NANOS << Math.min(job.overloads++, MAX_BACK_OFF_DOUBLINGS);
     long waitNanos = ThreadLocalRandom.current().nextLong(mostNanos / 2, mostNanos);
     if (job.deadlineNanos - System.nanoTime() <= waitNanos + FIRST_BACK_OFF_NANOS) {
@@ -173,9 +173,9 @@ final class LoopClient {
   }
 
   private final class Sending extends Delivery {
-    private final Job job;
+    private final PendingCall job;
 
-    Sending(Job job) {
+    Sending(PendingCall job) {
       super(Codec.request(job.call, direct), job.deadlineNanos, job.deadlineNanos);
       this.job = job;
     }
@@ -190,7 +190,7 @@ final class LoopClient {
       delivering--;
       job.inDoubt |= inDoubt();
       if (response.status() == 429) {
-        job.inDoubt |= !Wire.NO.equals(response.headers().get(Wire.APPLIED));
+        job.inDoubt |= !ApiNames.NO.equals(response.headers().get(ApiNames.APPLIED));
         backOff(job, response);
       } else {
         budget.onAnswer();

@@ -1,13 +1,13 @@
 package dev.semel.client;
 
+import dev.semel.client.routing.ApiNames;
 import dev.semel.client.routing.Routing;
-import dev.semel.client.routing.Wire;
 import dev.semel.http.Headers;
-import dev.semel.http.HttpClient;
-import dev.semel.http.HttpFailure;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
-import dev.semel.http.ResponseHandler;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.client.ResponseHandler;
 import java.io.IOException;
 import java.net.URI;
 import java.util.LinkedHashSet;
@@ -44,7 +44,7 @@ final class RoutingFetcher implements ResponseHandler {
     this.seeds = seeds;
     this.sources = seeds;
     this.clients = clients;
-    this.request = HttpRequest.get(Wire.ROUTING_PATH, credentials);
+    this.request = HttpRequest.get(ApiNames.ROUTING_PATH, credentials);
     this.onRouting = onRouting;
     this.trouble = SemelException.unreachable("no answer from any of " + seeds);
   }

@@ -1,10 +1,10 @@
 package dev.semel.client;
 
-import dev.semel.client.routing.Dispatcher;
-import dev.semel.http.ClientOptions;
+import dev.semel.client.routing.RequestRouter;
 import dev.semel.http.Headers;
 import dev.semel.http.Tls;
 import dev.semel.http.Transport;
+import dev.semel.http.client.ClientOptions;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -69,7 +69,8 @@ public final class SemelClient implements AutoCloseable {
     if (limit == null) {
       limit = call.settleWithin() == null ? deadline : deadline.plus(call.settleWithin());
     }
-    Job job = new Job(call.snapshot(), System.nanoTime() + limit.toNanos(), callback);
+    PendingCall job =
+        new PendingCall(call.snapshot(), System.nanoTime() + limit.toNanos(), callback);
     for (LoopClient part : parts) {
       if (part.loop.inEventLoop()) {
         part.send(job);
@@ -122,7 +123,7 @@ public final class SemelClient implements AutoCloseable {
   /** Settings of a client. */
   public static final class Builder {
     private final List<URI> nodes;
-    private final ClientOptions options = Dispatcher.options();
+    private final ClientOptions options = RequestRouter.options();
     private Headers credentials = new Headers();
     private Duration deadline = Duration.ofSeconds(10);
     private int threads = 1;

@@ -2,20 +2,20 @@ package dev.semel.engine;
 
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
-import dev.semel.engine.app.Handlers;
-import dev.semel.engine.log.Fold;
-import dev.semel.engine.outbox.NodeShare;
+import dev.semel.engine.command.Handlers;
+import dev.semel.engine.entry.Applier;
+import dev.semel.engine.outbox.limit.RateLimiter;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
-import dev.semel.engine.port.RateNote;
+import dev.semel.engine.port.QuotaGrant;
 import dev.semel.engine.report.Counters;
-import dev.semel.engine.store.Rows;
-import dev.semel.engine.view.CacheBudget;
-import dev.semel.engine.view.ViewContext;
-import dev.semel.vsr.Entry;
-import dev.semel.vsr.Term;
+import dev.semel.engine.state.CacheBudget;
+import dev.semel.engine.state.ViewContext;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ public final class Engine {
   private final Map<String, Handlers> apps = new HashMap<>();
 
   /** By name, which is the order in which new destinations get their numbers. */
-  private final SortedMap<String, NodeShare> destinations = new TreeMap<>();
+  private final SortedMap<String, RateLimiter> destinations = new TreeMap<>();
 
   private final Limits limits;
   private final Counters counters = new Counters();
@@ -50,7 +50,7 @@ public final class Engine {
     this.limits = limits;
     cacheBudget = new CacheBudget(limits.lastingBytes());
     for (Destination destination : destinations) {
-      if (this.destinations.put(destination.name(), new NodeShare(destination)) != null) {
+      if (this.destinations.put(destination.name(), new RateLimiter(destination)) != null) {
         throw new IllegalArgumentException("two destinations are named " + destination.name());
       }
     }
@@ -70,20 +70,21 @@ public final class Engine {
    *
    * @param entries without gaps, of every kind, from the one after the checkpoint of {@code rows}
    */
-  public static Folded fold(Rows rows, List<Entry> entries) {
-    Fold fold = new Fold(rows, entries.size()).add(entries);
-    return new Folded(fold.changes(), fold.tally().horizonSeconds());
+  public static StoreChanges fold(Rows rows, List<Entry> entries) {
+    Applier applier = new Applier(rows, entries.size()).add(entries);
+    return new StoreChanges(applier.changes(), applier.metadata().watermarkSeconds());
   }
 
   /**
    * Starts a primary. It loads its state in the background.
    *
-   * @param inheritance it has been given the log up to the term's last op
+   * @param recovered it has been given the log up to the term's last op
    */
-  public Primary lead(GroupId group, Term term, Inheritance inheritance, PrimaryPorts ports) {
+  public GroupEngine lead(
+      GroupId group, PrimaryLog primaryLog, RecoveredState recovered, PrimaryPorts ports) {
     ViewContext view =
-        new ViewContext(group, term, inheritance.rows, ports, limits, counters, cacheBudget);
-    ViewPrimary primary = new ViewPrimary(view, inheritance, apps, destinations);
+        new ViewContext(group, primaryLog, recovered.rows, ports, limits, counters, cacheBudget);
+    ViewPrimary primary = new ViewPrimary(view, recovered, apps, destinations);
     primary.load();
     return primary;
   }
@@ -95,13 +96,13 @@ public final class Engine {
    *
    * @param nowNanos by the clock of the primaries' ports
    */
-  public List<RateNote> exchangeRateNotes(
-      int self, Map<Integer, List<RateNote>> neighbours, long nowNanos) {
-    List<RateNote> own = new ArrayList<>();
+  public List<QuotaGrant> exchangeRateNotes(
+      int self, Map<Integer, List<QuotaGrant>> neighbours, long nowNanos) {
+    List<QuotaGrant> own = new ArrayList<>();
     destinations.forEach(
         (name, share) -> {
           if (share.destination().callsPerSecond() != Destination.UNLIMITED) {
-            SortedMap<Integer, RateNote> theirs = new TreeMap<>();
+            SortedMap<Integer, QuotaGrant> theirs = new TreeMap<>();
             neighbours.forEach(
                 (node, notes) ->
                     notes.stream()

@@ -1,19 +1,19 @@
 package dev.semel.engine;
 
-import dev.semel.engine.app.Handlers;
-import dev.semel.engine.app.Runner;
-import dev.semel.engine.log.Tally;
-import dev.semel.engine.outbox.NodeShare;
-import dev.semel.engine.outbox.Operations;
+import dev.semel.engine.command.HandlerRunner;
+import dev.semel.engine.command.Handlers;
+import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.engine.operator.Operations;
 import dev.semel.engine.outbox.Outbox;
+import dev.semel.engine.outbox.limit.RateLimiter;
 import dev.semel.engine.report.PrimaryReport;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Request;
-import dev.semel.engine.store.ChangeTable;
-import dev.semel.engine.view.DecisionLog;
-import dev.semel.engine.view.GroupClock;
-import dev.semel.engine.view.Tip;
-import dev.semel.engine.view.ViewContext;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.GroupClock;
+import dev.semel.engine.state.PendingState;
+import dev.semel.engine.state.ViewContext;
+import dev.semel.rows.ChangeTable;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,25 +25,25 @@ final class LoadedPrimary {
 
   private final ViewContext view;
   private final DecisionLog log;
-  private final Tip tip;
+  private final PendingState pending;
   private final Outbox outbox;
-  private final Runner runner;
+  private final HandlerRunner runner;
   private final Operations operations;
 
   LoadedPrimary(
       ViewContext view,
-      Tally tally,
+      GroupMetadata metadata,
       ChangeTable rows,
       Map<String, Handlers> apps,
-      Collection<NodeShare> destinations) {
+      Collection<RateLimiter> destinations) {
     this.view = view;
-    GroupClock clock = new GroupClock(view.ports(), tally);
-    log = new DecisionLog(view, clock, tally.dictionary());
-    tip = new Tip(view, log, clock, rows);
-    outbox = new Outbox(view, log, clock, tip);
-    runner = new Runner(view, log, clock, tip, outbox, apps);
+    GroupClock clock = new GroupClock(view.ports(), metadata);
+    log = new DecisionLog(view, clock, metadata.dictionary());
+    pending = new PendingState(view, log, clock, rows);
+    outbox = new Outbox(view, log, clock, pending);
+    runner = new HandlerRunner(view, log, clock, pending, outbox, apps);
     operations = new Operations(view, log, clock, outbox);
-    outbox.start(destinations, tally, runner);
+    outbox.start(destinations, metadata, runner);
   }
 
   boolean isOpened() {
@@ -54,11 +54,11 @@ final class LoadedPrimary {
     return log.waiting() + runner.waitingForDisk();
   }
 
-  void serve(Request request, Consumer<Reply> then) {
+  void serve(GroupRequest request, Consumer<GroupReply> then) {
     switch (request) {
-      case Request.Command command -> runner.command(command, then);
-      case Request.Query query -> runner.query(query, then);
-      case Request.Operation operation -> operations.serve(operation, then);
+      case GroupRequest.Command command -> runner.command(command, then);
+      case GroupRequest.Query query -> runner.query(query, then);
+      case GroupRequest.Operation operation -> operations.serve(operation, then);
     }
   }
 
@@ -78,23 +78,23 @@ final class LoadedPrimary {
   }
 
   void tick() {
-    if (!view.term().inContact()) {
+    if (!view.primaryLog().inContact()) {
       refuseWaiting();
       log.abandonWaiters();
     }
     if (log.isStopped()) {
       return;
     }
-    tip.tick();
+    pending.tick();
     runner.tick();
     outbox.tick();
-    if (log.millisSinceLastEntry() >= IDLE_ENTRY_MILLIS && view.term().inContact()) {
+    if (log.millisSinceLastEntry() >= IDLE_ENTRY_MILLIS && view.primaryLog().inContact()) {
       log.entry();
     }
   }
 
   void onCheckpoint(long op) {
-    tip.onCheckpoint(op);
+    pending.onCheckpoint(op);
     outbox.onCheckpoint(op);
   }
 
@@ -116,7 +116,7 @@ final class LoadedPrimary {
   PrimaryReport report(boolean opened) {
     return new PrimaryReport(
         view.group().group(),
-        view.term().view(),
+        view.primaryLog().view(),
         opened,
         runner.commandCount(),
         waiting(),
@@ -131,7 +131,7 @@ final class LoadedPrimary {
   }
 
   private void refuseWaiting() {
-    tip.abandonRetries();
+    pending.abandonRetries();
     operations.abandon();
     runner.giveUpSettlements();
   }

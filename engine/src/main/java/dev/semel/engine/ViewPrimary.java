@@ -1,17 +1,17 @@
 package dev.semel.engine;
 
-import dev.semel.engine.app.Handlers;
-import dev.semel.engine.log.Fold;
-import dev.semel.engine.log.Tally;
-import dev.semel.engine.outbox.NodeShare;
+import dev.semel.base.Invariant;
+import dev.semel.engine.command.Handlers;
+import dev.semel.engine.entry.Applier;
+import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.engine.outbox.limit.RateLimiter;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.PrimaryReport;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Reply.Problem;
-import dev.semel.engine.request.Request;
-import dev.semel.engine.view.Refusals;
-import dev.semel.engine.view.ViewContext;
-import dev.semel.vsr.Invariant;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.engine.state.ViewContext;
+import dev.semel.engine.state.ViewFailures;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +21,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A primary's life: it loads, fences, opens its view and stops. It admits or refuses each request.
  */
-final class ViewPrimary implements Primary {
-  private static final Reply TOO_MANY =
-      new Reply.Failure(Problem.OVERLOADED, "too many requests wait in this group");
+final class ViewPrimary implements GroupEngine {
+  private static final GroupReply TOO_MANY =
+      new GroupReply.Failure(Problem.OVERLOADED, "too many requests wait in this group");
 
-  private record Early(Request request, Consumer<Reply> then) {}
+  private record Early(GroupRequest request, Consumer<GroupReply> then) {}
 
   private final ViewContext view;
-  private final Inheritance inheritance;
+  private final RecoveredState recovered;
   private final Map<String, Handlers> apps;
-  private final Map<String, NodeShare> destinations;
+  private final Map<String, RateLimiter> destinations;
 
   /** Requests that came before the view was opened. */
   private final ArrayDeque<Early> early = new ArrayDeque<>();
@@ -44,40 +44,41 @@ final class ViewPrimary implements Primary {
 
   ViewPrimary(
       ViewContext view,
-      Inheritance inheritance,
+      RecoveredState recovered,
       Map<String, Handlers> apps,
-      Map<String, NodeShare> destinations) {
+      Map<String, RateLimiter> destinations) {
     this.view = view;
-    this.inheritance = inheritance;
+    this.recovered = recovered;
     this.apps = apps;
     this.destinations = destinations;
     view.cacheBudget().join();
   }
 
   void load() {
-    inheritance.passTo(this::onLoaded);
+    recovered.passTo(this::onLoaded);
   }
 
-  private void onLoaded(Fold fold) {
+  private void onLoaded(Applier applier) {
     if (stopped) {
       return;
     }
-    Tally tally = fold.tally();
-    Invariant.check(tally.op() == view.term().lastOp(), "a new primary's tip covers its whole log");
-    loaded = new LoadedPrimary(view, tally, fold.records(), apps, destinations.values());
+    GroupMetadata metadata = applier.metadata();
+    Invariant.check(
+        metadata.op() == view.primaryLog().lastOp(), "a new primary's tip covers its whole log");
+    loaded = new LoadedPrimary(view, metadata, applier.records(), apps, destinations.values());
     loaded.onCheckpoint(checkpointOp);
     openIfReady();
   }
 
   @Override
-  public void submit(Request request, Consumer<Reply> then) {
+  public void submit(GroupRequest request, Consumer<GroupReply> then) {
     if (stopped) {
-      then.accept(Refusals.NOT_PRIMARY);
+      then.accept(ViewFailures.NOT_PRIMARY);
 
-    } else if (!view.term().inContact()) {
-      then.accept(Refusals.NO_MAJORITY);
+    } else if (!view.primaryLog().inContact()) {
+      then.accept(ViewFailures.NO_MAJORITY);
     } else if (waiting() >= view.limits().waitingRequests()
-        && !(request instanceof Request.Operation)) {
+        && !(request instanceof GroupRequest.Operation)) {
       view.counters().count(Event.OVERLOAD_REFUSAL);
       then.accept(TOO_MANY);
     } else if (opened && loaded != null) {
@@ -107,7 +108,7 @@ final class ViewPrimary implements Primary {
     if (closed) {
       return;
     }
-    if (!view.term().inContact()) {
+    if (!view.primaryLog().inContact()) {
       resubmitEarly();
     }
     if (loaded != null) {
@@ -140,7 +141,7 @@ final class ViewPrimary implements Primary {
     }
     stopped = true;
     closed = true;
-    inheritance.abandon();
+    recovered.abandon();
     if (loaded != null) {
       loaded.close();
     }
@@ -152,7 +153,7 @@ final class ViewPrimary implements Primary {
     return loaded != null
         ? loaded.report(opened)
         : new PrimaryReport(
-            view.group().group(), view.term().view(), false, 0, early.size(), 0, List.of());
+            view.group().group(), view.primaryLog().view(), false, 0, early.size(), 0, List.of());
   }
 
   private int waiting() {

@@ -2,8 +2,8 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.ChangeTable;
+import dev.semel.rows.Change;
+import dev.semel.rows.ChangeTable;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

@@ -5,9 +5,9 @@ import static dev.semel.engine.TestGroup.command;
 import static dev.semel.engine.TestGroup.get;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Reply.Problem;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -19,7 +19,7 @@ class CommandsTest {
   @Test
   void nothingIsAnsweredBeforeTheTipCommits() {
     group.backupsAnswer = false;
-    List<CompletableFuture<Reply>> replies =
+    List<CompletableFuture<GroupReply>> replies =
         List.of(
             group.submit(command("a", "add", "5", 0)),
             group.submit(command("a", "add", "5", 0)),
@@ -31,9 +31,9 @@ class CommandsTest {
 
     group.replicate(group.log.size());
     assertThat(body(replies.get(0).join())).isEqualTo("5");
-    assertThat(((Reply.Done) replies.get(1).join()).repeated()).isTrue();
+    assertThat(((GroupReply.Done) replies.get(1).join()).repeated()).isTrue();
     assertThat(problem(replies.get(2).join())).isEqualTo(Problem.KEY_REUSED);
-    assertThat(((Reply.Done) replies.get(3).join()).status()).isEqualTo(409);
+    assertThat(((GroupReply.Done) replies.get(3).join()).status()).isEqualTo(409);
     assertThat(body(replies.get(4).join())).isEqualTo("5");
   }
 
@@ -41,7 +41,7 @@ class CommandsTest {
   void aReadWaitsForARoundThatStartedAfterIt() {
     group.ask(group.command("add", "1"));
     group.backupsAnswer = false;
-    CompletableFuture<Reply> read = group.submit(get("sum"));
+    CompletableFuture<GroupReply> read = group.submit(get("sum"));
     group.drain();
     group.primary.onProgress();
     assertThat(read).isNotDone();
@@ -52,16 +52,16 @@ class CommandsTest {
   @Test
   void aPrimaryThatLosesItsMajorityRefusesThoseWhoWaitForItsDisk() {
     group.rows.cold = () -> true;
-    List<CompletableFuture<Reply>> waiting =
+    List<CompletableFuture<GroupReply>> waiting =
         List.of(
             group.submit(get("sum")),
             group.submit(group.command("add", "1")),
-            group.submit(new Request.ListEffects(null, false, null, 1)));
+            group.submit(new GroupRequest.ListEffects(null, false, null, 1)));
     assertThat(waiting).noneMatch(CompletableFuture::isDone);
 
     group.inContact = false;
     group.tick(); // No task runs, so the disk has not answered.
-    assertThat(waiting).allMatch(reply -> reply.getNow(null) instanceof Reply.NotPrimary);
+    assertThat(waiting).allMatch(reply -> reply.getNow(null) instanceof GroupReply.NotPrimary);
 
     group.inContact = true;
     group.drain();
@@ -70,14 +70,14 @@ class CommandsTest {
 
   @Test
   void aRepeatGetsTheFirstAnswerInALaterViewFromTheDisk() {
-    Reply.Done first = (Reply.Done) group.ask(command("a", "order", "\"o\"", 0));
-    Reply refusal = group.ask(command("b", "add", "-9", 0));
+    GroupReply.Done first = (GroupReply.Done) group.ask(command("a", "order", "\"o\"", 0));
+    GroupReply refusal = group.ask(command("b", "add", "-9", 0));
     group.ask(group.command("add", "100"));
     group.checkpoint();
     group.rows.cold = () -> true;
     group.newView();
 
-    Reply.Done again = (Reply.Done) group.ask(command("a", "order", "\"o\"", 0));
+    GroupReply.Done again = (GroupReply.Done) group.ask(command("a", "order", "\"o\"", 0));
     assertThat(again)
         .usingRecursiveComparison()
         .ignoringFields("view", "repeated")
@@ -91,7 +91,7 @@ class CommandsTest {
   @Test
   void repeatsThatWaitForTheDiskTogetherRunOnce() {
     group.rows.cold = () -> true;
-    List<CompletableFuture<Reply>> replies =
+    List<CompletableFuture<GroupReply>> replies =
         IntStream.range(0, 3).mapToObj(_ -> group.submit(command("a", "add", "5", 0))).toList();
     group.drain();
     assertThat(replies).allSatisfy(reply -> assertThat(body(reply.join())).isEqualTo("5"));
@@ -117,24 +117,24 @@ class CommandsTest {
   @Test
   void closingTellsEachWaiterWhetherItMayHaveBeenApplied() {
     group.backupsAnswer = false;
-    CompletableFuture<Reply> appended = group.submit(group.command("add", "1"));
+    CompletableFuture<GroupReply> appended = group.submit(group.command("add", "1"));
     group.drain();
-    CompletableFuture<Reply> neverAppended = group.submit(group.command("add", "1"));
-    CompletableFuture<Reply> read = group.submit(get("sum"));
+    CompletableFuture<GroupReply> neverAppended = group.submit(group.command("add", "1"));
+    CompletableFuture<GroupReply> read = group.submit(get("sum"));
     group.newView(1);
 
-    assertThat(((Reply.Failure) appended.join()).maybeApplied()).isTrue();
-    assertThat(neverAppended.join()).isInstanceOf(Reply.NotPrimary.class);
-    assertThat(read.join()).isInstanceOf(Reply.NotPrimary.class);
+    assertThat(((GroupReply.Failure) appended.join()).maybeApplied()).isTrue();
+    assertThat(neverAppended.join()).isInstanceOf(GroupReply.NotPrimary.class);
+    assertThat(read.join()).isInstanceOf(GroupReply.NotPrimary.class);
     assertThat(group.read("sum")).isEqualTo("1");
   }
 
   @Test
   void aQuiescedPrimaryStillAnswersWhatCommits() {
-    CompletableFuture<Reply> before = group.submit(group.command("add", "1"));
+    CompletableFuture<GroupReply> before = group.submit(group.command("add", "1"));
     group.primary.quiesce();
     int lastOp = group.log.size();
-    assertThat(group.ask(group.command("add", "1"))).isInstanceOf(Reply.NotPrimary.class);
+    assertThat(group.ask(group.command("add", "1"))).isInstanceOf(GroupReply.NotPrimary.class);
     group.runSeconds(6);
     assertThat(body(before.join())).isEqualTo("1");
     assertThat(group.log).hasSize(lastOp);
@@ -143,10 +143,10 @@ class CommandsTest {
   @Test
   void withoutAMajorityEveryoneIsRefusedPromptly() {
     group.backupsAnswer = false;
-    CompletableFuture<Reply> waiting = group.submit(group.command("add", "1"));
+    CompletableFuture<GroupReply> waiting = group.submit(group.command("add", "1"));
     group.inContact = false;
     group.tick();
-    assertThat(((Reply.Failure) waiting.join()).maybeApplied()).isTrue();
+    assertThat(((GroupReply.Failure) waiting.join()).maybeApplied()).isTrue();
     assertThat(problem(group.ask(get("sum")))).isEqualTo(Problem.NO_MAJORITY);
   }
 
@@ -175,18 +175,18 @@ class CommandsTest {
   @Test
   void waitingForSettlementCoversEffectsThatFollowEvenAcrossViews() {
     group.services.get("ship").down = true;
-    CompletableFuture<Reply> first = group.submit(command("a", "order", "\"o\"", 500));
+    CompletableFuture<GroupReply> first = group.submit(command("a", "order", "\"o\"", 500));
     group.runSeconds(1);
-    assertThat(((Reply.Done) first.join()).unsettled()).isTrue();
+    assertThat(((GroupReply.Done) first.join()).unsettled()).isTrue();
 
     group.checkpoint();
     group.newView(0);
-    CompletableFuture<Reply> again = group.submit(command("a", "order", "\"o\"", 60_000));
+    CompletableFuture<GroupReply> again = group.submit(command("a", "order", "\"o\"", 60_000));
     group.runSeconds(1);
     assertThat(again).isNotDone();
     group.services.get("ship").down = false;
     group.runSeconds(1);
-    assertThat(((Reply.Done) again.getNow(null)).unsettled()).isFalse();
+    assertThat(((GroupReply.Done) again.getNow(null)).unsettled()).isFalse();
     assertThat(group.services.get("ship").actions).containsExactly("o");
   }
 
@@ -208,7 +208,7 @@ class CommandsTest {
     assertThat(List.of("a", "b", "e", "f")).map(group::read).containsExactly("3", "1", "2", "2");
   }
 
-  static Problem problem(Reply reply) {
-    return ((Reply.Failure) reply).problem();
+  static Problem problem(GroupReply reply) {
+    return ((GroupReply.Failure) reply).problem();
   }
 }

@@ -10,16 +10,16 @@ import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
-import dev.semel.engine.log.EntryWriter;
-import dev.semel.engine.log.Packer;
-import dev.semel.engine.log.Subject;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Reply.Problem;
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.ByteWriter;
-import dev.semel.vsr.Entry;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.Compressor;
+import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class EntrySizeTest {
   private static final int PAGES = 20;
   private static final int PAGE_BYTES = 900_000;
-  private static final Subject ANN = Subject.of("shop", "ann");
+  private static final AppKey ANN = AppKey.of("shop", "ann");
 
   private final TestGroup group = new TestGroup(1);
   private final Scripted app = new Scripted(group);
@@ -50,7 +50,7 @@ class EntrySizeTest {
     }
     group.runSeconds(30);
 
-    Reply reply = group.ask(app.command(tx -> pagesIn(tx) + charge(tx, "reader")));
+    GroupReply reply = group.ask(app.command(tx -> pagesIn(tx) + charge(tx, "reader")));
     assertThat(body(reply)).isEqualTo(Integer.toString(PAGES));
     assertThat(largestEntry()).isLessThan(2 * PAGE_BYTES);
 
@@ -88,7 +88,7 @@ class EntrySizeTest {
   void theFramingOfAsManyRecordsAsAHandlerMayWriteFitsAnEntry() {
     group.newView();
     int each = ANN.prefix().length + 3;
-    Reply reply =
+    GroupReply reply =
         group.ask(
             app.command(
                 tx -> {
@@ -99,13 +99,14 @@ class EntrySizeTest {
                   return 0;
                 }));
     assertThat(body(reply)).isEqualTo("0");
-    assertThat(largestEntry()).isBetween(1 << 20, Packer.MOST_BYTES / 2);
+    assertThat(largestEntry()).isBetween(1 << 20, Compressor.MOST_BYTES / 2);
   }
 
   @Test
   void theWriterCannotSealAnOversizedEntry() {
     try (EntryWriter writer = new EntryWriter(new byte[0])) {
-      writer.put(ANN, ANN.record("a"), new byte[Packer.MOST_BYTES], Row.PERMANENT, Change.NOTHING);
+      writer.put(
+          ANN, ANN.record("a"), new byte[Compressor.MOST_BYTES], Row.PERMANENT, Change.NOTHING);
       assertThatThrownBy(() -> writer.seal(0, 0)).hasMessageContaining("small enough");
     }
   }

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Limits;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Request;
-import dev.semel.engine.store.Row;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -45,14 +45,14 @@ class ExpiryTest {
   @Test
   void whatAnOutcomeHandlerNeedsOutlivesItsLifetimeEvenWhenSpilled() {
     group.limits = Limits.DEFAULT.withLittleMemory(2);
-    group.newView().ask(new Request.SetPaused("pay", true));
+    group.newView().ask(new GroupRequest.SetPaused("pay", true));
     IntStream.range(0, 10).forEach(i -> group.order("o" + i));
     for (int i = 0; i < 4; i++) {
       group.runSeconds(100);
       group.checkpoint();
       group.newView();
     }
-    group.ask(new Request.SetPaused("pay", false));
+    group.ask(new GroupRequest.SetPaused("pay", false));
     group.runSeconds(1);
     assertThat(group.services.get("ship").actions).hasSize(10);
   }
@@ -65,14 +65,14 @@ class ExpiryTest {
     pay.instead = body -> body.startsWith("stuck") ? FakeServices.REFUSED : null;
     group.newView();
     IntStream.range(0, 300).forEach(i -> group.order("stuck" + i));
-    group.ask(new Request.Command("shop", "bob", "order", "b", "\"o\"".getBytes(UTF_8), 0));
+    group.ask(new GroupRequest.Command("shop", "bob", "order", "b", "\"o\"".getBytes(UTF_8), 0));
     runWithCheckpoints(200);
     group.newView();
     runWithCheckpoints(200);
 
     assertThat(group.services.get("ship").actions).containsExactly("o");
-    Reply other = group.ask(new Request.Query("shop", "bob", "get", Map.of("name", "o")));
-    assertThat(((Reply.Done) other).status()).isEqualTo(404);
+    GroupReply other = group.ask(new GroupRequest.Query("shop", "bob", "get", Map.of("name", "o")));
+    assertThat(((GroupReply.Done) other).status()).isEqualTo(404);
     assertThat(group.rows.rows.values())
         .as("no receipt is left, nor the order that was charged")
         .filteredOn(row -> row.bucket() != Row.PERMANENT)
@@ -87,19 +87,19 @@ class ExpiryTest {
   @Test
   void anEffectThatAppearsBehindTheSearchForOldOnesKeepsItsRecordsToo() {
     group.limits = Limits.DEFAULT.withIdempotencyRetention(Shop.ORDER_LIFETIME);
-    group.newView().ask(new Request.SetPaused("pay", true));
-    group.ask(new Request.SetPaused("ship", true));
+    group.newView().ask(new GroupRequest.SetPaused("pay", true));
+    group.ask(new GroupRequest.SetPaused("ship", true));
     IntStream.range(0, 20).forEach(_ -> group.ask(group.command("flood", "50")));
     group.ask(group.command("reserve", "\"o\""));
     group.runSeconds(70);
     group.checkpoint();
     group.run(Duration.ofMillis(10)); // The search is now among the effects of ship, after pay.
 
-    group.ask(new Request.SetPaused("ship", false));
+    group.ask(new GroupRequest.SetPaused("ship", false));
     group.checkpoint();
     assertThat(group.report("pay").open()).isOne();
     group.runSeconds(10);
-    group.ask(new Request.SetPaused("pay", false));
+    group.ask(new GroupRequest.SetPaused("pay", false));
     assertThat(group.read("o")).isEqualTo("\"paid\"");
   }
 

@@ -2,14 +2,14 @@ package dev.semel.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.port.Answer;
-import dev.semel.engine.port.Channel;
 import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
+import dev.semel.engine.port.ServiceAnswer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 
 /** Outside services. A call arrives in one task of the queue, and its reply in another. */
 final class FakeServices implements Sender {
-  static final Answer OK = new Answer(true, 200, "{}".getBytes(UTF_8));
+  static final ServiceAnswer OK = new ServiceAnswer(true, 200, "{}".getBytes(UTF_8));
   static final Result.Failed REFUSED = new Result.Failed("connection refused", false, 0);
   static final Result.Failed TIMED_OUT = new Result.Failed("timed out", true, 0);
 
@@ -36,7 +36,7 @@ final class FakeServices implements Sender {
 
     final List<EffectCall> sent = new ArrayList<>();
     final List<String> actions = new ArrayList<>();
-    final TreeMap<Long, Answer> taken = new TreeMap<>();
+    final TreeMap<Long, ServiceAnswer> taken = new TreeMap<>();
     final Set<Long> inProgress = new HashSet<>();
     final Set<Long> closed = new HashSet<>();
     String store = "first";
@@ -85,15 +85,15 @@ final class FakeServices implements Sender {
   }
 
   @Override
-  public void send(Channel channel, EffectCall call, Consumer<Result.OfSend> then) {
+  public void send(DestinationChannel channel, EffectCall call, Consumer<Result.OfSend> then) {
     Service service = get(channel.destination().name());
     String text = new String(call.body(), UTF_8);
     service.sent.add(call);
     later.accept(
         () -> {
           service.calls.add(text);
-          Result.OfSend setback = admit(service, channel, true);
-          Result.OfSend scripted = setback == null ? service.instead.apply(text) : setback;
+          Result.OfSend failure = admit(service, channel, true);
+          Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;
           Result.OfSend result = scripted == null ? act(service, channel, call, text) : scripted;
           if (!(service.withholdsAnswers && scripted == null)) {
             later.accept(() -> then.accept(result));
@@ -101,7 +101,8 @@ final class FakeServices implements Sender {
         });
   }
 
-  private Result.OfSend act(Service service, Channel channel, EffectCall call, String body) {
+  private Result.OfSend act(
+      Service service, DestinationChannel channel, EffectCall call, String body) {
     long sequence = call.sequence();
     if (service.closed.contains(sequence)) {
       return new Result.Closed();
@@ -134,7 +135,7 @@ final class FakeServices implements Sender {
   }
 
   @Override
-  public void fence(Channel channel, ReceiverTime lease, Consumer<Result.OfFence> then) {
+  public void fence(DestinationChannel channel, ReceiverTime lease, Consumer<Result.OfFence> then) {
     control(
         channel,
         false,
@@ -147,13 +148,13 @@ final class FakeServices implements Sender {
 
   @Override
   public void taken(
-      Channel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then) {
+      DestinationChannel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then) {
     control(
         channel,
         true,
         then::accept,
         service -> {
-          Map<Long, Answer> all = service.taken.subMap(after, false, upTo, true);
+          Map<Long, ServiceAnswer> all = service.taken.subMap(after, false, upTo, true);
           List<Result.Taken> page =
               all.entrySet().stream()
                   .limit(Math.min(limit, service.pageLimit))
@@ -173,7 +174,10 @@ final class FakeServices implements Sender {
 
   @Override
   public void closed(
-      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
+      DestinationChannel channel,
+      List<Range> ranges,
+      long acceptedAbove,
+      Consumer<Result.OfFence> then) {
     control(
         channel,
         true,
@@ -201,19 +205,20 @@ final class FakeServices implements Sender {
   }
 
   private void control(
-      Channel channel,
+      DestinationChannel channel,
       boolean namesStore,
-      Consumer<Result.Setback> failed,
+      Consumer<Result.Failure> failed,
       Function<Service, Runnable> serve) {
     Service service = get(channel.destination().name());
     later.accept(
         () -> {
-          Result.Setback setback = admit(service, channel, namesStore);
-          later.accept(setback == null ? serve.apply(service) : () -> failed.accept(setback));
+          Result.Failure failure = admit(service, channel, namesStore);
+          later.accept(failure == null ? serve.apply(service) : () -> failed.accept(failure));
         });
   }
 
-  private static Result.Setback admit(Service service, Channel channel, boolean namesStore) {
+  private static Result.Failure admit(
+      Service service, DestinationChannel channel, boolean namesStore) {
     if (service.down) {
       return REFUSED;
     } else if (channel.destination().kind() != Kind.FENCED) {

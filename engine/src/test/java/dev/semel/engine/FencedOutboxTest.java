@@ -10,9 +10,9 @@ import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Reply.Problem;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -182,7 +182,7 @@ class FencedOutboxTest {
     group.newView().order("a");
     group.order("b");
     assertThat(CommandsTest.problem(group.order("c"))).isEqualTo(Problem.OVERLOADED);
-    assertThat(group.ask(group.command("flood", "1"))).isInstanceOf(Reply.Done.class);
+    assertThat(group.ask(group.command("flood", "1"))).isInstanceOf(GroupReply.Done.class);
   }
 
   @Test
@@ -212,13 +212,13 @@ class FencedOutboxTest {
     assertThat(group.report("pay").alarm()).isNotNull();
     assertThat(pay.actions).containsExactly("a");
 
-    group.ask(new Request.SetPaused("pay", false));
-    Reply other = group.ask(new Request.ClearAlarm("pay", "the receiver has lost"));
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    GroupReply other = group.ask(new GroupRequest.ClearAlarm("pay", "the receiver has lost"));
     group.runSeconds(3);
     assertThat(CommandsTest.problem(other)).isEqualTo(Problem.CONFLICT);
     assertThat(pay.actions).containsExactly("a");
 
-    group.ask(new Request.ClearAlarm("pay", group.report("pay").alarm()));
+    group.ask(new GroupRequest.ClearAlarm("pay", group.report("pay").alarm()));
     group.runSeconds(3);
     assertThat(group.report("pay").alarm()).isNull();
     assertThat(pay.actions).containsExactly("a", "b");
@@ -268,7 +268,7 @@ class FencedOutboxTest {
     group.destinations =
         List.of(
             Destination.fenced("pay"), Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
-    Reply.Done reply = (Reply.Done) group.newView().ask(group.command("flood", "1"));
+    GroupReply.Done reply = (GroupReply.Done) group.newView().ask(group.command("flood", "1"));
     assertThat(reply.effects()).containsExactly(EffectId.parse("000000c0ffee-0-3-1"));
   }
 }

@@ -3,12 +3,12 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.engine.log.EffectRow;
+import dev.semel.base.ByteReader;
+import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.store.Row;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.Entry;
+import dev.semel.rows.Row;
+import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -112,7 +112,7 @@ class FoldTest {
           int index = 1 + random.nextInt(log.size() - 1);
           Entry e = log.get(index);
           entries.set(
-              index, new Entry(e.op(), e.stamp(), e.previousStamp(), e.kind(), damage(e.body())));
+              index, new Entry(e.op(), e.view(), e.previousView(), e.kind(), damage(e.body())));
           Engine.fold(new MemoryRows(), entries);
         });
   }

@@ -3,13 +3,13 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ class LeaseTest {
   /** Starts a view, and returns the time at which it answers its first request. */
   private long openNextView() {
     group.newView(0);
-    CompletableFuture<Reply> reply = group.submit(TestGroup.get("sum"));
+    CompletableFuture<GroupReply> reply = group.submit(TestGroup.get("sum"));
     group.drain();
     for (int ticks = 0; !reply.isDone() && ticks < 10_000; ticks++) {
       assertThat(group.primary.report().opened()).isFalse();
@@ -77,8 +77,8 @@ class LeaseTest {
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.newView().order("a");
     EffectId id = EffectId.parse("000000c0ffee-0-1-1");
-    Answer no = new Answer(false, 400, new byte[0]);
-    group.ask(new Request.ResolveEffect(id, no, EffectReport.State.BACKING_OFF, 0));
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(id, no, EffectReport.State.BACKING_OFF, 0));
     assertThat(group.report("pay").open()).isZero();
     group.destinations = List.of(Destination.fenced("ship"));
     assertThat(openNextView()).isGreaterThan(lastLeaseMillis());

@@ -9,8 +9,8 @@ import dev.semel.engine.port.Limits;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,11 +45,11 @@ class ManyStuckTest {
 
   @Test
   void inheritedOnesThatKeepFailingDoNotSlowNewEffects() {
-    group.newView().ask(new Request.SetPaused("ship", true));
+    group.newView().ask(new GroupRequest.SetPaused("ship", true));
     IntStream.range(0, 5000).forEach(_ -> group.ask(group.command("flood", "1")));
     group.checkpoint();
     ship.instead = body -> body.equals("0") ? FakeServices.REFUSED : null;
-    group.newView().ask(new Request.SetPaused("ship", false));
+    group.newView().ask(new GroupRequest.SetPaused("ship", false));
     for (int i = 0; i < 1000; i++) {
       group.order("o" + i);
       group.tick();
@@ -80,8 +80,8 @@ class ManyStuckTest {
     for (EffectReport effect : unknown.reversed()) {
       group.ask(
           effect.id().sequence() % 2 == 0
-              ? new Request.ResolveEffect(effect.id(), FakeServices.OK, null, 0)
-              : new Request.RepeatEffect(effect.id(), 0));
+              ? new GroupRequest.ResolveEffect(effect.id(), FakeServices.OK, null, 0)
+              : new GroupRequest.RepeatEffect(effect.id(), 0));
     }
     group.runSeconds(10);
     assertThat(pay.actions).hasSize(50).doesNotHaveDuplicates();
@@ -107,6 +107,7 @@ class ManyStuckTest {
   }
 
   private List<EffectReport> stuck() {
-    return ((Reply.Effects) group.ask(new Request.ListEffects(null, true, null, 1000))).effects();
+    return ((GroupReply.Effects) group.ask(new GroupRequest.ListEffects(null, true, null, 1000)))
+        .effects();
   }
 }

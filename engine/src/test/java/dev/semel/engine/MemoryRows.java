@@ -1,8 +1,8 @@
 package dev.semel.engine;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
-import dev.semel.engine.store.Rows;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -13,9 +13,9 @@ final class MemoryRows implements Rows {
   final TreeMap<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
   BooleanSupplier cold = () -> false;
 
-  void write(Folded folded) {
+  void write(StoreChanges changes) {
     byte[] previous = new byte[0];
-    for (Change change : folded.changes()) {
+    for (Change change : changes.changes()) {
       if (Arrays.compareUnsigned(previous, change.key()) >= 0) {
         throw new AssertionError("changes are not sorted");
       }
@@ -29,7 +29,8 @@ final class MemoryRows implements Rows {
       }
     }
     rows.values()
-        .removeIf(row -> row.bucket() != Row.PERMANENT && row.bucket() <= folded.horizonSeconds());
+        .removeIf(
+            row -> row.bucket() != Row.PERMANENT && row.bucket() <= changes.watermarkSeconds());
   }
 
   @Override

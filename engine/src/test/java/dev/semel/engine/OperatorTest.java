@@ -6,17 +6,17 @@ import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Reply.Problem;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 /** An operator can end any effect, and changes nothing that is not as they saw it. */
 class OperatorTest {
   private static final EffectId CHARGE = EffectId.parse("000000c0ffee-0-1-1");
-  private static final Answer NO = new Answer(false, 400, new byte[0]);
+  private static final ServiceAnswer NO = new ServiceAnswer(false, 400, new byte[0]);
 
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
@@ -37,11 +37,11 @@ class OperatorTest {
     group.newView();
   }
 
-  private List<EffectReport> ask(Request request) {
-    return ((Reply.Effects) group.ask(request)).effects();
+  private List<EffectReport> ask(GroupRequest request) {
+    return ((GroupReply.Effects) group.ask(request)).effects();
   }
 
-  private void assertConflict(Request request) {
+  private void assertConflict(GroupRequest request) {
     assertThat(problem(group.ask(request))).isEqualTo(Problem.CONFLICT);
   }
 
@@ -50,20 +50,20 @@ class OperatorTest {
     start(Kind.AT_MOST_ONCE);
     pay.losesReply = _ -> true;
     group.order("o");
-    assertConflict(new Request.RetryEffect(CHARGE));
+    assertConflict(new GroupRequest.RetryEffect(CHARGE));
     assertThat(pay.calls).hasSize(1);
 
-    ask(new Request.RepeatEffect(CHARGE, 0));
+    ask(new GroupRequest.RepeatEffect(CHARGE, 0));
     group.checkpoint();
     group.newView().runSeconds(40);
-    assertConflict(new Request.RepeatEffect(CHARGE, 0));
-    assertConflict(new Request.ResolveEffect(CHARGE, NO, null, 0));
+    assertConflict(new GroupRequest.RepeatEffect(CHARGE, 0));
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
     assertThat(pay.calls).hasSize(2);
     assertThat(group.warnings)
         .filteredOn(line -> line.startsWith("an operator repeated"))
         .hasSize(1);
 
-    ask(new Request.ResolveEffect(CHARGE, OK, null, 1));
+    ask(new GroupRequest.ResolveEffect(CHARGE, OK, null, 1));
     assertThat(group.read("o")).isEqualTo("\"paid\"");
   }
 
@@ -73,10 +73,10 @@ class OperatorTest {
     pay.withholdsAnswers = true;
     group.order("o");
     group.newView().runSeconds(32);
-    assertConflict(new Request.RepeatEffect(CHARGE, 0));
-    assertConflict(new Request.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
+    assertConflict(new GroupRequest.RepeatEffect(CHARGE, 0));
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
     group.runSeconds(4);
-    assertThat(ask(new Request.ResolveEffect(CHARGE, NO, null, 0)))
+    assertThat(ask(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0)))
         .extracting(EffectReport::state)
         .containsExactly(State.CLOSED);
   }
@@ -87,9 +87,11 @@ class OperatorTest {
     pay.withholdsAnswers = true;
     group.order("o");
     group.newView().runSeconds(32);
-    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().state()).isEqualTo(State.IN_FLIGHT);
+    assertThat(ask(new GroupRequest.ShowEffect(CHARGE)).getFirst().state())
+        .isEqualTo(State.IN_FLIGHT);
     group.runSeconds(4);
-    assertThat(ask(new Request.ShowEffect(CHARGE)).getFirst().state()).isEqualTo(State.UNKNOWN);
+    assertThat(ask(new GroupRequest.ShowEffect(CHARGE)).getFirst().state())
+        .isEqualTo(State.UNKNOWN);
   }
 
   @Test
@@ -99,7 +101,7 @@ class OperatorTest {
     pay.down = true;
     group.order("stuck");
     EffectId stuck = new EffectId(CHARGE.cluster(), 0, 1, 2);
-    ask(new Request.ResolveEffect(stuck, NO, null, 0));
+    ask(new GroupRequest.ResolveEffect(stuck, NO, null, 0));
     pay.taken.clear();
     pay.highest = 0;
     pay.down = false;
@@ -107,7 +109,7 @@ class OperatorTest {
     String alarm = group.report("pay").alarm();
     assertThat(alarm).contains("has lost effects");
 
-    ask(new Request.ClearAlarm("pay", alarm));
+    ask(new GroupRequest.ClearAlarm("pay", alarm));
     group.order("next");
     group.runSeconds(3);
     assertThat(pay.actions).containsExactly("booked", "next");
@@ -118,8 +120,8 @@ class OperatorTest {
     start(Kind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(403, "{}");
     group.order("o");
-    assertConflict(new Request.ResolveEffect(CHARGE, OK, null, 0));
-    assertThat(ask(new Request.ResolveEffect(CHARGE, NO, null, 0)).getFirst().mayHaveActed())
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, OK, null, 0));
+    assertThat(ask(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0)).getFirst().mayHaveActed())
         .isTrue();
     assertThat(group.read("o")).isEqualTo("\"declined\"");
   }
@@ -129,9 +131,9 @@ class OperatorTest {
     start(Kind.IDEMPOTENCY_KEY);
     pay.losesReply = _ -> true;
     group.order("o");
-    assertConflict(new Request.ResolveEffect(CHARGE, NO, null, 0));
-    assertConflict(new Request.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
-    ask(new Request.ResolveEffect(CHARGE, NO, State.BACKING_OFF, 0));
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
+    ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.BACKING_OFF, 0));
     group.runSeconds(10);
     assertThat(pay.calls).hasSize(1);
   }
@@ -140,15 +142,15 @@ class OperatorTest {
   void effectsInQueuesAndInTheSpillCanBeGivenUpAndTheRestAreStillSent() {
     group.limits = Limits.DEFAULT.withLittleMemory(3);
     start(Kind.AT_MOST_ONCE);
-    group.ask(new Request.SetPaused("pay", true));
+    group.ask(new GroupRequest.SetPaused("pay", true));
     IntStream.rangeClosed(1, 20).forEach(i -> group.order("o" + i));
     group.checkpoint();
     for (int sequence = 2; sequence <= 20; sequence += 2) {
       EffectId id = new EffectId(CHARGE.cluster(), 0, 1, sequence);
-      assertThat(ask(new Request.ResolveEffect(id, NO, null, 0)).getFirst().mayHaveActed())
+      assertThat(ask(new GroupRequest.ResolveEffect(id, NO, null, 0)).getFirst().mayHaveActed())
           .isFalse();
     }
-    group.ask(new Request.SetPaused("pay", false));
+    group.ask(new GroupRequest.SetPaused("pay", false));
     group.runSeconds(5);
     assertThat(pay.calls)
         .containsExactlyInAnyOrderElementsOf(
@@ -163,7 +165,9 @@ class OperatorTest {
     group.order("o");
     group.newView().runSeconds(2);
     assertThat(
-            ask(new Request.ResolveEffect(CHARGE, NO, State.WAITING, 0)).getFirst().mayHaveActed())
+            ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.WAITING, 0))
+                .getFirst()
+                .mayHaveActed())
         .isTrue();
     pay.down = false;
     group.order("next");
@@ -177,9 +181,9 @@ class OperatorTest {
     group.shop.outcomeHandlerIsBroken = true;
     start(Kind.FENCED);
     group.order("o");
-    assertConflict(new Request.ResolveEffect(CHARGE, NO, State.OUTCOME_PENDING, 0));
-    assertConflict(new Request.DiscardEffect(CHARGE, State.REFUSED));
-    ask(new Request.DiscardEffect(CHARGE, State.OUTCOME_PENDING));
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, State.OUTCOME_PENDING, 0));
+    assertConflict(new GroupRequest.DiscardEffect(CHARGE, State.REFUSED));
+    ask(new GroupRequest.DiscardEffect(CHARGE, State.OUTCOME_PENDING));
     group.shop.outcomeHandlerIsBroken = false;
     group.newView().runSeconds(5);
     assertThat(group.primary.report().pendingOutcomes()).isZero();
@@ -195,19 +199,21 @@ class OperatorTest {
     ship.instead = _ -> response(402, "{}");
     group.newView();
     IntStream.range(0, 21).forEach(_ -> group.ask(group.command("flood", "50")));
-    assertThat(((Reply.Done) group.ask(TestGroup.command("last", "flood", "1", 1000))).unsettled())
+    assertThat(
+            ((GroupReply.Done) group.ask(TestGroup.command("last", "flood", "1", 1000)))
+                .unsettled())
         .isFalse();
     assertThat(group.engine.counters().get(Event.UNHANDLED_REFUSAL)).isEqualTo(1051);
     assertThat(group.warnings).singleElement().asString().contains("HTTP 402");
 
     group.checkpoint();
     group.newView();
-    List<EffectReport> kept = ask(new Request.ListEffects("ship", true, null, 2000));
+    List<EffectReport> kept = ask(new GroupRequest.ListEffects("ship", true, null, 2000));
     assertThat(kept).hasSize(1024).allMatch(effect -> effect.state() == State.REFUSED);
     assertThat(kept.getLast().id().sequence()).isEqualTo(1051);
     assertThat(group.report("ship").open()).isZero();
 
-    ask(new Request.DiscardEffect(kept.getLast().id(), State.REFUSED));
+    ask(new GroupRequest.DiscardEffect(kept.getLast().id(), State.REFUSED));
     assertThat(group.newView().report("ship").refused()).isEqualTo(1023);
   }
 }

@@ -10,8 +10,8 @@ import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,14 +58,15 @@ class RandomScheduleTest {
     IntStream.range(0, ORDERS).forEach(order -> place(group, order, answers));
     group.runSeconds(40);
     List<EffectReport> unknown =
-        ((Reply.Effects) group.ask(new Request.ListEffects(null, true, null, 1000))).effects();
+        ((GroupReply.Effects) group.ask(new GroupRequest.ListEffects(null, true, null, 1000)))
+            .effects();
     assertThat(services.getFirst().actions)
         .doesNotHaveDuplicates()
         .hasSizeBetween(ORDERS - unknown.size(), ORDERS);
     assertThat(unknown)
         .allMatch(effect -> kind == Kind.AT_MOST_ONCE && effect.state() == State.UNKNOWN);
     unknown.forEach(
-        effect -> group.ask(new Request.ResolveEffect(effect.id(), FakeServices.OK, null, 0)));
+        effect -> group.ask(new GroupRequest.ResolveEffect(effect.id(), FakeServices.OK, null, 0)));
     group.runSeconds(30);
 
     assertThat(answers.values()).hasSize(ORDERS).doesNotHaveDuplicates();
@@ -107,7 +108,7 @@ class RandomScheduleTest {
     group.primary.submit(
         command("key" + order, "order", "\"o" + order + "\"", 100L * (order % 2)),
         reply -> {
-          if (reply instanceof Reply.Done) {
+          if (reply instanceof GroupReply.Done) {
             assertThat(body(reply)).isEqualTo(answers.computeIfAbsent(order, _ -> body(reply)));
           }
         });

@@ -8,7 +8,7 @@ import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +29,15 @@ final class Scripted implements Application {
   }
 
   /** A request that runs this handler. Its body is a number. */
-  Request.Command command(Function<Transaction, Object> handler) {
+  GroupRequest.Command command(Function<Transaction, Object> handler) {
     commands.add(handler);
     String index = Integer.toString(commands.size() - 1);
-    return new Request.Command("shop", "ann", "run", "key-" + index, index.getBytes(UTF_8), 0);
+    return new GroupRequest.Command("shop", "ann", "run", "key-" + index, index.getBytes(UTF_8), 0);
   }
 
-  Request.Query query(QueryHandler handler) {
+  GroupRequest.Query query(QueryHandler handler) {
     queries.add(handler);
-    return new Request.Query(
+    return new GroupRequest.Query(
         "shop", "ann", "run", Map.of("index", Integer.toString(queries.size() - 1)));
   }
 

@@ -7,7 +7,7 @@ import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.Reply;
+import dev.semel.engine.request.GroupReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +68,7 @@ class SlowDiskTest {
 
   @Test
   void aKeptRowShowsAWriteThatACheckpointHasSinceStored() {
-    CompletableFuture<Reply> waiting = waitForB();
+    CompletableFuture<GroupReply> waiting = waitForB();
     group.rows.cold = () -> false;
     group.submit(
         app.command(
@@ -82,7 +82,7 @@ class SlowDiskTest {
 
   @Test
   void aKeptRowExpires() {
-    CompletableFuture<Reply> waiting = waitForB();
+    CompletableFuture<GroupReply> waiting = waitForB();
     tickFor(Duration.ofSeconds(200));
     assertThat(answer(waiting)).isEqualTo("320");
   }
@@ -96,9 +96,9 @@ class SlowDiskTest {
               tx.put("c", sum);
               return sum;
             });
-    CompletableFuture<Reply> first = group.submit(increment);
+    CompletableFuture<GroupReply> first = group.submit(increment);
     crawlUntil(() -> hasReadA);
-    CompletableFuture<Reply> second = group.submit(increment);
+    CompletableFuture<GroupReply> second = group.submit(increment);
     assertThat(List.of(answer(first), answer(second))).containsOnly("321");
   }
 
@@ -106,13 +106,13 @@ class SlowDiskTest {
   void rowsAreLetGoWhenTheirHandlerFinishesOrIsGivenUp() {
     answer(waitForB());
     letCachesEmpty();
-    CompletableFuture<Reply> refused = waitForB();
+    CompletableFuture<GroupReply> refused = waitForB();
     assertThat(fetched()).as("a and b are fetched again").isEqualTo(5);
 
     group.inContact = false;
     group.tick();
     group.inContact = true;
-    assertThat(refused.getNow(null)).isInstanceOf(Reply.NotPrimary.class);
+    assertThat(refused.getNow(null)).isInstanceOf(GroupReply.NotPrimary.class);
     letCachesEmpty();
     waitForB();
     assertThat(fetched()).isEqualTo(7);
@@ -127,14 +127,14 @@ class SlowDiskTest {
             .sum();
   }
 
-  private CompletableFuture<Reply> waitForB() {
+  private CompletableFuture<GroupReply> waitForB() {
     hasReadA = false;
-    CompletableFuture<Reply> reply = group.submit(app.query((records, _) -> sum(records)));
+    CompletableFuture<GroupReply> reply = group.submit(app.query((records, _) -> sum(records)));
     crawlUntil(() -> hasReadA);
     return reply;
   }
 
-  private String answer(CompletableFuture<Reply> reply) {
+  private String answer(CompletableFuture<GroupReply> reply) {
     crawlUntil(reply::isDone);
     return body(reply.join());
   }

@@ -9,10 +9,10 @@ import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Sender;
 import dev.semel.engine.report.DestinationReport;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Request;
-import dev.semel.vsr.Entry;
-import dev.semel.vsr.Term;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,7 @@ final class TestGroup {
   Limits limits = Limits.DEFAULT;
   List<Destination> destinations = List.of(Destination.fenced("pay"), Destination.fenced("ship"));
   Engine engine;
-  Primary primary;
+  GroupEngine primary;
 
   /** While false, nothing commits and no round is confirmed. */
   boolean backupsAnswer = true;
@@ -96,13 +96,13 @@ final class TestGroup {
         engine.lead(
             new GroupId(0xC0FFEE, 0, 1),
             seat,
-            new Inheritance(rows, seat).add(log.subList(checkpoint, commit)),
+            new RecoveredState(rows, seat).add(log.subList(checkpoint, commit)),
             seat);
     seat.holder = primary;
   }
 
-  CompletableFuture<Reply> submit(Request request) {
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
+  CompletableFuture<GroupReply> submit(GroupRequest request) {
+    CompletableFuture<GroupReply> reply = new CompletableFuture<>();
     primary.submit(
         request,
         answer -> {
@@ -114,38 +114,38 @@ final class TestGroup {
   }
 
   /** Submits a request and lets all that is ready happen. Null if there is no answer by then. */
-  Reply ask(Request request) {
-    CompletableFuture<Reply> reply = submit(request);
+  GroupReply ask(GroupRequest request) {
+    CompletableFuture<GroupReply> reply = submit(request);
     drain();
     return reply.getNow(null);
   }
 
-  Request.Command command(String name, String json) {
+  GroupRequest.Command command(String name, String json) {
     return command("key-" + keys++, name, json, 0);
   }
 
-  static Request.Command command(
+  static GroupRequest.Command command(
       String idempotencyKey, String name, String json, long settleMillis) {
-    return new Request.Command(
+    return new GroupRequest.Command(
         "shop", "ann", name, idempotencyKey, json.getBytes(UTF_8), settleMillis);
   }
 
-  Reply order(String id) {
+  GroupReply order(String id) {
     return ask(command("order", '"' + id + '"'));
   }
 
-  static Request.Query get(String name) {
-    return new Request.Query("shop", "ann", "get", Map.of("name", name));
+  static GroupRequest.Query get(String name) {
+    return new GroupRequest.Query("shop", "ann", "get", Map.of("name", name));
   }
 
   /** A record's JSON, or null. */
   String read(String name) {
-    Reply.Done reply = (Reply.Done) ask(get(name));
+    GroupReply.Done reply = (GroupReply.Done) ask(get(name));
     return reply.status() == 404 ? null : body(reply);
   }
 
-  static String body(Reply reply) {
-    return new String(((Reply.Done) reply).body(), UTF_8);
+  static String body(GroupReply reply) {
+    return new String(((GroupReply.Done) reply).body(), UTF_8);
   }
 
   DestinationReport report(String destination) {
@@ -219,15 +219,14 @@ final class TestGroup {
   }
 
   private long append(Entry.Kind kind, byte[] body) {
-    log.add(
-        new Entry(log.size() + 1L, view, log.isEmpty() ? 0 : log.getLast().stamp(), kind, body));
+    log.add(new Entry(log.size() + 1L, view, log.isEmpty() ? 0 : log.getLast().view(), kind, body));
     return log.size();
   }
 
   /** What one view's primary is given. */
-  private final class Seat implements Term, PrimaryPorts {
+  private final class Seat implements PrimaryLog, PrimaryPorts {
     private final long ownView = view;
-    Primary holder;
+    GroupEngine holder;
 
     @Override
     public long view() {

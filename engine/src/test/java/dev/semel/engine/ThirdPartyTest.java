@@ -3,17 +3,17 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Answer;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.Result;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Reply.Problem;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +34,10 @@ class ThirdPartyTest {
   }
 
   private State state() {
-    return ((Reply.Effects) group.ask(new Request.ShowEffect(CHARGE))).effects().getFirst().state();
+    return ((GroupReply.Effects) group.ask(new GroupRequest.ShowEffect(CHARGE)))
+        .effects()
+        .getFirst()
+        .state();
   }
 
   /** Commits an order, and stops when its mark has been appended. */
@@ -144,14 +147,14 @@ class ThirdPartyTest {
   @Test
   void anOperatorResolvesOnlyAnUnknownEffectAndItsHandlerRunsOnce() {
     start(Kind.IDEMPOTENCY_KEY);
-    Request resolve =
-        new Request.ResolveEffect(CHARGE, new Answer(false, 402, new byte[0]), null, 0);
+    GroupRequest resolve =
+        new GroupRequest.ResolveEffect(CHARGE, new ServiceAnswer(false, 402, new byte[0]), null, 0);
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.order("o");
     assertThat(CommandsTest.problem(group.ask(resolve))).isEqualTo(Problem.CONFLICT);
     group.runSeconds(100);
 
-    assertThat(((Reply.Effects) group.ask(resolve)).effects())
+    assertThat(((GroupReply.Effects) group.ask(resolve)).effects())
         .extracting(EffectReport::state)
         .containsExactly(State.CLOSED);
     assertThat(CommandsTest.problem(group.ask(resolve))).isEqualTo(Problem.NOT_FOUND);
@@ -167,7 +170,7 @@ class ThirdPartyTest {
     group.checkpoint();
     pay.instead = _ -> null;
     group.newView().runSeconds(36);
-    group.ask(new Request.RepeatEffect(CHARGE, 0));
+    group.ask(new GroupRequest.RepeatEffect(CHARGE, 0));
     assertThat(pay.actions).containsExactly("o");
     assertThat(group.report("pay").unknown()).isZero();
   }
@@ -176,16 +179,16 @@ class ThirdPartyTest {
   void aListPagesThroughMemoryAndSpillAndSaysWhyEffectsWait() {
     group.limits = Limits.DEFAULT.withLittleMemory(3);
     start(Kind.AT_MOST_ONCE);
-    group.ask(new Request.SetPaused("pay", true));
+    group.ask(new GroupRequest.SetPaused("pay", true));
     IntStream.range(0, 20).forEach(i -> group.order("o" + i));
     group.checkpoint();
     group.drain();
 
     List<EffectReport> all = new ArrayList<>();
     for (int page = 0; page < 4; page++) {
-      Request list =
-          new Request.ListEffects(null, false, all.isEmpty() ? null : all.getLast().id(), 7);
-      all.addAll(((Reply.Effects) group.ask(list)).effects());
+      GroupRequest list =
+          new GroupRequest.ListEffects(null, false, all.isEmpty() ? null : all.getLast().id(), 7);
+      all.addAll(((GroupReply.Effects) group.ask(list)).effects());
     }
     assertThat(all)
         .extracting(effect -> effect.id().sequence())

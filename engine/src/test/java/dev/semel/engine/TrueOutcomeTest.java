@@ -13,7 +13,7 @@ import dev.semel.engine.port.ReplyRules;
 import dev.semel.engine.port.ReplyRules.Match;
 import dev.semel.engine.port.ReplyRules.Meaning;
 import dev.semel.engine.port.ReplyRules.Rule;
-import dev.semel.engine.request.Request;
+import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -143,7 +143,7 @@ class TrueOutcomeTest {
     group.order("clash");
     group.runSeconds(1);
     assertThat(group.read("o")).isEqualTo(PAID);
-    group.ask(new Request.RepeatEffect(EffectId.parse("000000c0ffee-0-1-2"), 0));
+    group.ask(new GroupRequest.RepeatEffect(EffectId.parse("000000c0ffee-0-1-2"), 0));
     assertThat(pay.calls).filteredOn("clash"::equals).hasSize(2);
     assertThat(group.read("clash")).isEqualTo(OPEN);
     assertThat(group.report("pay").unknown()).isEqualTo(1);

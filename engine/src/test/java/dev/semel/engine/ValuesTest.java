@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
-import dev.semel.engine.log.Subject;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Reply.Problem;
-import dev.semel.engine.request.Request;
-import dev.semel.engine.store.Row;
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.rows.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,7 +67,7 @@ class ValuesTest {
 
   @Test
   void aHandlerMayMaskItsInputAndARepeatIsStillKnown() {
-    Request.Command command =
+    GroupRequest.Command command =
         app.command(
             tx -> {
               Arrays.fill(tx.rawInput(), (byte) '9');
@@ -78,9 +78,10 @@ class ValuesTest {
     group.rows.cold = () -> true;
     group.ask(command);
 
-    Reply again =
-        group.ask(new Request.Command("shop", "ann", "run", command.idempotencyKey(), sent, 0));
-    assertThat(((Reply.Done) again).repeated()).isTrue();
+    GroupReply again =
+        group.ask(
+            new GroupRequest.Command("shop", "ann", "run", command.idempotencyKey(), sent, 0));
+    assertThat(((GroupReply.Done) again).repeated()).isTrue();
     assertThat(read("masked")).isEqualTo("9");
   }
 
@@ -137,7 +138,7 @@ class ValuesTest {
           "\\"k\\"" | k           | 2
           """)
   void anIdempotencyKeyIsTheSameBareOrQuoted(String first, String second, int expectedRuns) {
-    Request.Command command = app.command(_ -> ++runs);
+    GroupRequest.Command command = app.command(_ -> ++runs);
     group.ask(withKey(command, first));
     assertThat(body(group.ask(withKey(command, second)))).isEqualTo("" + expectedRuns);
     assertThat(runs).isEqualTo(expectedRuns);
@@ -145,10 +146,10 @@ class ValuesTest {
 
   @Test
   void aReceiptThatTheFirstReleaseStoredInQuotesIsFoundInEitherSpelling() {
-    Request.Command command = app.command(_ -> ++runs);
+    GroupRequest.Command command = app.command(_ -> ++runs);
     group.ask(withKey(command, "k"));
     group.checkpoint();
-    Subject ann = Subject.of("shop", "ann");
+    AppKey ann = AppKey.of("shop", "ann");
     Row bare = group.rows.rows.remove(ann.receipt("k").bytes());
     byte[] quoted = ann.receipt("\"k\"").bytes();
     group.rows.rows.put(quoted, new Row(quoted, bare.value(), bare.bucket()));
@@ -159,11 +160,11 @@ class ValuesTest {
     assertThat(body(group.ask(withKey(command, "\"k\"")))).isEqualTo("1");
   }
 
-  private static Request.Command withKey(Request.Command command, String idempotencyKey) {
-    return new Request.Command("shop", "ann", "run", idempotencyKey, command.body(), 0);
+  private static GroupRequest.Command withKey(GroupRequest.Command command, String idempotencyKey) {
+    return new GroupRequest.Command("shop", "ann", "run", idempotencyKey, command.body(), 0);
   }
 
-  private Reply run(Consumer<Transaction> handler) {
+  private GroupReply run(Consumer<Transaction> handler) {
     return group.ask(
         app.command(
             tx -> {

@@ -1,20 +1,26 @@
 package dev.semel.host;
 
+import dev.semel.base.ByteReader;
 import dev.semel.engine.Engine;
+import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Identity;
-import dev.semel.host.disk.Origin;
 import dev.semel.host.disk.Replay;
+import dev.semel.host.port.Assignment;
+import dev.semel.host.port.Bootstrap;
+import dev.semel.host.port.HostPorts;
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.runtime.Lifecycle;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.StateStore;
-import dev.semel.storage.log.SharedLog;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.Checkpoint;
-import dev.semel.vsr.Member;
-import dev.semel.vsr.Members;
-import dev.semel.vsr.StoredReplica;
+import dev.semel.storage.wal.SharedLog;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.port.StoredReplica;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +35,11 @@ final class Boot implements SharedLog.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Boot.class);
 
   private final int node;
-  private final Birth birth;
-  private final Origin origin;
+  private final Bootstrap bootstrap;
+  private final DiskOrigin origin;
   private final HostSettings settings;
   private final HostPorts ports;
-  private final Life life;
+  private final Lifecycle lifecycle;
   private final SplittableRandom random;
 
   private volatile @Nullable Host host;
@@ -43,13 +49,13 @@ final class Boot implements SharedLog.Listener {
 
   private long bootRecordEnd;
 
-  Boot(int node, Birth birth, Origin origin, HostSettings settings, HostPorts ports) {
+  Boot(int node, Bootstrap bootstrap, DiskOrigin origin, HostSettings settings, HostPorts ports) {
     this.node = node;
-    this.birth = birth;
+    this.bootstrap = bootstrap;
     this.origin = origin;
     this.settings = settings;
     this.ports = ports;
-    life = new Life(ports.listener());
+    lifecycle = new Lifecycle(ports.listener());
     random = new SplittableRandom(ports.log().random().nextLong());
   }
 
@@ -61,9 +67,9 @@ final class Boot implements SharedLog.Listener {
       log =
           SharedLog.open(
               ports.log(), settings.logSizes(), this, (chunk, _) -> replay.addChunk(chunk));
-      Context context =
-          new Context(
-              cluster, identity(replay, log), assignment, engine, settings, ports, life, log);
+      HostContext context =
+          new HostContext(
+              cluster, identity(replay, log), assignment, engine, settings, ports, lifecycle, log);
       Host opened = prepare(context, replay);
       running = true;
       return opened;
@@ -90,14 +96,14 @@ final class Boot implements SharedLog.Listener {
 
   @Override
   public void onFailure(IOException cause) {
-    life.endWith(cause);
+    lifecycle.endWith(cause);
   }
 
   private Identity identity(Replay replay, SharedLog log) throws IOException {
     long boot = random.nextLong() | 1;
     Identity stored = replay.identity();
     if (stored == null) {
-      return new Identity(node, birth.disk(), boot, List.of());
+      return new Identity(node, bootstrap.disk(), boot, List.of());
     }
     if (stored.node() != node) {
       throw new IOException("the data folder belongs to node " + stored.node() + ", not " + node);
@@ -105,7 +111,7 @@ final class Boot implements SharedLog.Listener {
     return stored.reboot(boot, log.appended());
   }
 
-  private Host prepare(Context context, Replay replay) throws DamagedDisk {
+  private Host prepare(HostContext context, Replay replay) throws DamagedDisk {
     Map<Integer, StoredReplica> replicas = replay.replicas();
     StateStore store = ports.store();
     // A crash may have come between storing a group and logging it, or leaving and dropping it.
@@ -113,7 +119,7 @@ final class Boot implements SharedLog.Listener {
         .filter(group -> !replicas.containsKey(group))
         .forEach(store::drop);
     List<LogRecord> records = new ArrayList<>(List.of(context.identity));
-    boolean founding = replay.identity() == null && !birth.founders().isEmpty();
+    boolean founding = replay.identity() == null && !bootstrap.founders().isEmpty();
     if (founding) {
       found(context.self, replicas, records);
     }
@@ -141,8 +147,8 @@ final class Boot implements SharedLog.Listener {
   }
 
   private void found(Member self, Map<Integer, StoredReplica> replicas, List<LogRecord> records) {
-    for (int group = 0; group < birth.founders().size(); group++) {
-      Members members = birth.founders().get(group);
+    for (int group = 0; group < bootstrap.founders().size(); group++) {
+      Members members = bootstrap.founders().get(group);
       if (members.contains(self)) {
         StoredReplica stored = StoredReplica.of(new Checkpoint(0, 0, members));
         ports.store().write(group, stored.checkpoint(), List.of(), 0);

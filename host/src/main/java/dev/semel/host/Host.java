@@ -1,21 +1,30 @@
 package dev.semel.host;
 
+import dev.semel.base.ByteReader;
 import dev.semel.engine.Engine;
-import dev.semel.engine.request.Reply;
-import dev.semel.engine.request.Request;
-import dev.semel.host.disk.Mark;
-import dev.semel.host.disk.Origin;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.disk.DiskOrigin;
+import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.Replay;
+import dev.semel.host.disk.RollbackDetector;
+import dev.semel.host.loop.GroupLoop;
+import dev.semel.host.loop.GroupLoops;
+import dev.semel.host.port.Assignment;
+import dev.semel.host.port.Bootstrap;
+import dev.semel.host.port.HostPorts;
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.status.HostStatus;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.storage.DamagedDisk;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.Member;
-import dev.semel.vsr.Message;
-import dev.semel.vsr.MessageCodec;
-import dev.semel.vsr.Provenance;
-import dev.semel.vsr.StoredReplica;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.message.MessageCodec;
+import dev.semel.vsr.port.StoredReplica;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,19 +41,19 @@ public final class Host implements AutoCloseable {
 
   private record Delivery(int group, Message message) {}
 
-  private final Context context;
-  private final Witness witness;
-  private final Shards shards;
-  private final Control control;
+  private final HostContext context;
+  private final RollbackDetector rollbackDetector;
+  private final GroupLoops groupLoops;
+  private final ControlLoop control;
 
   /** Nothing is said or heard until the record of this boot is durable. */
   private volatile boolean started;
 
-  Host(Context context, Replay replay, boolean founding, SplittableRandom random) {
+  Host(HostContext context, Replay replay, boolean founding, SplittableRandom random) {
     this.context = context;
-    witness = new Witness(replay.marks(), replay.restoredMillis());
-    shards = new Shards(context, random);
-    control = new Control(context, shards, witness, founding, random.split());
+    rollbackDetector = new RollbackDetector(replay.marks(), replay.restoredMillis());
+    groupLoops = new GroupLoops(context, random);
+    control = new ControlLoop(context, groupLoops, rollbackDetector, founding, random.split());
   }
 
   /**
@@ -57,14 +66,14 @@ public final class Host implements AutoCloseable {
   public static Host open(
       long cluster,
       int node,
-      Birth birth,
-      Origin origin,
+      Bootstrap bootstrap,
+      DiskOrigin origin,
       Assignment assignment,
       Engine engine,
       HostSettings settings,
       HostPorts ports)
       throws DamagedDisk, IOException {
-    return new Boot(node, birth, origin, settings, ports).run(cluster, assignment, engine);
+    return new Boot(node, bootstrap, origin, settings, ports).run(cluster, assignment, engine);
   }
 
   /** This node and its disk. */
@@ -72,9 +81,12 @@ public final class Host implements AutoCloseable {
     return context.self;
   }
 
-  /** How far this boot has durably written, or {@link Mark#NONE} until its record is durable. */
-  public Mark mark() {
-    return started ? context.mark() : Mark.NONE;
+  /**
+   * How far this boot has durably written, or {@link DurablePosition#NONE} until its record is
+   * durable.
+   */
+  public DurablePosition position() {
+    return started ? context.position() : DurablePosition.NONE;
   }
 
   /**
@@ -84,7 +96,7 @@ public final class Host implements AutoCloseable {
    */
   public void acceptCopy(int group, long wallMillis) {
     control.onRestore(wallMillis);
-    shards.on(group, place -> place.acceptCopy(wallMillis));
+    groupLoops.on(group, place -> place.acceptCopy(wallMillis));
   }
 
   /**
@@ -92,12 +104,12 @@ public final class Host implements AutoCloseable {
    * goes on; every other node drops its replica, and copies that log. The kept node comes last.
    */
   public void resolveDivergence(int group, int keptNode, long wallMillis) {
-    shards.on(group, place -> place.resolveDivergence(keptNode, wallMillis));
+    groupLoops.on(group, place -> place.resolveDivergence(keptNode, wallMillis));
   }
 
   /** Answers exactly once: on the group's loop, or at once if too many requests wait for it. */
-  public void submit(int group, Request request, Consumer<Reply> then) {
-    shards.of(group).submit(group, request, then);
+  public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
+    groupLoops.of(group).submit(group, request, then);
   }
 
   /** The node that leads a group, as of the last few milliseconds, or -1 if none is known here. */
@@ -115,7 +127,8 @@ public final class Host implements AutoCloseable {
       Envelope envelope = Envelope.readFrom(in);
       if (envelope.kind() == Envelope.Kind.HEARTBEAT) {
         control.onHeartbeat(envelope, Heartbeat.readFrom(in));
-      } else if (envelope.toDisk() == context.self.disk() && witness.admits(envelope.mark())) {
+      } else if (envelope.toDisk() == context.self.disk()
+          && rollbackDetector.admits(envelope.position())) {
         if (envelope.kind() == Envelope.Kind.REPLICATION) {
           deliverMessages(envelope.sender(), in);
         } else {
@@ -147,8 +160,8 @@ public final class Host implements AutoCloseable {
   public HostStatus status() {
     return new HostStatus(
         context.self.disk(),
-        context.outlook.own(),
-        shards.status(),
+        context.clusterHealth.own(),
+        groupLoops.status(),
         context.log.bytesOnDisk(),
         context.ports.store().bytesOnDisk(),
         context.viewChanges.sum(),
@@ -158,57 +171,57 @@ public final class Host implements AutoCloseable {
   /** Stops as a crash would, except that waiting requests are answered. */
   @Override
   public void close() {
-    context.life.end();
-    shards.forEach(Shard::close);
+    context.lifecycle.end();
+    groupLoops.forEach(GroupLoop::close);
     context.log.close();
   }
 
   /** Called once the record of this boot is durable. */
   void start(Map<Integer, StoredReplica> replicas, Replay replay) {
-    for (int group = 0; group < shards.groupCount(); group++) {
+    for (int group = 0; group < groupLoops.groupCount(); group++) {
       Provenance provenance = replay.provenance(group);
       if (!provenance.equals(Provenance.ORIGINAL)) {
-        shards.on(group, place -> place.rememberProvenance(provenance));
+        groupLoops.on(group, place -> place.rememberProvenance(provenance));
       }
     }
-    replicas.forEach((group, stored) -> shards.on(group, place -> place.hold(stored)));
+    replicas.forEach((group, stored) -> groupLoops.on(group, place -> place.hold(stored)));
     replay
         .left()
-        .forEach((group, members) -> shards.on(group, place -> place.rememberLeaving(members)));
-    shards.forEach(Shard::start);
+        .forEach((group, members) -> groupLoops.on(group, place -> place.rememberLeaving(members)));
+    groupLoops.forEach(GroupLoop::start);
     control.start();
     started = true;
   }
 
   void onLogDurable() {
-    shards.forEach(Shard::onLogDurable);
+    groupLoops.forEach(GroupLoop::onLogDurable);
   }
 
   private void deliverMessages(Member from, ByteReader in) {
-    Map<Shard, List<Delivery>> batches = new LinkedHashMap<>();
+    Map<GroupLoop, List<Delivery>> batches = new LinkedHashMap<>();
     while (in.hasMore()) {
       int group = readGroup(in);
       batches
-          .computeIfAbsent(shards.of(group), _ -> new ArrayList<>())
+          .computeIfAbsent(groupLoops.of(group), _ -> new ArrayList<>())
           .add(new Delivery(group, MessageCodec.read(in)));
     }
     batches.forEach(
-        (shard, batch) ->
-            shard.loop.execute(
+        (groupLoop, batch) ->
+            groupLoop.loop.execute(
                 () ->
                     batch.forEach(
-                        next -> shard.group(next.group()).onMessage(from, next.message()))));
+                        next -> groupLoop.group(next.group()).onMessage(from, next.message()))));
   }
 
   private void deliverSnapshotMessage(Member from, ByteReader in) {
     int group = readGroup(in);
     SnapshotMessage message = SnapshotMessage.readFrom(in);
-    shards.on(group, place -> place.onSnapshotMessage(from, message));
+    groupLoops.on(group, place -> place.onSnapshotMessage(from, message));
   }
 
   private int readGroup(ByteReader in) {
     int group = in.varint32();
-    if (group >= shards.groupCount()) {
+    if (group >= groupLoops.groupCount()) {
       throw new ByteReader.Malformed("there is no group " + group);
     }
     return group;

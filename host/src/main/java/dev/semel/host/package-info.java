@@ -1,9 +1,6 @@
 /**
- * The replicas of one node: their event loops, the log that they share, heartbeats, checkpoints,
- * snapshots, member swaps and hand-overs. Start at {@link dev.semel.host.Host}.
- *
- * <p>Depends on {@code vsr}, {@code engine} and {@code storage}. Threads, sockets, files and clocks
- * are given to it, so the same code runs in a node and in the simulator.
+ * One node's replicas for one boot of one disk. {@link dev.semel.host.Host} is the way in. Nothing
+ * in this module owns a thread, socket, file, clock or unseeded randomness.
  */
 @NullMarked
 package dev.semel.host;

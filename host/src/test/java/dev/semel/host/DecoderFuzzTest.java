@@ -2,28 +2,28 @@ package dev.semel.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.RateNote;
-import dev.semel.engine.store.Row;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.engine.port.QuotaGrant;
+import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.LogRecord;
-import dev.semel.host.disk.Mark;
 import dev.semel.host.disk.Replay;
-import dev.semel.host.wire.Condition;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
-import dev.semel.host.wire.Heir;
-import dev.semel.host.wire.Load;
+import dev.semel.host.wire.NodeHealth;
+import dev.semel.host.wire.NodeLoad;
 import dev.semel.host.wire.SnapshotMessage;
+import dev.semel.host.wire.TransferTarget;
+import dev.semel.rows.Row;
 import dev.semel.storage.DamagedDisk;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.ByteWriter;
-import dev.semel.vsr.Checkpoint;
-import dev.semel.vsr.Divergence;
-import dev.semel.vsr.Entry;
-import dev.semel.vsr.Member;
-import dev.semel.vsr.Members;
-import dev.semel.vsr.Message;
-import dev.semel.vsr.MessageCodec;
-import dev.semel.vsr.Provenance;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.message.MessageCodec;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,7 +42,7 @@ class DecoderFuzzTest {
   private static final Members MEMBERS =
       new Members(3, List.of(new Member(1, -5), new Member(300, 6), new Member(65_535, 7)));
   private static final Checkpoint CHECKPOINT = new Checkpoint(40, VIEW - 1, MEMBERS);
-  private static final Mark MARK = new Mark(-5, 99, 1L << 40);
+  private static final DurablePosition MARK = new DurablePosition(-5, 99, 1L << 40);
   private static final List<Entry> ENTRIES =
       List.of(
           new Entry(41, VIEW, VIEW - 1, Entry.Kind.VIEW_START, new byte[0]),
@@ -56,7 +56,7 @@ class DecoderFuzzTest {
           new LogRecord.Entered(2, VIEW, 40, VIEW),
           new LogRecord.Appended(2, ENTRIES.get(0), 40),
           new LogRecord.Appended(2, ENTRIES.get(1), 41),
-          new LogRecord.Marks(List.of(MARK, Mark.NONE)),
+          new LogRecord.Marks(List.of(MARK, DurablePosition.NONE)),
           new LogRecord.Copied(),
           new LogRecord.Restored(1_800_000_000_000L),
           new LogRecord.Trust(2, Provenance.ORIGINAL.asCopy()),
@@ -79,7 +79,7 @@ class DecoderFuzzTest {
             new Message.Prepare(VIEW, 40, VIEW - 1, ENTRIES, 39, 1000),
             new Message.Prepare(VIEW, 42, VIEW, List.of(), 42, 1001),
             new Message.PrepareOk(VIEW, 42, 1001),
-            new Message.Gap(VIEW, end, 1001),
+            new Message.PrepareNack(VIEW, end, 1001),
             new Message.StartViewChange(VIEW, VIEW + 2),
             new Message.Announce(VIEW, 0b10110),
             new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4),
@@ -88,12 +88,12 @@ class DecoderFuzzTest {
             new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
             new Message.GetEntries(VIEW, end),
             new Message.Entries(VIEW, ENTRIES),
-            new Message.ViewRose(VIEW),
-            new Message.Probe(VIEW, -1),
-            new Message.Standing(VIEW, -1, MEMBERS, true, false),
+            new Message.HigherView(VIEW),
+            new Message.RecoveryRequest(VIEW, -1),
+            new Message.RecoveryResponse(VIEW, -1, MEMBERS, true, false),
             new Message.GetCommitted(VIEW, 40),
             new Message.Committed(VIEW, ENTRIES),
-            new Message.TakeSnapshot(VIEW, true));
+            new Message.FetchSnapshot(VIEW, true));
 
     fuzz(messages, MessageCodec::write, MessageCodec::read);
   }
@@ -111,20 +111,22 @@ class DecoderFuzzTest {
 
   @Test
   void heartbeats() {
-    Condition condition =
-        new Condition(
-            Condition.Syncs.SLOW,
+    NodeHealth nodeHealth =
+        new NodeHealth(
+            NodeHealth.Syncs.SLOW,
             true,
             true,
             false,
             true,
-            new Load(5000, 7500, Load.UNLIMITED),
-            List.of(new Heir(7, 2, 900)),
+            new NodeLoad(5000, 7500, NodeLoad.UNLIMITED),
+            List.of(new TransferTarget(7, 2, 900)),
             List.of("payment", "café"),
-            List.of(new RateNote("sms", true, 3, 13)));
+            List.of(new QuotaGrant("sms", true, 3, 13)));
 
     fuzz(
-        List.of(new Heartbeat(MARK, Mark.NONE, 1_800_000_000_000L, -3, true, 12, condition)),
+        List.of(
+            new Heartbeat(
+                MARK, DurablePosition.NONE, 1_800_000_000_000L, -3, true, 12, nodeHealth)),
         Heartbeat::writeTo,
         Heartbeat::readFrom);
   }

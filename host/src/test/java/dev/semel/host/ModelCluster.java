@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.host.loop.Admission;
+import dev.semel.host.runtime.HostContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,19 +18,19 @@ import java.util.stream.Stream;
  * second. As in a node, a loop hears nothing during a turn, a command needs two backups' loops to
  * commit, and most of its cost comes after that.
  */
-final class ModelCluster {
-  static final int CAPACITY = 5_000;
+public final class ModelCluster {
+  public static final int CAPACITY = 5_000;
   static final int GROUPS_A_LOOP = 13;
   private static final long COMMIT_COST_NANOS = MICROSECONDS.toNanos(350);
   private static final long OUTCOME_COST_NANOS = MICROSECONDS.toNanos(650);
   private static final long SYNC_NANOS = MILLISECONDS.toNanos(3);
 
   /** What happened in one second. Group 0 of each loop is a quiet one. */
-  static final class Second {
-    int settled;
-    int refused;
-    int quietRefused;
-    long longestTurnMillis;
+  public static final class Second {
+    public int settled;
+    public int refused;
+    public int quietRefused;
+    public long longestTurnMillis;
   }
 
   private record Event(long nanos, Runnable action) {}
@@ -40,7 +42,7 @@ final class ModelCluster {
   private Second second = new Second();
   private long now;
 
-  List<Second> run(int commandsPerSecond, int seconds) {
+  public List<Second> run(int commandsPerSecond, int seconds) {
     List<Second> timeline = new ArrayList<>();
     while (timeline.size() < seconds) {
       second = new Second();
@@ -119,7 +121,7 @@ final class ModelCluster {
 
     private void tick() {
       admission.onTick(nanos);
-      post(nanos + Context.TICK_NANOS, this::tick);
+      post(nanos + HostContext.TICK_NANOS, this::tick);
     }
 
     private void turn() {

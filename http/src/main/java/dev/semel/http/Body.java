@@ -4,17 +4,17 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
 /** A message body as it arrives. One that comes in a single piece is copied only once. */
-final class Body {
-  static final byte[] EMPTY = {};
+public final class Body {
+  public static final byte[] EMPTY = {};
 
   /** The most that a request line, or the header fields of a message, may take. */
-  static final int MAX_HEAD_BYTES = 32 * 1024;
+  public static final int MAX_HEAD_BYTES = 32 * 1024;
 
   private byte[] bytes = EMPTY;
   private int length;
 
   /** Adds a piece, unless that would pass the limit. */
-  boolean append(ByteBuf piece, int maxBytes) {
+  public boolean append(ByteBuf piece, int maxBytes) {
     boolean fits = piece.readableBytes() <= maxBytes - length;
     if (fits) {
       fill(piece, maxBytes);
@@ -23,7 +23,7 @@ final class Body {
   }
 
   /** Adds as much of a piece as the limit allows. */
-  void fill(ByteBuf piece, int maxBytes) {
+  public void fill(ByteBuf piece, int maxBytes) {
     int size = Math.min(piece.readableBytes(), maxBytes - length);
     if (length + size > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(length + size, Math.min(maxBytes, 2 * length)));
@@ -32,12 +32,12 @@ final class Body {
     length += size;
   }
 
-  int length() {
+  public int length() {
     return length;
   }
 
   /** Hands over what has arrived and starts afresh. */
-  byte[] take() {
+  public byte[] take() {
     byte[] whole = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
     bytes = EMPTY;
     length = 0;

@@ -77,7 +77,8 @@ public final class Headers {
     return fields[2 * index + 1];
   }
 
-  @SuppressWarnings("ReferenceEquality") // Most names and many values are constants.
+  @SuppressWarnings("ReferenceEquality")
+  public // Most names and many values are constants.
   static boolean same(CharSequence one, CharSequence other) {
     if (one == other) {
       return true;

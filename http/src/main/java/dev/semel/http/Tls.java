@@ -30,7 +30,7 @@ public record Tls(@Nullable Path authority, @Nullable Path certificate, @Nullabl
     return new Tls(null, certificate, key);
   }
 
-  SslContext serverContext() {
+  public SslContext serverContext() {
     if (certificate == null || key == null) {
       throw new IllegalArgumentException("a TLS server needs a certificate and its key");
     }
@@ -39,7 +39,7 @@ public record Tls(@Nullable Path authority, @Nullable Path certificate, @Nullabl
     return build(builder, ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
   }
 
-  SslContext clientContext(String protocol) {
+  public SslContext clientContext(String protocol) {
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
     if (certificate != null && key != null) {

@@ -47,7 +47,7 @@ public final class Transport {
   }
 
   /** Sets {@code TCP_USER_TIMEOUT} where there is such an option. Zero is the system's default. */
-  static void limitDelivery(Bootstrap bootstrap, Duration limit) {
+  public static void limitDelivery(Bootstrap bootstrap, Duration limit) {
     if (EPOLL && !limit.isZero()) {
       int millis = (int) Math.min(limit.toMillis(), Integer.MAX_VALUE);
       bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, millis);
@@ -55,7 +55,7 @@ public final class Transport {
   }
 
   /** Closes with a reset, so that what Netty or the kernel has not sent is never delivered. */
-  static void abort(Channel channel) {
+  public static void abort(Channel channel) {
     if (channel.isActive()) {
       try {
         channel.config().setOption(ChannelOption.SO_LINGER, 0);

@@ -1,7 +1,6 @@
 /**
- * A whole-body HTTP/1.1 and HTTP/2 {@linkplain dev.semel.http.HttpClient client} and {@linkplain
- * dev.semel.http.HttpServer server}, built for a million small calls a second: callbacks on Netty
- * event loops, no channel per stream, and one write for many calls. Depends on Netty alone.
+ * The messages, TLS files and event loops that the HTTP client and server share. Depends on nothing
+ * else in Semel.
  */
 @NullMarked
 package dev.semel.http;

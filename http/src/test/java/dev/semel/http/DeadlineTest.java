@@ -3,7 +3,10 @@ package dev.semel.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.http.HttpFailure.Kind;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.server.ServerOptions;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.ServerSocket;
 import java.net.Socket;

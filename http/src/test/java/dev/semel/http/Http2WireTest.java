@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.http.HttpFailure.Kind;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.server.ServerOptions;
 import io.netty.channel.EventLoop;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

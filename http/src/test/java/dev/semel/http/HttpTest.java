@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.http.HttpFailure.Kind;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.ServerOptions;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.util.ArrayList;

@@ -4,6 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.server.HttpHandler;
+import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.Responder;
+import dev.semel.http.server.ServerOptions;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;

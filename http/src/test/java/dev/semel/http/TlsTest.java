@@ -3,7 +3,11 @@ package dev.semel.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.http.HttpFailure.Kind;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.server.HttpHandler;
+import dev.semel.http.server.ServerOptions;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.net.URI;

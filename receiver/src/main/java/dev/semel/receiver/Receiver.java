@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Receiver {
   private final Journal journal;
-  private final Records records;
+  private final JournalRecords records;
   private final ReceiverState state;
   private final String identity;
   private final LeaseClock clock;
@@ -40,13 +40,13 @@ public final class Receiver {
   /** As {@link #open(Journal, String)}, but leases are timed by the given clock. */
   public static Receiver open(Journal journal, String identityIfEmpty, LeaseClock clock) {
     ReceiverState state = new ReceiverState();
-    journal.replay(records -> Records.replay(records, state));
+    journal.replay(records -> JournalRecords.replay(records, state));
     return new Receiver(journal, state, StoreIdentity.check(identityIfEmpty), clock);
   }
 
   private Receiver(Journal journal, ReceiverState state, String identityIfEmpty, LeaseClock clock) {
     this.journal = journal;
-    this.records = new Records(journal);
+    this.records = new JournalRecords(journal);
     this.state = state;
     this.clock = clock;
     String recovered = state.identity();

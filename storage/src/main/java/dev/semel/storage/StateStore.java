@@ -1,9 +1,9 @@
 package dev.semel.storage;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
-import dev.semel.engine.store.Rows;
-import dev.semel.vsr.Checkpoint;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Checkpoint;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.semel.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.app.Draft;
-import dev.semel.engine.app.Json;
-import dev.semel.engine.port.Answer;
+import dev.semel.engine.command.WriteSet;
+import dev.semel.engine.json.ValueJson;
+import dev.semel.engine.port.ServiceAnswer;
 import java.time.Duration;
 
 /**
@@ -12,7 +12,7 @@ import java.time.Duration;
  * KiB is cut, as on a node.
  */
 public final class Call {
-  final Draft.Emitted effect;
+  final WriteSet.Emitted effect;
 
   /** When the command that led to it ran. */
   final Duration origin;
@@ -20,7 +20,7 @@ public final class Call {
   private final Sandbox sandbox;
   private final String key;
 
-  Call(Sandbox sandbox, String key, Draft.Emitted effect, Duration origin) {
+  Call(Sandbox sandbox, String key, WriteSet.Emitted effect, Duration origin) {
     this.sandbox = sandbox;
     this.key = key;
     this.effect = effect;
@@ -42,7 +42,7 @@ public final class Call {
 
   /** The request's body, bound without the fields that {@code type} lacks. */
   public <T> T body(Class<T> type) {
-    return Json.read(effect.intent().body(), type);
+    return ValueJson.read(effect.intent().body(), type);
   }
 
   public String text() {
@@ -78,7 +78,8 @@ public final class Call {
   }
 
   private void answer(boolean succeeded, int status, Object body, boolean truncated) {
-    sandbox.answer(this, new Answer(succeeded, status, Sandbox.toJson(body), truncated).bounded());
+    sandbox.answer(
+        this, new ServiceAnswer(succeeded, status, Sandbox.toJson(body), truncated).bounded());
   }
 
   @Override

@@ -2,7 +2,7 @@ package dev.semel.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.app.Json;
+import dev.semel.engine.json.ValueJson;
 
 /** What a handler returned, as a client would receive it. */
 public final class Reply {
@@ -14,7 +14,7 @@ public final class Reply {
 
   /** Binds it, ignoring the fields that {@code type} lacks. */
   public <T> T as(Class<T> type) {
-    return Json.read(json, type);
+    return ValueJson.read(json, type);
   }
 
   public String json() {

@@ -1,21 +1,21 @@
 package dev.semel.testkit;
 
-import dev.semel.engine.app.Draft;
-import dev.semel.engine.log.Subject;
+import dev.semel.engine.command.WriteSet;
+import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.port.Limits;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a handler over the sandbox's records, which change only in {@link #commit}. */
-final class Run extends Draft<Store.Name> {
+final class Run extends WriteSet<Store.Name> {
   private final Store store;
   private final Set<String> destinations;
 
   Run(
       Store store,
       Set<String> destinations,
-      Subject subject,
+      AppKey subject,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
     super(Limits.DEFAULT, subject, input, allowedDestinations);

@@ -6,13 +6,13 @@ import dev.semel.api.Application;
 import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
-import dev.semel.engine.app.Draft;
-import dev.semel.engine.app.Handlers;
-import dev.semel.engine.app.Json;
-import dev.semel.engine.app.MalformedInput;
-import dev.semel.engine.log.Intent;
-import dev.semel.engine.port.Answer;
+import dev.semel.engine.command.Handlers;
+import dev.semel.engine.command.WriteSet;
+import dev.semel.engine.entry.Intent;
+import dev.semel.engine.json.MalformedInput;
+import dev.semel.engine.json.ValueJson;
 import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.ServiceAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +62,7 @@ public final class Sandbox {
     byte[] body = toJson(input);
     check(key, body);
     Handlers.Command<?> command = found(handlers.command(name), "command", name);
-    Run run = start(key, Json.normalize(body), command.destinations());
+    Run run = start(key, ValueJson.normalize(body), command.destinations());
     try {
       Reply reply = new Reply(decide(run, command::run));
       commit(run, store.now());
@@ -128,7 +128,7 @@ public final class Sandbox {
     expire();
   }
 
-  void answer(Call call, Answer answer) {
+  void answer(Call call, ServiceAnswer answer) {
     if (!open.contains(call)) {
       throw new IllegalStateException(call + " has been answered already");
     }
@@ -143,7 +143,7 @@ public final class Sandbox {
   }
 
   static byte[] toJson(Object value) {
-    return value instanceof String text ? text.getBytes(UTF_8) : Json.write(value);
+    return value instanceof String text ? text.getBytes(UTF_8) : ValueJson.write(value);
   }
 
   private static void check(String key, byte[] body) {
@@ -161,7 +161,7 @@ public final class Sandbox {
   }
 
   private Run start(String key, byte[] input, @Nullable List<String> allowedDestinations) {
-    return new Run(store, destinations, handlers.subject(key), input, allowedDestinations);
+    return new Run(store, destinations, handlers.appKey(key), input, allowedDestinations);
   }
 
   private static byte[] decide(Run run, Function<Transaction, Object> handler) {
@@ -175,7 +175,7 @@ public final class Sandbox {
 
   private void commit(Run run, Duration origin) {
     run.commit();
-    for (Draft.Emitted effect : run.emitted()) {
+    for (WriteSet.Emitted effect : run.emitted()) {
       open.add(new Call(this, run.key(), effect, origin));
     }
   }

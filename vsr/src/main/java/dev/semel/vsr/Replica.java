@@ -1,23 +1,48 @@
 package dev.semel.vsr;
 
-import dev.semel.vsr.Message.Abstain;
-import dev.semel.vsr.Message.Announce;
-import dev.semel.vsr.Message.CommitPoint;
-import dev.semel.vsr.Message.Committed;
-import dev.semel.vsr.Message.Diverged;
-import dev.semel.vsr.Message.DoViewChange;
-import dev.semel.vsr.Message.Entries;
-import dev.semel.vsr.Message.Gap;
-import dev.semel.vsr.Message.GetCommitted;
-import dev.semel.vsr.Message.GetEntries;
-import dev.semel.vsr.Message.Prepare;
-import dev.semel.vsr.Message.PrepareOk;
-import dev.semel.vsr.Message.Probe;
-import dev.semel.vsr.Message.Standing;
-import dev.semel.vsr.Message.StartViewChange;
-import dev.semel.vsr.Message.TakeSnapshot;
-import dev.semel.vsr.Message.ViewRose;
-import dev.semel.vsr.ReplicaHost.Health;
+import dev.semel.base.Interval;
+import dev.semel.base.Invariant;
+import dev.semel.vsr.commit.Backup;
+import dev.semel.vsr.commit.Primary;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.message.Message.Abstain;
+import dev.semel.vsr.message.Message.Announce;
+import dev.semel.vsr.message.Message.CommitPoint;
+import dev.semel.vsr.message.Message.Committed;
+import dev.semel.vsr.message.Message.Diverged;
+import dev.semel.vsr.message.Message.DoViewChange;
+import dev.semel.vsr.message.Message.Entries;
+import dev.semel.vsr.message.Message.FetchSnapshot;
+import dev.semel.vsr.message.Message.GetCommitted;
+import dev.semel.vsr.message.Message.GetEntries;
+import dev.semel.vsr.message.Message.HigherView;
+import dev.semel.vsr.message.Message.Prepare;
+import dev.semel.vsr.message.Message.PrepareNack;
+import dev.semel.vsr.message.Message.PrepareOk;
+import dev.semel.vsr.message.Message.RecoveryRequest;
+import dev.semel.vsr.message.Message.RecoveryResponse;
+import dev.semel.vsr.message.Message.StartViewChange;
+import dev.semel.vsr.port.ReplicaHost;
+import dev.semel.vsr.port.ReplicaHost.Health;
+import dev.semel.vsr.port.ReplicaSettings;
+import dev.semel.vsr.port.StoredReplica;
+import dev.semel.vsr.recovery.DivergenceDetector;
+import dev.semel.vsr.recovery.Recovery;
+import dev.semel.vsr.recovery.RepairServer;
+import dev.semel.vsr.recovery.Stopped;
+import dev.semel.vsr.state.ReplicaLog;
+import dev.semel.vsr.state.ReplicaState;
+import dev.semel.vsr.state.ReplicaTimeouts;
+import dev.semel.vsr.state.Role;
+import dev.semel.vsr.viewchange.NewPrimary;
+import dev.semel.vsr.viewchange.PreVotes;
+import dev.semel.vsr.viewchange.ViewChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,25 +58,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Any role ends in {@link Stopped} if a lost commit is proved.
  */
 public final class Replica {
-  /** After so many views in a row without a commit, none is skipped: each member gets its turn. */
-  static final int FAILURES_BEFORE_TAKING_TURNS = 3;
-
   /**
    * Views to skip when the disks may have forgotten some. If one were used twice, its two logs
    * would have the same stamps, and nothing could tell them apart.
    */
   private static final int FORGOTTEN_VIEWS = 1 << 14;
 
-  private final Seat seat;
+  private final ReplicaState state;
   private final ReplicaLog log;
-  private final Answers answers;
+  private final RepairServer repairs;
   private final DivergenceDetector detector;
   private final long bootNonce;
-  private final Cadence fetches = new Cadence(Timeouts.RESEND_NANOS);
-  private final Cadence unseatedProbes = new Cadence(Timeouts.UNSEATED_NANOS / 4);
+  private final Interval fetches = new Interval(ReplicaTimeouts.RESEND_NANOS);
+  private final Interval nonVoterProbes = new Interval(ReplicaTimeouts.NON_VOTER_NANOS / 4);
 
   private Role role;
-  private Wishes wishes;
+  private PreVotes preVotes;
 
   /** The view adopted at boot. Until the log holds an entry of a later one, reports are flagged. */
   private long bootView;
@@ -69,20 +91,20 @@ public final class Replica {
       long nonce,
       ReplicaSettings settings,
       ReplicaHost host) {
-    seat = new Seat(self, host, settings, stored, provenance);
-    log = seat.log;
-    answers = new Answers(seat);
-    detector = new DivergenceDetector(seat);
+    state = new ReplicaState(self, host, settings, stored, provenance);
+    log = state.log;
+    repairs = new RepairServer(state);
+    detector = new DivergenceDetector(state);
     bootNonce = nonce | 1;
     // A crash may have come between writing an entry or a snapshot, and the view that it implied.
-    if (seat.viewImpliedByLog() > seat.view()) {
-      seat.enter(seat.viewImpliedByLog());
+    if (state.viewImpliedByLog() > state.view()) {
+      state.enter(state.viewImpliedByLog());
     }
-    role = new Recovery(seat, bootNonce);
-    wishes = new Wishes(seat);
-    viewEnteredNanos = seat.now();
+    role = new Recovery(state, bootNonce);
+    preVotes = new PreVotes(state);
+    viewEnteredNanos = state.now();
     if (provenance.divergence() != null) {
-      role = new Stopped(seat, provenance.divergence());
+      role = new Stopped(state, provenance.divergence());
     }
   }
 
@@ -91,24 +113,24 @@ public final class Replica {
   }
 
   public Members members() {
-    return seat.members();
+    return state.members();
   }
 
   public long view() {
-    return seat.view();
+    return state.view();
   }
 
   public Provenance provenance() {
-    return seat.provenance();
+    return state.provenance();
   }
 
   /** Whether this replica has restarted, and may hold a view change up for an absent member. */
   public boolean awaitsAbsentMember() {
     return role instanceof ViewChange
-        && !seat.vouches()
-        && !seat.isRestartWaitOver()
+        && !state.vouches()
+        && !state.isRestartWaitOver()
         && members().slots().stream()
-            .anyMatch(it -> seat.host.healthOf(it) == Health.DOWN && !seat.host.isReplaced(it));
+            .anyMatch(it -> state.host.healthOf(it) == Health.DOWN && !state.host.isReplaced(it));
   }
 
   /**
@@ -116,8 +138,8 @@ public final class Replica {
    * and the group next marks the restore in its log and jumps to {@code restoreView}.
    */
   public void restore(long restoreView) {
-    seat.setProvenance(seat.provenance().restoredAt(restoreView));
-    become(new Recovery(seat, bootNonce));
+    state.setProvenance(state.provenance().restoredAt(restoreView));
+    become(new Recovery(state, bootNonce));
     advance();
   }
 
@@ -132,17 +154,17 @@ public final class Replica {
 
   /** The primary that this replica is or hears from, or null between primaries. */
   public @Nullable Member primary() {
-    return role instanceof Backup || role instanceof Leadership ? seat.primary() : null;
+    return role instanceof Backup || role instanceof Primary ? state.primary() : null;
   }
 
-  public @Nullable Leadership leadership() {
-    return role instanceof Leadership leadership ? leadership : null;
+  public @Nullable Primary primaryRole() {
+    return role instanceof Primary primaryRole ? primaryRole : null;
   }
 
   /** Whether this replica would give {@code other} its entries or its snapshot. */
   public boolean serves(Member other) {
-    return (seat.members().contains(other) && !(role instanceof Stopped))
-        || (role instanceof Leadership leadership && other.equals(leadership.newcomer()));
+    return (state.members().contains(other) && !(role instanceof Stopped))
+        || (role instanceof Primary primaryRole && other.equals(primaryRole.learner()));
   }
 
   public void onMessage(Member from, Message message) {
@@ -152,13 +174,13 @@ public final class Replica {
     switch (message) {
       case CommitPoint point -> stopIfProved(detector.onCommitPoint(from, point));
       // News that was sent before an operator chose this log must not stop it again.
-      case Diverged news -> stopIfProved(seat.pendingRestoreView() == 0 ? news.proof() : null);
-      case Probe probe -> onProbe(from, probe);
-      case Standing standing -> onStanding(from, standing);
-      case GetCommitted request when serves(from) -> answers.onGetCommitted(from, request);
-      case GetCommitted _ -> answers.sendStanding(from, Answers.UNASKED);
+      case Diverged news -> stopIfProved(state.pendingRestoreView() == 0 ? news.proof() : null);
+      case RecoveryRequest request -> onRecoveryRequest(from, request);
+      case RecoveryResponse response -> onRecoveryResponse(from, response);
+      case GetCommitted request when serves(from) -> repairs.onGetCommitted(from, request);
+      case GetCommitted _ -> repairs.sendRecoveryResponse(from, RepairServer.UNASKED);
       case Committed committed -> onCommitted(from, committed);
-      case TakeSnapshot advice -> onTakeSnapshot(from, advice);
+      case FetchSnapshot advice -> onFetchSnapshot(from, advice);
       default -> {
         if (admit(from, message)) {
           onMessageInView(from, message);
@@ -170,7 +192,7 @@ public final class Replica {
 
   /** Every write with a ticket up to this one is durable. */
   public void onDurable(long ticket) {
-    seat.onDurable(ticket);
+    state.onDurable(ticket);
     role.proceed();
     advance();
   }
@@ -192,8 +214,8 @@ public final class Replica {
 
   /** Sends what a primary has gathered since the last flush. */
   public void flush() {
-    if (role instanceof Leadership leadership) {
-      leadership.flush();
+    if (role instanceof Primary primaryRole) {
+      primaryRole.flush();
       advance();
     }
   }
@@ -207,13 +229,14 @@ public final class Replica {
     if (role instanceof Recovery) {
       detector.offer();
     }
-    if (!seat.votes()) {
+    if (!state.votes()) {
       long fedNanos = role instanceof Backup backup ? backup.heardNanos() : viewEnteredNanos;
-      if (seat.now() - fedNanos > Timeouts.UNSEATED_NANOS && unseatedProbes.take(seat.now())) {
-        seat.broadcast(new Probe(seat.view(), bootNonce));
+      if (state.now() - fedNanos > ReplicaTimeouts.NON_VOTER_NANOS
+          && nonVoterProbes.take(state.now())) {
+        state.broadcast(new RecoveryRequest(state.view(), bootNonce));
       }
-    } else if (complaint() != null) {
-      wishes.makeOwn();
+    } else if (viewChangeReason() != null) {
+      preVotes.makeOwn();
     }
     advance();
   }
@@ -221,96 +244,96 @@ public final class Replica {
   /** Deals with a message from another epoch or view. Returns whether it is now of this view. */
   private boolean admit(Member from, Message message) {
     int epoch = Members.epochOf(message.view());
-    if (epoch > seat.members().epoch()) {
+    if (epoch > state.members().epoch()) {
       fetchCommitted(from);
       return false;
     }
-    if (epoch < seat.members().epoch()) {
-      answers.sendStanding(from, Answers.UNASKED);
+    if (epoch < state.members().epoch()) {
+      repairs.sendRecoveryResponse(from, RepairServer.UNASKED);
       return false;
     }
     if (role instanceof Recovery || !serves(from)) {
       return false;
     }
-    if (message.view() > seat.view()) {
+    if (message.view() > state.view()) {
       enterView(message.view(), "node " + from.node() + " is in it");
-    } else if (message.view() < seat.view() && !(message instanceof ViewRose)) {
-      seat.host.send(from, new ViewRose(seat.view()));
+    } else if (message.view() < state.view() && !(message instanceof HigherView)) {
+      state.host.send(from, new HigherView(state.view()));
     }
-    return message.view() == seat.view();
+    return message.view() == state.view();
   }
 
   private void onMessageInView(Member from, Message message) {
-    Candidacy candidacy = role.candidacy();
+    NewPrimary newPrimary = newPrimary();
     switch (message) {
       case Prepare prepare -> onPrepare(from, prepare);
-      case PrepareOk ok when role instanceof Leadership primary -> primary.onPrepareOk(from, ok);
-      case Gap gap when role instanceof Leadership primary -> primary.onGap(from, gap);
-      case StartViewChange wish when seat.votes() -> wishes.note(from, wish.wanted());
+      case PrepareOk ok when role instanceof Primary primary -> primary.onPrepareOk(from, ok);
+      case PrepareNack nack when role instanceof Primary primary -> primary.onNack(from, nack);
+      case StartViewChange preVote when state.votes() -> preVotes.note(from, preVote.wanted());
       case Announce announce when role instanceof ViewChange change -> change.onAnnounce(announce);
-      case DoViewChange report when candidacy != null -> candidacy.onReport(from, report);
-      case Abstain _ when candidacy != null -> candidacy.onAbstain(from);
-      case Entries entries when candidacy != null -> candidacy.onEntries(from, entries);
-      case GetEntries request -> answers.onGetEntries(from, request);
+      case DoViewChange report when newPrimary != null -> newPrimary.onReport(from, report);
+      case Abstain _ when newPrimary != null -> newPrimary.onAbstain(from);
+      case Entries entries when newPrimary != null -> newPrimary.onEntries(from, entries);
+      case GetEntries request -> repairs.onGetEntries(from, request);
       default -> {} // Meant for a role that this replica has left.
     }
   }
 
   private void onPrepare(Member from, Prepare prepare) {
-    Invariant.check(from.equals(seat.primary()), "only a view's primary prepares");
+    Invariant.check(from.equals(state.primary()), "only a view's primary prepares");
     if (detector.contradictsCommitted(prepare)) {
       detector.offer();
       return;
     }
-    if (!log.holds(prepare.previousOp(), prepare.previousStamp())) {
+    if (!log.holds(prepare.previousOp(), prepare.previousView())) {
       detector.offer(); // The primary may answer the gap with a snapshot, which would hide a loss.
     }
     if (role instanceof ViewChange) {
       // Under the boot's own nonce, the primary's answer would tell a newcomer to leave.
-      role = new Backup(seat, ~bootNonce | 2);
+      role = new Backup(state, ~bootNonce | 2);
     }
     if (role instanceof Backup backup) {
       backup.onPrepare(prepare);
     }
   }
 
-  private void onTakeSnapshot(Member from, TakeSnapshot advice) {
-    seat.host.onSnapshotNeeded(from, advice.urgent());
-    Candidacy candidacy = role.candidacy();
-    if (candidacy != null && advice.view() == seat.view()) {
-      candidacy.onTakeSnapshot(from);
+  private void onFetchSnapshot(Member from, FetchSnapshot advice) {
+    state.host.onSnapshotNeeded(from, advice.urgent());
+    NewPrimary newPrimary = newPrimary();
+    if (newPrimary != null && advice.view() == state.view()) {
+      newPrimary.onFetchSnapshot(from);
     }
   }
 
-  private void onProbe(Member from, Probe probe) {
-    answers.sendStanding(from, probe.nonce());
+  private void onRecoveryRequest(Member from, RecoveryRequest request) {
+    repairs.sendRecoveryResponse(from, request.nonce());
     // A primary that probes has restarted. Its backups need not wait for it to say so.
-    if (probe.view() == seat.view() && from.equals(seat.primary()) && role instanceof Backup) {
-      wishes.makeOwn();
+    if (request.view() == state.view() && from.equals(state.primary()) && role instanceof Backup) {
+      preVotes.makeOwn();
     }
   }
 
-  private void onStanding(Member from, Standing standing) {
-    Members theirs = standing.members();
-    boolean laterEpoch = theirs.epoch() > seat.members().epoch();
+  private void onRecoveryResponse(Member from, RecoveryResponse response) {
+    Members theirs = response.members();
+    boolean laterEpoch = theirs.epoch() > state.members().epoch();
     // A newcomer has no seat in its own epoch either, so there it leaves only when it has asked.
-    boolean asked = theirs.epoch() == seat.members().epoch() && standing.nonce() == bootNonce;
-    if ((laterEpoch || asked) && standing.settled() && !theirs.contains(seat.self)) {
-      seat.host.onRetired(theirs);
+    boolean asked = theirs.epoch() == state.members().epoch() && response.nonce() == bootNonce;
+    if ((laterEpoch || asked) && response.settled() && !theirs.contains(state.self)) {
+      state.host.onRetired(theirs);
     } else if (laterEpoch) {
       fetchCommitted(from);
     } else if (role instanceof Recovery recovery) {
-      recovery.onStanding(from, standing);
+      recovery.onRecoveryResponse(from, response);
     } else if (role instanceof Backup backup) {
-      backup.onStanding(from, standing);
+      backup.onRecoveryResponse(from, response);
     }
   }
 
   private void stopIfProved(@Nullable Divergence proof) {
     if (proof != null) {
-      seat.setProvenance(seat.provenance().stoppedBy(proof));
-      become(new Stopped(seat, proof));
-      seat.host.onDiverged(proof);
+      state.setProvenance(state.provenance().stoppedBy(proof));
+      become(new Stopped(state, proof));
+      state.host.onDiverged(proof);
       role.proceed();
     }
   }
@@ -318,18 +341,18 @@ public final class Replica {
   /** A later epoch raises no view here. It only shows that there are committed entries to fetch. */
   private void fetchCommitted(Member source) {
     // A primary takes no snapshot, and a snapshot may be the only way into that epoch.
-    if (role instanceof Leadership) {
+    if (role instanceof Primary) {
       standDown();
     }
     detector.offer();
-    if (fetches.take(seat.now())) {
-      seat.host.send(source, new GetCommitted(seat.view(), log.commit()));
+    if (fetches.take(state.now())) {
+      state.host.send(source, new GetCommitted(state.view(), log.commit()));
     }
   }
 
   private void onCommitted(Member from, Committed committed) {
     List<Entry> entries = committed.entries();
-    if (Members.epochOf(committed.view()) <= seat.members().epoch()
+    if (Members.epochOf(committed.view()) <= state.members().epoch()
         || entries.isEmpty()
         || entries.getFirst().op() > log.commit() + 1
         || entries.getLast().op() <= log.commit()) {
@@ -345,7 +368,7 @@ public final class Replica {
       log.commitTo(entry.op());
       followLog();
     }
-    if (Members.epochOf(committed.view()) > seat.members().epoch()) {
+    if (Members.epochOf(committed.view()) > state.members().epoch()) {
       fetches.expedite();
       fetchCommitted(from);
     }
@@ -357,89 +380,93 @@ public final class Replica {
       return;
     }
     followLog();
-    if (failedViews > 0 && seat.hasViewCommitted()) {
+    if (failedViews > 0 && state.hasViewCommitted()) {
       failedViews = 0;
     }
-    Candidacy candidacy = role.candidacy();
-    if (candidacy != null && candidacy.isWon()) {
-      lead(candidacy);
+    NewPrimary newPrimary = newPrimary();
+    if (newPrimary != null && newPrimary.isWon()) {
+      lead(newPrimary);
     } else if (role instanceof Recovery recovery && recovery.isDone()) {
-      seat.onRecovered();
+      state.onRecovered();
       bootView = recovery.highestView();
-      if (bootView > seat.view()) {
-        seat.enter(bootView);
+      if (bootView > state.view()) {
+        state.enter(bootView);
       }
-      become(new ViewChange(seat, /* mayLead= */ false, bootView, failedViews));
+      become(new ViewChange(state, /* mayLead= */ false, bootView, failedViews));
     }
     Member successor = role.successor();
     if (successor != null) {
-      String reason =
-          role instanceof Leadership ? "the primary handed over" : "it has the best log";
-      enterView(seat.members().nextViewLedBy(successor, seat.view()), reason);
+      String reason = role instanceof Primary ? "the primary handed over" : "it has the best log";
+      enterView(state.members().nextViewLedBy(successor, state.view()), reason);
       // Sent before the view is durable here, since a slow disk is one reason to hand over.
-      seat.broadcast(new ViewRose(seat.view()));
+      state.broadcast(new HigherView(state.view()));
     }
-    long wanted = wishes.outcome();
-    if (wanted > seat.view()) {
-      String complaint = complaint();
+    long wanted = preVotes.outcome();
+    if (wanted > state.view()) {
+      String viewChangeReason = viewChangeReason();
       // The highest wish may always come from one replica that sees the group wrongly.
-      long next = failedViews >= FAILURES_BEFORE_TAKING_TURNS ? seat.view() + 1 : wanted;
-      enterView(next, complaint == null ? "a majority wished for it" : complaint);
+      long next =
+          failedViews >= ViewChange.FAILURES_BEFORE_TAKING_TURNS ? state.view() + 1 : wanted;
+      enterView(next, viewChangeReason == null ? "a majority wished for it" : viewChangeReason);
     }
   }
 
-  private void lead(Candidacy won) {
+  private void lead(NewPrimary won) {
     long firstUnusedView = bootView + FORGOTTEN_VIEWS;
-    if (won.mayHaveForgottenViews() && seat.view() < firstUnusedView) {
-      long view = seat.members().nextViewLedBy(seat.self, firstUnusedView);
+    if (won.mayHaveForgottenViews() && state.view() < firstUnusedView) {
+      long view = state.members().nextViewLedBy(state.self, firstUnusedView);
       enterView(view, "it skips the views that an old disk may have forgotten");
     } else {
-      role = new Leadership(seat, won.restoreView(), won.restsOnRestartedDisks());
+      role = new Primary(state, won.restoreView(), won.restsOnRestartedDisks());
     }
   }
 
   /** Enters the epoch or view that the log shows the group to have reached. */
   private void followLog() {
-    long view = seat.viewImpliedByLog();
-    if (view <= seat.view()) {
+    long view = state.viewImpliedByLog();
+    if (view <= state.view()) {
       return;
     }
     // A replica without a seat has skipped recovery, and owes it before its first vote.
-    if (role instanceof Recovery || !seat.votes()) {
-      seat.enter(view);
-      become(new Recovery(seat, bootNonce));
+    if (role instanceof Recovery || !state.votes()) {
+      state.enter(view);
+      become(new Recovery(state, bootNonce));
     } else {
-      boolean newEpoch = log.members().epoch() > seat.members().epoch();
+      boolean newEpoch = log.members().epoch() > state.members().epoch();
       enterView(view, newEpoch ? "the members changed" : "the log holds its entries");
     }
   }
 
   private void enterView(long view, String reason) {
-    seat.enter(view);
-    seat.host.onViewChange(view, reason);
+    state.enter(view);
+    state.host.onViewChange(view, reason);
     // An entry with this stamp means that the view has had its primary already.
-    become(new ViewChange(seat, log.lastStamp() < view, bootView, failedViews++));
+    become(new ViewChange(state, log.lastView() < view, bootView, failedViews++));
   }
 
   /** Gives up what was learnt in this view, before the log changes from outside it. */
   private void standDown() {
     if (!(role instanceof Recovery || role instanceof Stopped)) {
-      become(new ViewChange(seat, /* mayLead= */ false, bootView, failedViews));
+      become(new ViewChange(state, /* mayLead= */ false, bootView, failedViews));
     }
+  }
+
+  private @Nullable NewPrimary newPrimary() {
+    return role instanceof ViewChange change ? change.newPrimary() : null;
   }
 
   private void become(Role next) {
-    if (role instanceof Leadership leadership) {
-      leadership.end();
+    if (role instanceof Primary primaryRole) {
+      primaryRole.end();
     }
     role = next;
-    wishes = new Wishes(seat);
-    viewEnteredNanos = seat.now();
+    preVotes = new PreVotes(state);
+    viewEnteredNanos = state.now();
   }
 
-  private @Nullable String complaint() {
-    String complaint = role.complaint();
-    boolean resigned = !seat.primary().equals(seat.self) && wishes.includes(seat.primary());
-    return complaint == null && resigned ? "the primary resigned" : complaint;
+  private @Nullable String viewChangeReason() {
+    String viewChangeReason = role.viewChangeReason();
+    boolean resigned = !state.primary().equals(state.self) && preVotes.includes(state.primary());
+    return viewChangeReason == null && resigned ? "the primary resigned" : viewChangeReason;
   }
 }

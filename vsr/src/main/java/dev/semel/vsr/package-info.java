@@ -1,7 +1,7 @@
 /**
- * Viewstamped Replication for one group: normal operation, view change, catch-up and epochs.
- *
- * <p>Depends on nothing else in Semel, and owns no thread, socket, file, clock or randomness.
+ * Viewstamped Replication for one group. {@link dev.semel.vsr.Replica} takes each event, and gives
+ * it to the role that the replica has at that time. Nothing in this module owns a thread, socket,
+ * file, clock or randomness.
  */
 @NullMarked
 package dev.semel.vsr;

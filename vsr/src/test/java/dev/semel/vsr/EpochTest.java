@@ -3,52 +3,54 @@ package dev.semel.vsr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.base.Invariant;
+import dev.semel.vsr.message.Message;
 import org.junit.jupiter.api.Test;
 
 class EpochTest extends Script {
-  private final ScriptedNode newcomer = addNode();
+  private final ScriptedNode learner = addNode();
 
   @Test
-  void aNewcomerCatchesUpButDoesNotVote() {
-    feedNewcomer();
+  void aLearnerCatchesUpButDoesNotVote() {
+    feedLearner();
     c.diskStalled = d.diskStalled = e.diskStalled = true;
     a.append("x");
 
-    assertThat(newcomer.log()).containsExactly("x");
+    assertThat(learner.log()).containsExactly("x");
     assertThat(a.committed()).isEmpty();
   }
 
   @Test
   void aSwapStartsAnEpochWithAHigherViewAndRetiresTheLeaver() {
-    long view = a.term.view();
+    long view = a.primaryLog.view();
     a.append("x");
-    feedNewcomer();
-    a.replica.leadership().swap(e.self, newcomer.self);
+    feedLearner();
+    a.replica.primaryRole().swap(e.self, learner.self);
     runMillis(5_000);
 
-    assertThat(primary().term.view()).isGreaterThan(view);
+    assertThat(primary().primaryLog.view()).isGreaterThan(view);
     assertThat(primary().replica.members().slots())
-        .containsExactly(a.self, b.self, c.self, d.self, newcomer.self);
-    assertThat(newcomer.committed()).containsExactly("x");
+        .containsExactly(a.self, b.self, c.self, d.self, learner.self);
+    assertThat(learner.committed()).containsExactly("x");
     assertThat(e.retired).isTrue();
   }
 
   @Test
   void noDecisionFollowsAReconfiguration() {
-    feedNewcomer();
-    a.replica.leadership().swap(e.self, newcomer.self);
+    feedLearner();
+    a.replica.primaryRole().swap(e.self, learner.self);
 
     assertThatThrownBy(() -> a.append("x")).isInstanceOf(Invariant.Broken.class);
   }
 
   @Test
   void holdingAReconfigurationIsNotEnoughToEnterItsEpoch() {
-    feedNewcomer();
-    cutOff(a, b, newcomer);
-    a.replica.leadership().swap(e.self, newcomer.self);
+    feedLearner();
+    cutOff(a, b, learner);
+    a.replica.primaryRole().swap(e.self, learner.self);
     runMillis(5_000);
     primary().append("x");
-    assertThat(newcomer.replica.members().epoch()).isZero();
+    assertThat(learner.replica.members().epoch()).isZero();
 
     heal();
     runMillis(500);
@@ -58,23 +60,23 @@ class EpochTest extends Script {
 
   @Test
   void theNextPrimaryFinishesASwapThatItsProposerCouldNotAnnounce() {
-    feedNewcomer();
+    feedLearner();
     lose(post -> post.to() == a);
-    a.replica.leadership().swap(e.self, newcomer.self);
+    a.replica.primaryRole().swap(e.self, learner.self);
     settle();
     crash(a);
     runMillis(5_000);
 
-    assertThat(primary().replica.members().slots()).contains(newcomer.self);
+    assertThat(primary().replica.members().slots()).contains(learner.self);
     primary().append("x");
-    assertThat(newcomer.log()).containsExactly("x");
+    assertThat(learner.log()).containsExactly("x");
   }
 
   @Test
   void aMemberThatSleptThroughASwapJoinsTheNewEpoch() {
     crash(d);
-    feedNewcomer();
-    a.replica.leadership().swap(e.self, newcomer.self);
+    feedLearner();
+    a.replica.primaryRole().swap(e.self, learner.self);
     runMillis(2_000);
     primary().append("x");
 
@@ -88,27 +90,27 @@ class EpochTest extends Script {
   void aPrimaryThatMissedAnEpochStandsDownEvenIfItNeedsASnapshot() {
     cutOff(a);
     runMillis(200);
-    b.replica.leadership().setNewcomer(newcomer.self);
+    b.replica.primaryRole().setLearner(learner.self);
     runMillis(100);
-    b.replica.leadership().swap(e.self, newcomer.self);
+    b.replica.primaryRole().swap(e.self, learner.self);
     runMillis(200);
 
     heal();
     lose(post -> post.message() instanceof Message.Committed);
     runMillis(200);
-    assertThat(a.term).isNull();
+    assertThat(a.primaryLog).isNull();
   }
 
   @Test
-  void aNewcomerKeepsItsSnapshotWhileItWaitsToBeFed() {
+  void aLearnerKeepsItsSnapshotWhileItWaitsToBeFed() {
     runMillis(1_000);
 
-    assertThat(newcomer.retired).isFalse();
+    assertThat(learner.retired).isFalse();
   }
 
-  private void feedNewcomer() {
-    a.replica.leadership().setNewcomer(newcomer.self);
+  private void feedLearner() {
+    a.replica.primaryRole().setLearner(learner.self);
     runMillis(100);
-    assertThat(a.replica.leadership().isCaughtUp(newcomer.self)).isTrue();
+    assertThat(a.replica.primaryRole().isCaughtUp(learner.self)).isTrue();
   }
 }

@@ -2,6 +2,7 @@ package dev.semel.vsr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.vsr.log.Checkpoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,13 +42,13 @@ class NormalOperationTest extends Script {
   void aRoundNeedsAMajorityButNoDisk() {
     List.of(a, b, c, d, e).forEach(node -> node.diskStalled = true);
     lose(post -> post.to() != a && post.to() != b);
-    long round = a.term.requestRound();
+    long round = a.primaryLog.requestRound();
     settle();
-    assertThat(a.term.confirmedRound()).isLessThan(round);
+    assertThat(a.primaryLog.confirmedRound()).isLessThan(round);
 
     heal();
     runMillis(60);
-    assertThat(a.term.confirmedRound()).isGreaterThanOrEqualTo(round);
+    assertThat(a.primaryLog.confirmedRound()).isGreaterThanOrEqualTo(round);
   }
 
   @Test
@@ -76,7 +77,7 @@ class NormalOperationTest extends Script {
     long op = a.append("x");
     a.append("y");
 
-    e.replica.onSnapshotInstalled(new Checkpoint(op, a.term.view(), a.replica.members()));
+    e.replica.onSnapshotInstalled(new Checkpoint(op, a.primaryLog.view(), a.replica.members()));
 
     assertThat(e.log()).containsExactly("y");
   }

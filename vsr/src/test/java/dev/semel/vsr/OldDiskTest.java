@@ -2,10 +2,15 @@ package dev.semel.vsr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.vsr.Message.Announce;
-import dev.semel.vsr.Message.DoViewChange;
-import dev.semel.vsr.Message.Prepare;
-import dev.semel.vsr.Message.PrepareOk;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message.Announce;
+import dev.semel.vsr.message.Message.DoViewChange;
+import dev.semel.vsr.message.Message.Prepare;
+import dev.semel.vsr.message.Message.PrepareOk;
+import dev.semel.vsr.port.ReplicaSettings;
+import dev.semel.vsr.recovery.RestoreViews;
+import dev.semel.vsr.state.ReplicaLog;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +27,7 @@ class OldDiskTest extends Script {
     commitAtThreeAndRollOneBack();
     List.of(c, d, e).forEach(ScriptedNode::restart);
     runMillis(55_000);
-    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(all).allMatch(node -> node.primaryLog == null);
     assertThat(List.of(c, d, e)).allMatch(node -> node.replica.awaitsAbsentMember());
 
     b.restart();
@@ -37,7 +42,7 @@ class OldDiskTest extends Script {
     List.of(c, d, e).forEach(ScriptedNode::restart);
     runMillis(600_000);
 
-    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(all).allMatch(node -> node.primaryLog == null);
   }
 
   @Test
@@ -54,7 +59,7 @@ class OldDiskTest extends Script {
     b.restart();
     runMillis(5_000);
 
-    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(all).allMatch(node -> node.primaryLog == null);
     assertThat(all).allMatch(node -> node.replica.provenance().divergence() != null);
     assertThat(c.replica.provenance().divergence().olderNode()).isEqualTo(a.self.node());
     assertThat(a.committed()).containsExactly("x");
@@ -68,7 +73,7 @@ class OldDiskTest extends Script {
     List.of(c, d, e).forEach(ScriptedNode::restart);
     runMillis(3_000);
 
-    assertThat(primary().term.view()).isGreaterThan(a.replica.view() + 10_000);
+    assertThat(primary().primaryLog.view()).isGreaterThan(a.replica.view() + 10_000);
   }
 
   @Test
@@ -134,7 +139,7 @@ class OldDiskTest extends Script {
     c.restartAsCopy();
     List.of(d, e).forEach(ScriptedNode::restart);
     runMillis(300_000);
-    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(all).allMatch(node -> node.primaryLog == null);
     assertThat(sentBy(c, PrepareOk.class)).isEmpty();
 
     a.restart();
@@ -180,7 +185,7 @@ class OldDiskTest extends Script {
     rollBacks.forEach(Runnable::run);
     all.forEach(ScriptedNode::restartAsCopy);
     runMillis(300_000);
-    assertThat(all).allMatch(node -> node.term == null);
+    assertThat(all).allMatch(node -> node.primaryLog == null);
 
     for (ScriptedNode node : all) {
       node.replica.restore(RESTORE_VIEW);
@@ -220,7 +225,7 @@ class OldDiskTest extends Script {
   private void assertRestored() {
     ReplicaLog log = primary().replica.log();
     assertThat(log.between(0, log.commit())).anyMatch(Entry::followsRestore);
-    assertThat(primary().term.view()).isGreaterThanOrEqualTo(RESTORE_VIEW);
+    assertThat(primary().primaryLog.view()).isGreaterThanOrEqualTo(RESTORE_VIEW);
   }
 
   /** Commits "x" at a, b and c alone. Then all are down, and the disk of c has forgotten it. */
@@ -229,9 +234,9 @@ class OldDiskTest extends Script {
     Runnable rollBack = c.snapshotDisk();
     a.append("x");
     // A restarted replica knows of a commit only from an entry that was written after it.
-    a.replica.leadership().handOverTo(b.self);
+    a.replica.primaryRole().handOverTo(b.self);
     runMillis(200);
-    b.replica.leadership().handOverTo(a.self);
+    b.replica.primaryRole().handOverTo(a.self);
     runMillis(200);
     crash(a, b, c);
     rollBack.run();

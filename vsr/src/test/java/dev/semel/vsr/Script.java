@@ -2,6 +2,10 @@ package dev.semel.vsr;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,9 +18,9 @@ import java.util.stream.IntStream;
  * A group of five, a to e, whose clock, network and disks a test moves by hand. It starts with a as
  * the primary. Messages arrive at once and in order, unless the test loses them.
  */
-abstract class Script {
+public abstract class Script {
   /** A message on its way. */
-  record Post(ScriptedNode from, ScriptedNode to, Message message) {}
+  public record Post(ScriptedNode from, ScriptedNode to, Message message) {}
 
   private static final int TICK_MILLIS = 10;
   private static final Members FOUNDERS =
@@ -31,13 +35,13 @@ abstract class Script {
   /** Every message sent since the group had its first primary, lost ones too. */
   final List<Post> sent = new ArrayList<>();
 
-  final ScriptedNode a = addNode();
-  final ScriptedNode b = addNode();
-  final ScriptedNode c = addNode();
-  final ScriptedNode d = addNode();
-  final ScriptedNode e = addNode();
+  public final ScriptedNode a = addNode();
+  public final ScriptedNode b = addNode();
+  public final ScriptedNode c = addNode();
+  public final ScriptedNode d = addNode();
+  public final ScriptedNode e = addNode();
 
-  Script() {
+  public Script() {
     runMillis(200);
     sent.clear();
   }
@@ -49,29 +53,29 @@ abstract class Script {
   }
 
   /** Parts these nodes from the rest, in place of any earlier split. They see that they are. */
-  final void cutOff(ScriptedNode... side) {
+  public final void cutOff(ScriptedNode... side) {
     cutOff.clear();
     cutOff.addAll(List.of(side));
   }
 
   /** Loses the messages that match, in place of any earlier rule. Nodes still look healthy. */
-  final void lose(Predicate<Post> rule) {
+  public final void lose(Predicate<Post> rule) {
     lost = rule;
   }
 
-  final void heal() {
+  public final void heal() {
     cutOff();
     lose(_ -> false);
   }
 
-  final void crash(ScriptedNode... victims) {
+  public final void crash(ScriptedNode... victims) {
     for (ScriptedNode victim : victims) {
       victim.up = false;
-      victim.term = null;
+      victim.primaryLog = null;
     }
   }
 
-  final void runMillis(int millis) {
+  public final void runMillis(int millis) {
     for (int passed = 0; passed < millis; passed += TICK_MILLIS) {
       nowNanos += MILLISECONDS.toNanos(TICK_MILLIS);
       nodes.stream().filter(node -> node.up).forEach(node -> node.replica.tick());
@@ -96,15 +100,15 @@ abstract class Script {
   }
 
   /** The node that holds the term of the highest view. */
-  final ScriptedNode primary() {
+  public final ScriptedNode primary() {
     return nodes.stream()
-        .filter(node -> node.term != null)
-        .reduce((one, other) -> one.term.view() > other.term.view() ? one : other)
+        .filter(node -> node.primaryLog != null)
+        .reduce((one, other) -> one.primaryLog.view() > other.primaryLog.view() ? one : other)
         .orElseThrow(() -> new AssertionError("the group has no primary"));
   }
 
   /** What the node has sent of one kind. */
-  final <M extends Message> List<M> sentBy(ScriptedNode node, Class<M> kind) {
+  public final <M extends Message> List<M> sentBy(ScriptedNode node, Class<M> kind) {
     return sent.stream()
         .filter(post -> post.from() == node && kind.isInstance(post.message()))
         .map(post -> kind.cast(post.message()))

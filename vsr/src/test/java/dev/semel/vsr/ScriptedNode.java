@@ -2,15 +2,26 @@ package dev.semel.vsr;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.vsr.port.ReplicaHost;
+import dev.semel.vsr.port.ReplicaSettings;
+import dev.semel.vsr.port.StoredReplica;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One replica of a {@link Script}, with a disk that syncs only while the script lets it. */
-final class ScriptedNode implements ReplicaHost {
+public final class ScriptedNode implements ReplicaHost {
   /** An entry, or with none a view. */
   private record Write(Entry entry, long view, long commit) {}
 
-  final Member self;
+  public final Member self;
   private final Script script;
   private final Checkpoint origin;
   private final List<Write> writes = new ArrayList<>();
@@ -21,10 +32,10 @@ final class ScriptedNode implements ReplicaHost {
   private Provenance provenance = Provenance.ORIGINAL;
 
   ReplicaSettings settings = ReplicaSettings.DEFAULTS;
-  Replica replica;
-  Term term;
+  public Replica replica;
+  public PrimaryLog primaryLog;
   boolean up = true;
-  boolean diskStalled;
+  public boolean diskStalled;
   boolean retired;
   Member snapshotSource;
 
@@ -36,7 +47,7 @@ final class ScriptedNode implements ReplicaHost {
   }
 
   /** Loses what was not synced, and boots from the rest. */
-  void restart() {
+  public void restart() {
     writes.subList(synced, writes.size()).clear();
     StoredReplica blank = StoredReplica.of(origin);
     List<Entry> entries = new ArrayList<>();
@@ -52,7 +63,7 @@ final class ScriptedNode implements ReplicaHost {
     }
     up = true;
     diskStalled = false;
-    term = null;
+    primaryLog = null;
     StoredReplica stored = new StoredReplica(origin, entries, commit, view);
     replica = new Replica(self, stored, provenance, 4 * ++boots, settings, this);
   }
@@ -70,23 +81,23 @@ final class ScriptedNode implements ReplicaHost {
   }
 
   /** Appends a decision as primary, and lets the group do all that it can without time passing. */
-  long append(String decision) {
-    long op = term.append(decision.getBytes(UTF_8));
+  public long append(String decision) {
+    long op = primaryLog.append(decision.getBytes(UTF_8));
     script.settle();
     return op;
   }
 
   /** Checkpoints, and keeps none of the checkpointed entries in memory. */
-  void forgetThrough(long op) {
+  public void forgetThrough(long op) {
     replica.onCheckpoint(replica.log().checkpointAt(op));
     replica.log().forgetThrough(op);
   }
 
-  List<String> committed() {
+  public List<String> committed() {
     return decisionsThrough(replica.log().commit());
   }
 
-  List<String> log() {
+  public List<String> log() {
     return decisionsThrough(replica.log().lastOp());
   }
 
@@ -147,7 +158,7 @@ final class ScriptedNode implements ReplicaHost {
   }
 
   @Override
-  public long storeView(long view, long commit, long commitStamp) {
+  public long storeView(long view, long commit, long commitView) {
     writes.add(new Write(null, view, commit));
     return writes.size();
   }
@@ -169,16 +180,16 @@ final class ScriptedNode implements ReplicaHost {
   public void onViewChange(long view, String reason) {}
 
   @Override
-  public void onTermStart(Term started) {
-    term = started;
+  public void onLeadStart(PrimaryLog started) {
+    primaryLog = started;
   }
 
   @Override
-  public void onTermProgress() {}
+  public void onLeadProgress() {}
 
   @Override
-  public void onTermEnd() {
-    term = null;
+  public void onLeadEnd() {
+    primaryLog = null;
   }
 
   @Override

@@ -18,7 +18,7 @@ public abstract class Delivery {
   final long deadlineNanos;
 
   /** The node that has the latest attempt; null while the delivery is parked. */
-  @Nullable Link link;
+  @Nullable NodeLink link;
 
   int attempts;
   long notBeforeNanos;

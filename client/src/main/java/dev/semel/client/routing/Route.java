@@ -1,8 +1,8 @@
 package dev.semel.client.routing;
 
-import dev.semel.http.HttpFailure;
 import dev.semel.http.HttpResponse;
-import dev.semel.http.ResponseHandler;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.client.ResponseHandler;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,27 +20,27 @@ final class Route {
   private static final int MAX_BACK_OFF_STEPS = 12;
 
   private final int group;
-  private final Dispatcher dispatcher;
+  private final RequestRouter router;
   private final Set<Delivery> sent = new LinkedHashSet<>();
   private final ArrayDeque<Delivery> parked = new ArrayDeque<>();
 
-  private List<Link> members;
-  private @Nullable Link primary;
+  private List<NodeLink> members;
+  private @Nullable NodeLink primary;
   private int nextMember;
 
-  Route(int group, List<Link> members, Dispatcher dispatcher) {
+  Route(int group, List<NodeLink> members, RequestRouter router) {
     this.group = group;
     this.members = members;
-    this.dispatcher = dispatcher;
+    this.router = router;
     this.primary = members.get(0);
   }
 
-  void setMembers(List<Link> members) {
+  void setMembers(List<NodeLink> members) {
     this.members = members;
   }
 
   /** Takes somebody's word for who the primary is, unless that node seems to be down. */
-  boolean believe(@Nullable Link named) {
+  boolean believe(@Nullable NodeLink named) {
     if (named == null) {
       return false;
     }
@@ -90,7 +90,7 @@ final class Route {
   private boolean moveStranded(long nowNanos) {
     boolean waiting = false;
     for (Delivery delivery : List.copyOf(sent)) {
-      Link link = delivery.link;
+      NodeLink link = delivery.link;
       if (link == null || !link.isSuspect()) {
         continue;
       }
@@ -127,18 +127,18 @@ final class Route {
   private void askNextMember(long nowNanos) {
     for (int tried = 0; tried < members.size(); tried++) {
       nextMember = (nextMember + 1) % members.size();
-      Link member = members.get(nextMember);
+      NodeLink member = members.get(nextMember);
       if (!member.isSuspect()) {
         member.askForPrimary(group, response -> onPrimaryNamed(member, response));
         return;
       }
       member.probe(nowNanos);
     }
-    dispatcher.onNoMemberAlive();
+    router.onNoMemberAlive();
   }
 
-  private void onPrimaryNamed(Link member, HttpResponse response) {
-    Link named = dispatcher.primaryNamedIn(response, member);
+  private void onPrimaryNamed(NodeLink member, HttpResponse response) {
+    NodeLink named = router.primaryNamedIn(response, member);
     if (primary == null && believe(named)) {
       long nowNanos = System.nanoTime();
       moveStranded(nowNanos);
@@ -146,7 +146,7 @@ final class Route {
     }
   }
 
-  private void attempt(Delivery delivery, Link link) {
+  private void attempt(Delivery delivery, NodeLink link) {
     if (delivery.inDoubt && !delivery.isSafeToRepeat()) {
       giveUp(delivery, "the primary was lost while it had the request");
       return;
@@ -179,10 +179,10 @@ final class Route {
   /** One sending. A later one overtakes it, and then only a real answer to it still counts. */
   private final class Attempt implements ResponseHandler {
     private final Delivery delivery;
-    private final Link link;
+    private final NodeLink link;
     private final int number;
 
-    Attempt(Delivery delivery, Link link, int number) {
+    Attempt(Delivery delivery, NodeLink link, int number) {
       this.delivery = delivery;
       this.link = link;
       this.number = number;
@@ -191,15 +191,15 @@ final class Route {
     @Override
     public void onResponse(HttpResponse response) {
       int status = response.status();
-      if (status < 300 || (isLatest() && status != Wire.NOT_PRIMARY && status != 503)) {
+      if (status < 300 || (isLatest() && status != ApiNames.NOT_PRIMARY && status != 503)) {
         if (end(delivery)) {
           delivery.onResponse(response);
         }
       } else if (isLatest()) {
-        delivery.inDoubt |= !Wire.NO.equals(response.headers().get(Wire.APPLIED));
+        delivery.inDoubt |= !ApiNames.NO.equals(response.headers().get(ApiNames.APPLIED));
         delivery.refusal = status == 503 ? response : null;
         delivery.trouble = status == 503 ? "no majority was reached" : "no primary was found";
-        retry(dispatcher.primaryNamedIn(response, link));
+        retry(router.primaryNamedIn(response, link));
       }
     }
 
@@ -217,7 +217,7 @@ final class Route {
       return !delivery.ended && number == delivery.attempts;
     }
 
-    private void retry(@Nullable Link named) {
+    private void retry(@Nullable NodeLink named) {
       sent.remove(delivery);
       if (link.equals(primary)) {
         primary = null;

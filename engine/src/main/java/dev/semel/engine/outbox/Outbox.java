@@ -2,17 +2,22 @@ package dev.semel.engine.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.engine.log.DestinationFold;
-import dev.semel.engine.log.DestinationRecord;
-import dev.semel.engine.log.Tally;
-import dev.semel.engine.port.Answer;
+import dev.semel.engine.entry.AppliedDestination;
+import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.engine.expiry.ExpiryWatermark;
+import dev.semel.engine.outbox.effect.Multiset;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OutboxContext;
+import dev.semel.engine.outbox.limit.RateLimiter;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.DestinationReport;
-import dev.semel.engine.view.DecisionLog;
-import dev.semel.engine.view.GroupClock;
-import dev.semel.engine.view.Tip;
-import dev.semel.engine.view.ViewContext;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.GroupClock;
+import dev.semel.engine.state.PendingState;
+import dev.semel.engine.state.ViewContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -34,96 +39,99 @@ public final class Outbox {
   private final Multiset origins = new Multiset();
 
   /** In order of number. */
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<DestinationQueue> queues = new ArrayList<>();
 
-  private final Int2ObjectMap<Lane> lanesByNumber = new Int2ObjectOpenHashMap<>();
-  private final Map<String, Lane> lanesByName = new HashMap<>();
+  private final Int2ObjectMap<DestinationQueue> queuesByNumber = new Int2ObjectOpenHashMap<>();
+  private final Map<String, DestinationQueue> queuesByName = new HashMap<>();
 
-  private final Horizon horizon;
+  private final ExpiryWatermark watermark;
   private boolean opened;
   private boolean recoveredSinceTick;
-  private @Nullable OutcomeTaker outcomes;
+  private @Nullable OutcomeListener outcomes;
 
-  public Outbox(ViewContext view, DecisionLog log, GroupClock clock, Tip tip) {
+  public Outbox(ViewContext view, DecisionLog log, GroupClock clock, PendingState pending) {
     this.view = view;
     this.log = log;
     this.clock = clock;
 
-    this.horizon = new Horizon(view, log, clock, tip, this::horizonLimitSeconds);
+    this.watermark = new ExpiryWatermark(view, log, clock, pending, this::watermarkLimitSeconds);
   }
 
   /** Makes the lanes, and starts to fence. */
-  public void start(Collection<NodeShare> declared, Tally tally, OutcomeTaker taker) {
-    List<DestinationFold> logged = tally.destinations();
+  public void start(
+      Collection<RateLimiter> declared, GroupMetadata metadata, OutcomeListener taker) {
+    List<AppliedDestination> logged = metadata.destinations();
     outcomes = taker;
     OutboxContext context =
         new OutboxContext(
             view,
             log,
             clock,
-            tally.restoredOrigin(),
+            metadata.restoredOrigin(),
             origins,
-            () -> opened && view.term().inContact(),
+            () -> opened && view.primaryLog().inContact(),
             this::onOutcome);
     int lastNumber = logged.size();
-    for (NodeShare share : declared) {
+    for (RateLimiter share : declared) {
       Destination destination = share.destination();
-      int number = Reconciliation.numberOf(destination, logged);
-      DestinationFold inherited =
+      int number = DestinationMatching.numberOf(destination, logged);
+      AppliedDestination inherited =
           number == 0
-              ? new DestinationFold(DestinationRecord.of(destination))
+              ? new AppliedDestination(DestinationRecord.of(destination))
               : logged.get(number - 1);
-      Lane lane = new Lane(context, share, number == 0 ? ++lastNumber : number, inherited, false);
+      DestinationQueue queue =
+          new DestinationQueue(
+              context, share, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record =
           inherited
               .record()
-              .withKeyLifetime(Reconciliation.keyLifetimeMillis(destination, inherited));
+              .withKeyLifetime(DestinationMatching.keyLifetimeMillis(destination, inherited));
       if (number == 0 || !record.equals(inherited.record())) {
-        lane.standing().update(record);
+        queue.destinationState().update(record);
       }
-      lanesByNumber.put(lane.number(), lane);
-      lanesByName.put(lane.name(), lane);
+      queuesByNumber.put(queue.number(), queue);
+      queuesByName.put(queue.name(), queue);
     }
     for (int number = 1; number <= logged.size(); number++) {
-      DestinationFold inherited = logged.get(number - 1);
-      if (needsLane(inherited) && !lanesByNumber.containsKey(number)) {
-        NodeShare standIn = new NodeShare(Reconciliation.standIn(inherited.record()));
-        lanesByNumber.put(number, new Lane(context, standIn, number, inherited, true));
+      AppliedDestination inherited = logged.get(number - 1);
+      if (needsQueue(inherited) && !queuesByNumber.containsKey(number)) {
+        RateLimiter standIn = new RateLimiter(DestinationMatching.standIn(inherited.record()));
+        queuesByNumber.put(number, new DestinationQueue(context, standIn, number, inherited, true));
       }
     }
-    lanes.addAll(lanesByNumber.values());
-    lanes.sort(Comparator.comparingInt(Lane::number));
+    queues.addAll(queuesByNumber.values());
+    queues.sort(Comparator.comparingInt(DestinationQueue::number));
     tick();
   }
 
   /** A receiver can still take an effect that an operator gave up, until its lease has run out. */
-  private static boolean needsLane(DestinationFold undeclared) {
+  private static boolean needsQueue(AppliedDestination undeclared) {
     DestinationRecord record = undeclared.record();
     return undeclared.sequences().open() > 0
         || (record.forgivenThrough() > 0 && record.leaseMillis() > 0);
   }
 
   /** The lane for new effects to a destination, or null if this node does not declare it. */
-  public @Nullable Lane lane(String destination) {
-    return lanesByName.get(destination);
+  public @Nullable DestinationQueue queue(String destination) {
+    return queuesByName.get(destination);
   }
 
-  List<Lane> lanes() {
-    return lanes;
+  public List<DestinationQueue> queues() {
+    return queues;
   }
 
   /** A destination has a second lane if its kind was changed while effects were open. */
-  List<Lane> lanesNamed(String destination) {
-    return lanes.stream().filter(lane -> lane.name().equals(destination)).toList();
+  public List<DestinationQueue> queuesNamed(String destination) {
+    return queues.stream().filter(queue -> queue.name().equals(destination)).toList();
   }
 
-  Lane laneOf(OpenEffect effect) {
-    return requireNonNull(lanesByNumber.get(effect.destination()));
+  public DestinationQueue queueOf(OpenEffect effect) {
+    return requireNonNull(queuesByNumber.get(effect.destination()));
   }
 
-  @Nullable Lane laneOf(EffectId id) {
-    return lanes.stream()
-        .filter(lane -> lane.effectId(id.sequence()).equals(id))
+  public @Nullable DestinationQueue queueOf(EffectId id) {
+    return queues.stream()
+        .filter(queue -> queue.effectId(id.sequence()).equals(id))
         .findFirst()
         .orElse(null);
   }
@@ -135,7 +143,7 @@ public final class Outbox {
   public boolean isOpened() {
     if (!opened) {
       long nowNanos = view.ports().nanos();
-      opened = lanes.stream().allMatch(lane -> lane.letsViewOpen(nowNanos));
+      opened = queues.stream().allMatch(queue -> queue.letsViewOpen(nowNanos));
     }
     return opened;
   }
@@ -143,15 +151,15 @@ public final class Outbox {
   /** Whether, at the tip, nothing is left of what the command with this origin led to. */
   public boolean isSettled(long origin) {
     return !origins.contains(origin)
-        && lanes.stream().noneMatch(lane -> lane.backlog().mayHaveStoredOrigin(origin));
+        && queues.stream().noneMatch(queue -> queue.backlog().mayHaveStoredOrigin(origin));
   }
 
   /**
    * Decides an effect's acknowledgement, in the same entry as what its handler has just decided.
    */
   public void close(OpenEffect effect) {
-    horizon.onClosed(effect.row);
-    afterClosing(effect, laneOf(effect).close(effect));
+    watermark.onClosed(effect.row);
+    afterClosing(effect, queueOf(effect).close(effect));
   }
 
   private void afterClosing(OpenEffect effect, boolean lastOfOrigin) {
@@ -162,15 +170,15 @@ public final class Outbox {
   }
 
   /** Decides the acknowledgement alone, and keeps the outcome for another run of its handler. */
-  public void postpone(OpenEffect effect, Answer answer, String why) {
-    laneOf(effect).postpone(effect, answer, why);
+  public void postpone(OpenEffect effect, ServiceAnswer answer, String why) {
+    queueOf(effect).postpone(effect, answer, why);
     log.sealIfFull();
   }
 
   public void onProgress() {
     long nowNanos = view.ports().nanos();
-    for (Lane lane : lanes) {
-      lane.advance(nowNanos);
+    for (DestinationQueue queue : queues) {
+      queue.advance(nowNanos);
     }
   }
 
@@ -184,62 +192,65 @@ public final class Outbox {
 
   public void tick() {
     long nowNanos = view.ports().nanos();
-    for (Lane lane : lanes) {
-      lane.tick(nowNanos);
+    for (DestinationQueue queue : queues) {
+      queue.tick(nowNanos);
     }
     // Commands that keep the log half full must not stop a take-over altogether.
     if (!recoveredSinceTick && log.uncommittedBytes() < 2 * view.limits().uncommittedBytes()) {
       recover();
     }
     recoveredSinceTick = false;
-    horizon.tick(nowNanos);
+    watermark.tick(nowNanos);
   }
 
   public void onCheckpoint(long op) {
-    lanes.forEach(lane -> lane.onCheckpoint(op));
-    horizon.onCheckpoint(op);
+    queues.forEach(queue -> queue.onCheckpoint(op));
+    watermark.onCheckpoint(op);
   }
 
   /** The last decisions before a planned hand-over. */
   public void beforeHandOver() {
-    lanes.forEach(Lane::liftUnusedMarks);
+    queues.forEach(DestinationQueue::liftUnusedMarks);
   }
 
   public void stop() {
-    lanes.forEach(Lane::stop);
+    queues.forEach(DestinationQueue::stop);
   }
 
   public long pendingOutcomes() {
-    return lanes.stream().mapToLong(Lane::pendingOutcomes).sum();
+    return queues.stream().mapToLong(DestinationQueue::pendingOutcomes).sum();
   }
 
   public List<DestinationReport> report() {
-    return lanes.stream().map(Lane::report).toList();
+    return queues.stream().map(DestinationQueue::report).toList();
   }
 
-  private long horizonLimitSeconds() {
-    return lanes.stream().mapToLong(Lane::horizonLimitSeconds).min().orElse(Long.MAX_VALUE);
+  private long watermarkLimitSeconds() {
+    return queues.stream()
+        .mapToLong(DestinationQueue::watermarkLimitSeconds)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private void recover() {
     recoveredSinceTick = true;
     int budget = RECOVERED_PER_SLICE;
-    for (Lane lane : lanes) {
-      budget -= lane.recover(budget);
+    for (DestinationQueue queue : queues) {
+      budget -= queue.recover(budget);
     }
     if (budget == 0) {
-      lanes.forEach(Lane::onRecoveryBurst);
+      queues.forEach(DestinationQueue::onRecoveryBurst);
       log.requestFlush();
     }
   }
 
-  private void onOutcome(OpenEffect effect, Answer answer) {
+  private void onOutcome(OpenEffect effect, ServiceAnswer answer) {
     if (effect.row.intent().hasHandler()) {
       requireNonNull(outcomes).take(effect, answer);
     } else if (answer.succeeded()) {
       close(effect);
     } else {
-      afterClosing(effect, laneOf(effect).keepRefusal(effect, answer.status()));
+      afterClosing(effect, queueOf(effect).keepRefusal(effect, answer.status()));
     }
   }
 }

@@ -1,6 +1,7 @@
 /**
- * Decides which effect to send when, and what each result means. Depends on {@code view} and {@code
- * log}; knows no application.
+ * A primary's open effects, with one queue for each destination. An effect waits in {@code
+ * backlog}, is sent by {@code send} within the limits of {@code limit}, and is closed by {@code
+ * close}.
  */
 @NullMarked
 package dev.semel.engine.outbox;

@@ -16,10 +16,10 @@ public sealed interface Result {
   sealed interface OfTaken extends Result {}
 
   /** The ways in which any call can end without what it asked for. */
-  sealed interface Setback extends OfSend, OfFence, OfTaken {}
+  sealed interface Failure extends OfSend, OfFence, OfTaken {}
 
   /** A fenced receiver's final answer, in a reply that echoed the effect's ID. */
-  record Accepted(Answer answer, boolean duplicate) implements OfSend {}
+  record Accepted(ServiceAnswer answer, boolean duplicate) implements OfSend {}
 
   /** The service has taken the effect and has no answer yet. */
   record InProgress() implements OfSend {}
@@ -68,7 +68,7 @@ public sealed interface Result {
   record Page(List<Taken> effects, boolean more) implements OfTaken {}
 
   /** An effect that a receiver took. Its answer is null while it is in progress. */
-  record Taken(long sequence, @Nullable Answer answer) {}
+  record Taken(long sequence, @Nullable ServiceAnswer answer) {}
 
   /**
    * No outcome; the call may be tried again as far as its destination's kind allows.
@@ -76,11 +76,11 @@ public sealed interface Result {
    * @param maybeTaken false only if this attempt certainly did nothing, as when it was never sent
    * @param retryAfterMillis what the service asked for, or 0
    */
-  record Failed(String why, boolean maybeTaken, long retryAfterMillis) implements Setback {}
+  record Failed(String why, boolean maybeTaken, long retryAfterMillis) implements Failure {}
 
   /** The receiver knows a later view of this group. */
-  record StaleView(long knownView) implements Setback {}
+  record StaleView(long knownView) implements Failure {}
 
   /** The receiver's store does not belong with this log: it is another, or has been restored. */
-  record Alarm(String why) implements Setback {}
+  record Alarm(String why) implements Failure {}
 }

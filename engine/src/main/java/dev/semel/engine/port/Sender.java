@@ -10,23 +10,28 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Sender {
   /** Sends one effect, to a destination of any kind. */
-  void send(Channel channel, EffectCall call, Consumer<Result.OfSend> then);
+  void send(DestinationChannel channel, EffectCall call, Consumer<Result.OfSend> then);
 
   /**
    * Raises a fenced receiver's view for this group, and renews that view's lease if one is given.
    */
-  void fence(Channel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then);
+  void fence(
+      DestinationChannel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then);
 
   /**
    * Asks a fenced receiver for the effects with {@code after < sequence <= upTo} that it has taken
    * and not seen closed: the first {@code limit} of them, or fewer.
    */
-  void taken(Channel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then);
+  void taken(
+      DestinationChannel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then);
 
   /**
    * Tells a fenced receiver that these effects have committed acknowledgements. It has accepted
    * each of them that is above {@code acceptedAbove}, unless it has been restored since.
    */
   void closed(
-      Channel channel, List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then);
+      DestinationChannel channel,
+      List<Range> ranges,
+      long acceptedAbove,
+      Consumer<Result.OfFence> then);
 }

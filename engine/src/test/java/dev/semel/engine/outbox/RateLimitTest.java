@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.outbox.limit.Throttle;
 import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.RateNote;
+import dev.semel.engine.port.QuotaGrant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
@@ -26,14 +28,14 @@ class RateLimitTest {
   @ParameterizedTest(name = "{0} calls a second, {1} busy groups")
   @CsvSource({"4, 1", "4, 4", "100, 1", "100, 16", "8000, 1", "8000, 3", "8000, 16"})
   void aNodesBusyGroupsShareThePartsOfAllThatItLeads(int limit, int busy) {
-    NodeShare share = new NodeShare(Destination.fenced("sms").withCallsPerSecond(limit));
-    List<Throttle> lanes =
+    RateLimiter share = new RateLimiter(Destination.fenced("sms").withCallsPerSecond(limit));
+    List<Throttle> queues =
         Stream.generate(() -> new Throttle(share, GROUPS, 0)).limit(LED_HERE).toList();
     int[] calls = new int[busy];
     // Ticks come a little late, as on a real loop.
     for (long millis = 0; millis < 1000 * SECONDS; millis += 11) {
       for (int group = 0; group < busy; group++) {
-        while (lanes.get(group).tryAcquire(1000, MILLISECONDS.toNanos(millis))) {
+        while (queues.get(group).tryAcquire(1000, MILLISECONDS.toNanos(millis))) {
           calls[group]++;
         }
       }
@@ -64,17 +66,17 @@ class RateLimitTest {
   private static final class Cluster {
     static final int LIMIT = 2000;
 
-    private final SortedMap<Integer, NodeShare> shares = new TreeMap<>();
-    private final SortedMap<Integer, Throttle> lanes = new TreeMap<>();
-    private final SortedMap<Integer, RateNote> notes = new TreeMap<>();
+    private final SortedMap<Integer, RateLimiter> shares = new TreeMap<>();
+    private final SortedMap<Integer, Throttle> queues = new TreeMap<>();
+    private final SortedMap<Integer, QuotaGrant> notes = new TreeMap<>();
     private final ArrayDeque<Long> lastSecond = new ArrayDeque<>();
     private long millis;
     int mostInASecond;
 
     Cluster() {
       for (int node = 1; node <= 4; node++) {
-        shares.put(node, new NodeShare(Destination.fenced("sms").withCallsPerSecond(LIMIT)));
-        lanes.put(node, new Throttle(shares.get(node), 4, 0));
+        shares.put(node, new RateLimiter(Destination.fenced("sms").withCallsPerSecond(LIMIT)));
+        queues.put(node, new Throttle(shares.get(node), 4, 0));
       }
     }
 
@@ -85,9 +87,9 @@ class RateLimitTest {
         if (millis % 100 == 0) {
           exchange();
         }
-        lanes.forEach(
-            (node, lane) -> {
-              while (isBusy.test(node) && lane.tryAcquire(1000, MILLISECONDS.toNanos(millis))) {
+        queues.forEach(
+            (node, queue) -> {
+              while (isBusy.test(node) && queue.tryAcquire(1000, MILLISECONDS.toNanos(millis))) {
                 calls[node]++;
                 lastSecond.add(millis);
               }
@@ -99,10 +101,10 @@ class RateLimitTest {
     }
 
     private void exchange() {
-      SortedMap<Integer, RateNote> sent = new TreeMap<>(notes);
+      SortedMap<Integer, QuotaGrant> sent = new TreeMap<>(notes);
       shares.forEach(
           (node, share) -> {
-            SortedMap<Integer, RateNote> heard = new TreeMap<>(sent);
+            SortedMap<Integer, QuotaGrant> heard = new TreeMap<>(sent);
             heard.remove(node);
             notes.put(node, share.exchange(node, heard, MILLISECONDS.toNanos(millis)));
           });

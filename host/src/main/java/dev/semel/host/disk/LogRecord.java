@@ -1,10 +1,10 @@
 package dev.semel.host.disk;
 
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.ByteWriter;
-import dev.semel.vsr.Entry;
-import dev.semel.vsr.Members;
-import dev.semel.vsr.Provenance;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,10 +16,10 @@ public sealed interface LogRecord {
   /**
    * The view that a group's replica has entered.
    *
-   * @param commitStamp that of the entry at {@code commit}, which may have come in a snapshot and
-   *     so be in no record
+   * @param commitView that of the entry at {@code commit}, which may have come in a snapshot and so
+   *     be in no record
    */
-  record Entered(int group, long view, long commit, long commitStamp) implements LogRecord {}
+  record Entered(int group, long view, long commit, long commitView) implements LogRecord {}
 
   /**
    * The replica has given up its copy. This is kept for good: having forgotten its votes, the disk
@@ -43,32 +43,33 @@ public sealed interface LogRecord {
   record Restored(long wallMillis) implements LogRecord {}
 
   /** The latest marks of other disks. */
-  record Marks(List<Mark> marks) implements LogRecord {}
+  record Marks(List<DurablePosition> marks) implements LogRecord {}
 
   /**
    * Who this disk is.
    *
    * @param endedBoots where each earlier boot ended, oldest first
    */
-  record Identity(int node, long disk, long boot, List<Mark> endedBoots) implements LogRecord {
+  record Identity(int node, long disk, long boot, List<DurablePosition> endedBoots)
+      implements LogRecord {
     /** A peer that has slept through more boots than these costs the disk its identity. */
     private static final int REMEMBERED_BOOTS = 1000;
 
     /** The identity for the next boot, given where the log ends. */
     public Identity reboot(long nextBoot, long end) {
-      List<Mark> ended = new ArrayList<>(endedBoots);
-      ended.add(new Mark(disk, boot, end));
+      List<DurablePosition> ended = new ArrayList<>(endedBoots);
+      ended.add(new DurablePosition(disk, boot, end));
       if (ended.size() > REMEMBERED_BOOTS) {
         ended.removeFirst();
       }
       return new Identity(node, disk, nextBoot, List.copyOf(ended));
     }
 
-    /** Whether this disk holds all that it had written when it sent {@code mark}. */
-    public boolean covers(Mark mark) {
-      return mark.boot() == boot
+    /** Whether this disk holds all that it had written when it sent {@code position}. */
+    public boolean covers(DurablePosition position) {
+      return position.boot() == boot
           || endedBoots.stream()
-              .anyMatch(end -> end.boot() == mark.boot() && end.position() >= mark.position());
+              .anyMatch(end -> end.boot() == position.boot() && end.offset() >= position.offset());
     }
   }
 
@@ -76,9 +77,9 @@ public sealed interface LogRecord {
     switch (this) {
       case Appended r -> r.entry().writeTo(out.int8(0).varint(r.group()).varint(r.commit()));
       case Entered r ->
-          out.int8(1).varint(r.group()).varint(r.view()).varint(r.commit()).varint(r.commitStamp());
+          out.int8(1).varint(r.group()).varint(r.view()).varint(r.commit()).varint(r.commitView());
       case Left r -> r.members().writeTo(out.int8(2).varint(r.group()));
-      case Marks r -> out.int8(3).list(r.marks(), Mark::writeTo);
+      case Marks r -> out.int8(3).list(r.marks(), DurablePosition::writeTo);
       case Trust r -> r.provenance().writeTo(out.int8(5).varint(r.group()));
       case Copied _ -> out.int8(6);
       case Restored r -> out.int8(7).varint(r.wallMillis());
@@ -87,7 +88,7 @@ public sealed interface LogRecord {
               .varint(r.node())
               .int64(r.disk())
               .int64(r.boot())
-              .list(r.endedBoots(), Mark::writeTo);
+              .list(r.endedBoots(), DurablePosition::writeTo);
     }
   }
 
@@ -101,8 +102,9 @@ public sealed interface LogRecord {
       }
       case 1 -> new Entered(in.varint32(), in.varint(), in.varint(), in.varint());
       case 2 -> new Left(in.varint32(), Members.readFrom(in));
-      case 3 -> new Marks(in.list(Mark::readFrom));
-      case 4 -> new Identity(in.varint32(), in.int64(), in.int64(), in.list(Mark::readFrom));
+      case 3 -> new Marks(in.list(DurablePosition::readFrom));
+      case 4 ->
+          new Identity(in.varint32(), in.int64(), in.int64(), in.list(DurablePosition::readFrom));
       case 5 -> new Trust(in.varint32(), Provenance.readFrom(in));
       case 6 -> new Copied();
       case 7 -> new Restored(in.varint());

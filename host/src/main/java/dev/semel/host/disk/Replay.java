@@ -1,5 +1,6 @@
 package dev.semel.host.disk;
 
+import dev.semel.base.ByteReader;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Copied;
 import dev.semel.host.disk.LogRecord.Entered;
@@ -9,12 +10,11 @@ import dev.semel.host.disk.LogRecord.Marks;
 import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.storage.DamagedDisk;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.Checkpoint;
-import dev.semel.vsr.Entry;
-import dev.semel.vsr.Members;
-import dev.semel.vsr.Provenance;
-import dev.semel.vsr.StoredReplica;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.port.StoredReplica;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ public final class Replay {
   private final Map<Integer, Checkpoint> checkpoints;
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final Map<Integer, Members> left = new TreeMap<>();
-  private final Map<Long, Mark> marks = new LinkedHashMap<>();
+  private final Map<Long, DurablePosition> marks = new LinkedHashMap<>();
   private final Map<Integer, Provenance> provenances = new TreeMap<>();
   private long restoredMillis;
   private @Nullable Identity identity;
@@ -62,7 +62,7 @@ public final class Replay {
         groups.remove(record.group());
         left.put(record.group(), record.members());
       }
-      case Marks record -> record.marks().forEach(mark -> marks.put(mark.disk(), mark));
+      case Marks record -> record.marks().forEach(position -> marks.put(position.disk(), position));
       case Identity record -> identity = record;
     }
   }
@@ -72,7 +72,7 @@ public final class Replay {
     return identity;
   }
 
-  public Collection<Mark> marks() {
+  public Collection<DurablePosition> marks() {
     return marks.values();
   }
 
@@ -124,13 +124,13 @@ public final class Replay {
     /** The furthest commit that an {@link Entered} names. */
     private long namedOp;
 
-    private long namedStamp;
+    private long namedView;
 
     void add(Entered record) {
       view = Math.max(view, record.view());
       if (record.commit() > namedOp) {
         namedOp = record.commit();
-        namedStamp = record.commitStamp();
+        namedView = record.commitView();
       }
       commit = Math.max(commit, record.commit());
     }
@@ -139,10 +139,10 @@ public final class Replay {
       commit = Math.max(commit, record.commit());
       Entry entry = record.entry();
       // Entries are written again before their segment is freed. A copy must not cut the log.
-      if (holds(entry.op(), entry.stamp())) {
+      if (holds(entry.op(), entry.view())) {
         return;
       }
-      int kept = holds(entry.op() - 1, entry.previousStamp()) ? (int) indexOf(entry.op()) : 0;
+      int kept = holds(entry.op() - 1, entry.previousView()) ? (int) indexOf(entry.op()) : 0;
       entries.subList(kept, entries.size()).clear();
       entries.add(entry);
     }
@@ -153,10 +153,10 @@ public final class Replay {
       boolean follows =
           next >= 0
               && next < entries.size()
-              && entries.get((int) next).previousStamp() == checkpoint.stamp();
+              && entries.get((int) next).previousView() == checkpoint.view();
       List<Entry> above = follows ? entries.subList((int) next, entries.size()) : List.of();
       // A store from before a snapshot may fit the uncommitted entries that the snapshot replaced.
-      boolean superseded = namedOp > checkpoint.op() && !holds(namedOp, namedStamp);
+      boolean superseded = namedOp > checkpoint.op() && !holds(namedOp, namedView);
       if (view < 0 || superseded || commit > checkpoint.op() + above.size()) {
         throw new DamagedDisk("the log and the store of group " + group + " do not meet");
       }
@@ -164,9 +164,9 @@ public final class Replay {
           checkpoint, List.copyOf(above), Math.max(commit, checkpoint.op()), view);
     }
 
-    private boolean holds(long op, long stamp) {
+    private boolean holds(long op, long entryView) {
       long index = indexOf(op);
-      return index >= 0 && index < entries.size() && entries.get((int) index).stamp() == stamp;
+      return index >= 0 && index < entries.size() && entries.get((int) index).view() == entryView;
     }
 
     private long indexOf(long op) {

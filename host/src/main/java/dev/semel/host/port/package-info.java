@@ -1,4 +1,4 @@
-/** What a host needs from the world. A node supplies real ones, and the simulator fakes. */
+/** What a host needs from the process that runs it, and the settings that it is given. */
 @NullMarked
 package dev.semel.host.port;
 

@@ -1,9 +1,9 @@
 package dev.semel.host.wire;
 
-import dev.semel.host.disk.Mark;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.ByteWriter;
-import dev.semel.vsr.Member;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.host.disk.DurablePosition;
+import dev.semel.vsr.log.Member;
 import java.util.Arrays;
 
 /**
@@ -12,7 +12,7 @@ import java.util.Arrays;
  *
  * @param toDisk unused in a heartbeat, which is how disks are learnt
  */
-public record Envelope(Kind kind, int fromNode, Mark mark, long toDisk) {
+public record Envelope(Kind kind, int fromNode, DurablePosition position, long toDisk) {
   /** What follows the envelope. The order is part of the wire format. */
   public enum Kind {
     /** One {@link Heartbeat}. */
@@ -26,13 +26,13 @@ public record Envelope(Kind kind, int fromNode, Mark mark, long toDisk) {
   private static final Kind[] KINDS = Kind.values();
 
   public Member sender() {
-    return new Member(fromNode, mark.disk());
+    return new Member(fromNode, position.disk());
   }
 
   /** The whole frame. */
   public byte[] around(ByteWriter body) {
     ByteWriter head = new ByteWriter().int8(kind.ordinal()).varint(fromNode);
-    mark.writeTo(head);
+    position.writeTo(head);
     head.int64(toDisk);
     byte[] frame = Arrays.copyOf(head.array(), head.size() + body.size());
     System.arraycopy(body.array(), 0, frame, head.size(), body.size());
@@ -40,6 +40,6 @@ public record Envelope(Kind kind, int fromNode, Mark mark, long toDisk) {
   }
 
   public static Envelope readFrom(ByteReader in) {
-    return new Envelope(in.oneOf(KINDS), in.varint32(), Mark.readFrom(in), in.int64());
+    return new Envelope(in.oneOf(KINDS), in.varint32(), DurablePosition.readFrom(in), in.int64());
   }
 }

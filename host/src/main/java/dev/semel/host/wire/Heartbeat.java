@@ -1,8 +1,8 @@
 package dev.semel.host.wire;
 
-import dev.semel.host.disk.Mark;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.ByteWriter;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.host.disk.DurablePosition;
 
 /**
  * What a node tells each neighbour, many times a second, whatever the number of their groups.
@@ -15,28 +15,28 @@ import dev.semel.vsr.ByteWriter;
  * @param assignmentVersion the version of the assignment that the sender follows
  */
 public record Heartbeat(
-    Mark remembered,
-    Mark vouched,
+    DurablePosition remembered,
+    DurablePosition vouched,
     long restoredMillis,
     long heardBoot,
     boolean wantsReplies,
     long assignmentVersion,
-    Condition condition) {
+    NodeHealth nodeHealth) {
   public void writeTo(ByteWriter out) {
     remembered.writeTo(out);
     vouched.writeTo(out);
-    condition.writeTo(
+    nodeHealth.writeTo(
         out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
   }
 
   public static Heartbeat readFrom(ByteReader in) {
     return new Heartbeat(
-        Mark.readFrom(in),
-        Mark.readFrom(in),
+        DurablePosition.readFrom(in),
+        DurablePosition.readFrom(in),
         in.varint(),
         in.int64(),
         in.bool(),
         in.varint(),
-        Condition.readFrom(in));
+        NodeHealth.readFrom(in));
   }
 }

@@ -2,11 +2,11 @@ package dev.semel.host.wire;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
-import dev.semel.engine.store.Row;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import dev.semel.host.port.Network;
-import dev.semel.vsr.ByteReader;
-import dev.semel.vsr.ByteWriter;
-import dev.semel.vsr.Checkpoint;
+import dev.semel.rows.Row;
+import dev.semel.vsr.log.Checkpoint;
 import java.util.List;
 
 /** A snapshot is pulled a chunk at a time, so the taker sets the pace and repeats what is lost. */

@@ -2,7 +2,7 @@ package dev.semel.storage.rocks;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.semel.engine.store.Row;
+import dev.semel.rows.Row;
 import dev.semel.storage.CorruptStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,16 +25,16 @@ import org.rocksdb.Status;
 /** RocksDB with a column family for each bucket. One thread at a time makes and drops them. */
 final class Database implements AutoCloseable {
   private final RocksDB db;
-  private final Tuning tuning;
-  private final Map<Long, Family> families = new ConcurrentHashMap<>();
+  private final RocksTuning tuning;
+  private final Map<Long, ColumnFamily> families = new ConcurrentHashMap<>();
 
-  private Database(RocksDB db, Tuning tuning) {
+  private Database(RocksDB db, RocksTuning tuning) {
     this.db = db;
     this.tuning = tuning;
   }
 
   static Database open(Path folder, boolean isNew) throws RocksDBException {
-    Tuning tuning = new Tuning();
+    RocksTuning tuning = new RocksTuning();
     try (Options listing = new Options()) {
       List<Long> buckets = new ArrayList<>(List.of(Row.PERMANENT));
       for (byte[] name : RocksDB.listColumnFamilies(listing, folder.toString())) {
@@ -51,7 +51,7 @@ final class Database implements AutoCloseable {
               handles);
       Database database = new Database(db, tuning);
       for (int i = 0; i < buckets.size(); i++) {
-        database.families.put(buckets.get(i), new Family(db, handles.get(i), buckets.get(i)));
+        database.families.put(buckets.get(i), new ColumnFamily(db, handles.get(i), buckets.get(i)));
       }
       return database;
     } catch (RocksDBException failure) {
@@ -81,25 +81,25 @@ final class Database implements AutoCloseable {
                 && status.getSubCode() == Status.SubCode.Undefined));
   }
 
-  Tuning tuning() {
+  RocksTuning tuning() {
     return tuning;
   }
 
   /** Null if nothing has been flushed to this bucket, or it has been dropped. */
-  @Nullable Family find(long bucket) {
+  @Nullable ColumnFamily find(long bucket) {
     return families.get(bucket);
   }
 
-  Family findOrCreate(long bucket) throws RocksDBException {
-    Family family = families.get(bucket);
+  ColumnFamily findOrCreate(long bucket) throws RocksDBException {
+    ColumnFamily family = families.get(bucket);
     if (family == null) {
-      family = new Family(db, db.createColumnFamily(describe(bucket, tuning)), bucket);
+      family = new ColumnFamily(db, db.createColumnFamily(describe(bucket, tuning)), bucket);
       families.put(bucket, family);
     }
     return family;
   }
 
-  Collection<Family> families() {
+  Collection<ColumnFamily> families() {
     return List.copyOf(families.values());
   }
 
@@ -108,7 +108,7 @@ final class Database implements AutoCloseable {
   }
 
   /** Drops a family with its files, unless something is reading it just now. */
-  boolean tryToDrop(Family family) throws RocksDBException {
+  boolean tryToDrop(ColumnFamily family) throws RocksDBException {
     return family.tryToDrop() && families.remove(family.bucket(), family);
   }
 
@@ -120,12 +120,12 @@ final class Database implements AutoCloseable {
   /** Waits for every reader. */
   @Override
   public void close() {
-    families.values().forEach(Family::close);
+    families.values().forEach(ColumnFamily::close);
     db.close();
     tuning.close();
   }
 
-  private static ColumnFamilyDescriptor describe(long bucket, Tuning tuning) {
+  private static ColumnFamilyDescriptor describe(long bucket, RocksTuning tuning) {
     byte[] name =
         bucket == Row.PERMANENT
             ? RocksDB.DEFAULT_COLUMN_FAMILY

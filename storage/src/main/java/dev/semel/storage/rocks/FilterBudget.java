@@ -11,20 +11,20 @@ import java.util.List;
  * @param toBuild the tables that may have a new filter, most wanted first
  * @param spareBytes what is left for filters that turn out larger than expected
  */
-record FilterBudget(List<Table> toBuild, long spareBytes) {
+record FilterBudget(List<BucketTable> toBuild, long spareBytes) {
   /** Sizes and use change while they are sorted, so each is read once. */
-  private record Claim(Table table, boolean idle, long bytes) {}
+  private record Claim(BucketTable table, boolean idle, long bytes) {}
 
   /** Call it after each flush. It gives up the filters that do not fit. */
-  static FilterBudget share(long budgetBytes, List<Table> tables) {
+  static FilterBudget share(long budgetBytes, List<BucketTable> tables) {
     List<Claim> claims = new ArrayList<>();
     tables.forEach(
         table -> claims.add(new Claim(table, table.countIdleFlush(), table.filterBytes())));
     claims.sort(Comparator.comparing(Claim::idle).thenComparingLong(Claim::bytes));
-    List<Table> toBuild = new ArrayList<>();
+    List<BucketTable> toBuild = new ArrayList<>();
     long spareBytes = budgetBytes;
     for (Claim claim : claims) {
-      Table table = claim.table();
+      BucketTable table = claim.table();
       if (claim.bytes() > spareBytes || (claim.idle() && table.hasGivenUpFilter())) {
         table.giveUpFilter();
       } else {

@@ -1,8 +1,8 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
-import dev.semel.engine.store.Rows;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupRows implements Rows {
   private interface Read {
-    @Nullable Row from(Family family, byte[] storedKey, byte[] key);
+    @Nullable Row from(ColumnFamily family, byte[] storedKey, byte[] key);
   }
 
   private final Database database;
@@ -46,14 +46,14 @@ final class GroupRows implements Rows {
     GroupState seen = state;
     if (seen != null) {
       // Only a primary peeks. Every replica gets a row at each checkpoint.
-      seen.tables().forEach(Table::noteUse);
+      seen.tables().forEach(BucketTable::noteUse);
     }
-    return find(key, Family::peek);
+    return find(key, ColumnFamily::peek);
   }
 
   @Override
   public @Nullable Row get(byte[] key) {
-    return find(key, Family::get);
+    return find(key, ColumnFamily::get);
   }
 
   @Override
@@ -74,7 +74,7 @@ final class GroupRows implements Rows {
       TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
       if (seen != null) {
         seen.runs().stream()
-            .flatMap(run -> run.between(from, until).stream())
+            .flatMap(memtable -> memtable.between(from, until).stream())
             .filter(change -> Row.expiresBy(change.bucket(), throughSeconds))
             .forEach(change -> keys.add(change.key()));
         seen.tables().stream()
@@ -87,9 +87,9 @@ final class GroupRows implements Rows {
     }
   }
 
-  private List<byte[]> flushedKeys(Table table, byte[] from, byte[] until, int limit) {
-    Family family = database.find(table.bucket());
-    try (Family.Cursor stored =
+  private List<byte[]> flushedKeys(BucketTable table, byte[] from, byte[] until, int limit) {
+    ColumnFamily family = database.find(table.bucket());
+    try (ColumnFamily.Cursor stored =
         family == null ? null : family.openCursor(table.storedKey(from), table.storedKey(until))) {
       return stored == null
           ? List.of()
@@ -117,17 +117,17 @@ final class GroupRows implements Rows {
   }
 
   private @Nullable Row find(GroupState seen, byte[] key, long hash, Read read) {
-    List<Run> runs = seen.runs();
+    List<Memtable> runs = seen.runs();
     for (int i = runs.size() - 1; i >= 0; i--) {
       Change change = runs.get(i).find(key);
       if (change != null) {
         return change.value() == null ? null : new Row(key, change.value(), change.bucket());
       }
     }
-    List<Table> tables = seen.tables();
+    List<BucketTable> tables = seen.tables();
     for (int i = 0; i < tables.size(); i++) {
-      Table table = tables.get(i);
-      Family family = table.mayContain(hash) ? database.find(table.bucket()) : null;
+      BucketTable table = tables.get(i);
+      ColumnFamily family = table.mayContain(hash) ? database.find(table.bucket()) : null;
       if (family != null) {
         Row row = read.from(family, table.storedKey(key), key);
         if (row != null) {
@@ -139,19 +139,20 @@ final class GroupRows implements Rows {
   }
 
   private List<Row> scan(GroupState seen, byte[] from, byte[] until, int limit) {
-    Table table = seen.permanent();
-    Family family = database.find(Row.PERMANENT);
-    try (Family.Cursor stored =
+    BucketTable table = seen.permanent();
+    ColumnFamily family = database.find(Row.PERMANENT);
+    try (ColumnFamily.Cursor stored =
         family == null ? null : family.openCursor(table.storedKey(from), table.storedKey(until))) {
       if (stored == null) {
         return List.of();
       }
-      List<List<Change>> newer = seen.runs().stream().map(run -> run.between(from, until)).toList();
-      return overlay(Run.merge(newer), stored, limit);
+      List<List<Change>> newer =
+          seen.runs().stream().map(memtable -> memtable.between(from, until)).toList();
+      return overlay(Memtable.merge(newer), stored, limit);
     }
   }
 
-  private static List<Row> overlay(List<Change> changes, Family.Cursor stored, int limit) {
+  private static List<Row> overlay(List<Change> changes, ColumnFamily.Cursor stored, int limit) {
     List<Row> rows = new ArrayList<>();
     Row row = stored.next();
     int next = 0;

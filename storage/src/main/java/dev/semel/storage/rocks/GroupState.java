@@ -1,7 +1,7 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.Row;
-import dev.semel.vsr.Checkpoint;
+import dev.semel.rows.Row;
+import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,28 +21,28 @@ record GroupState(
     int generation,
     @Nullable Checkpoint checkpoint,
     long horizonSeconds,
-    List<Table> tables,
-    List<Run> runs) {
+    List<BucketTable> tables,
+    List<Memtable> runs) {
 
   static GroupState empty(int generation) {
     return new GroupState(
-        generation, null, 0, List.of(Table.empty(generation, Row.PERMANENT, 0)), List.of());
+        generation, null, 0, List.of(BucketTable.empty(generation, Row.PERMANENT, 0)), List.of());
   }
 
-  GroupState plus(Run run, long newHorizonSeconds) {
+  GroupState plus(Memtable memtable, long newHorizonSeconds) {
     long horizon = Math.max(horizonSeconds, newHorizonSeconds);
-    TreeMap<Long, Table> live = new TreeMap<>();
+    TreeMap<Long, BucketTable> live = new TreeMap<>();
     tables.forEach(table -> live.put(table.bucket(), table));
-    for (long bucket : run.buckets()) {
+    for (long bucket : memtable.buckets()) {
       if (!live.containsKey(bucket)) {
-        Table before = live.lowerEntry(bucket).getValue();
+        BucketTable before = live.lowerEntry(bucket).getValue();
         long likeBefore = before.bucket() == Row.PERMANENT ? 0 : before.keys() * 5 / 4;
-        live.put(bucket, Table.empty(generation, bucket, likeBefore));
+        live.put(bucket, BucketTable.empty(generation, bucket, likeBefore));
       }
     }
     live.subMap(Row.PERMANENT, false, horizon, true).clear();
-    List<Run> longer = new ArrayList<>(runs);
-    longer.add(run);
+    List<Memtable> longer = new ArrayList<>(runs);
+    longer.add(memtable);
     return new GroupState(
         generation, checkpoint, horizon, List.copyOf(live.reversed().values()), longer);
   }
@@ -51,16 +51,16 @@ record GroupState(
     return new GroupState(generation, reached, horizonSeconds, tables, runs);
   }
 
-  GroupState without(Set<Run> flushed) {
-    List<Run> rest = runs.stream().filter(run -> !flushed.contains(run)).toList();
+  GroupState without(Set<Memtable> flushed) {
+    List<Memtable> rest = runs.stream().filter(memtable -> !flushed.contains(memtable)).toList();
     return new GroupState(generation, checkpoint, horizonSeconds, tables, rest);
   }
 
-  Table permanent() {
+  BucketTable permanent() {
     return tables.getLast();
   }
 
   long heapBytes() {
-    return runs.stream().mapToLong(Run::heapBytes).sum();
+    return runs.stream().mapToLong(Memtable::heapBytes).sum();
   }
 }

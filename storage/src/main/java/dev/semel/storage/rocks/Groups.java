@@ -1,6 +1,6 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.vsr.Checkpoint;
+import dev.semel.vsr.log.Checkpoint;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,9 +15,9 @@ final class Groups {
    *
    * @param changed whether anything has changed since the last cut
    */
-  record Cut(Catalog catalog, boolean changed) {
+  record Cut(Manifest manifest, boolean changed) {
     Collection<GroupState> states() {
-      return catalog.groups().values();
+      return manifest.groups().values();
     }
   }
 
@@ -29,12 +29,12 @@ final class Groups {
   private int flushedNextGeneration;
   private boolean changed;
 
-  Groups(Database database, Catalog catalog) {
+  Groups(Database database, Manifest manifest) {
     this.database = database;
-    this.flush = catalog.flush();
-    this.nextGeneration = catalog.nextGeneration();
+    this.flush = manifest.flush();
+    this.nextGeneration = manifest.nextGeneration();
     flushedNextGeneration = nextGeneration;
-    catalog.groups().forEach((group, state) -> rows(group).publish(state));
+    manifest.groups().forEach((group, state) -> rows(group).publish(state));
   }
 
   GroupRows rows(int group) {
@@ -47,10 +47,11 @@ final class Groups {
     return states;
   }
 
-  synchronized void write(int group, Checkpoint checkpoint, Run run, long horizonSeconds) {
+  synchronized void write(
+      int group, Checkpoint checkpoint, Memtable memtable, long horizonSeconds) {
     GroupState before = rows(group).state();
     GroupState state = before == null ? GroupState.empty(nextGeneration++) : before;
-    rows(group).publish(state.plus(run, horizonSeconds).at(checkpoint));
+    rows(group).publish(state.plus(memtable, horizonSeconds).at(checkpoint));
     changed = true;
   }
 
@@ -75,17 +76,17 @@ final class Groups {
 
   synchronized Cut cut() {
     flush += changed ? 1 : 0;
-    Cut cut = new Cut(new Catalog(flush, nextGeneration, states()), changed);
+    Cut cut = new Cut(new Manifest(flush, nextGeneration, states()), changed);
     changed = false;
     return cut;
   }
 
   /** Lets go of the cut's runs, now that RocksDB has them. */
   synchronized void onFlushed(Cut cut) {
-    Set<Run> flushed =
+    Set<Memtable> flushed =
         cut.states().stream().flatMap(state -> state.runs().stream()).collect(Collectors.toSet());
     states().forEach((group, state) -> rows(group).publish(state.without(flushed)));
-    flushedNextGeneration = cut.catalog().nextGeneration();
+    flushedNextGeneration = cut.manifest().nextGeneration();
   }
 
   synchronized long unflushedBytes() {

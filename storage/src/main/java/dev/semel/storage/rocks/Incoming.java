@@ -1,8 +1,8 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.Row;
+import dev.semel.rows.Row;
 import dev.semel.storage.Folders;
-import dev.semel.vsr.Checkpoint;
+import dev.semel.vsr.log.Checkpoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,7 +77,7 @@ final class Incoming {
 
   /** Moves the finished files into RocksDB, and returns the state that they make up. */
   synchronized GroupState ingest(Checkpoint checkpoint) throws RocksDBException {
-    List<Table> tables = new ArrayList<>();
+    List<BucketTable> tables = new ArrayList<>();
     for (Part part : parts.reversed().values()) {
       for (Path file : part.files) {
         database.findOrCreate(part.bucket).ingest(file, database.tuning());
@@ -109,7 +109,7 @@ final class Incoming {
     private final LongArrayList hashes = new LongArrayList();
 
     private @Nullable SstFileWriter file;
-    private @Nullable Table table;
+    private @Nullable BucketTable table;
     private long finishedBytes;
 
     Part(long bucket) {
@@ -133,9 +133,9 @@ final class Incoming {
     }
 
     /** Made late, so that its filter has the right size, with some room to grow. */
-    Table table() {
+    BucketTable table() {
       if (table == null) {
-        table = Table.empty(generation, bucket, hashes.size() * 5L / 4);
+        table = BucketTable.empty(generation, bucket, hashes.size() * 5L / 4);
       }
       return table;
     }

@@ -1,7 +1,7 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.KeyHash;
-import dev.semel.engine.store.SortedChanges;
+import dev.semel.rows.KeyHash;
+import dev.semel.rows.SortedChanges;
 import java.util.Arrays;
 
 /**

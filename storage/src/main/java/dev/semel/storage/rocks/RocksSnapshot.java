@@ -1,8 +1,8 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.Row;
+import dev.semel.rows.Row;
 import dev.semel.storage.StateStore;
-import dev.semel.vsr.Checkpoint;
+import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,14 +13,14 @@ import java.util.function.Consumer;
 final class RocksSnapshot implements StateStore.Snapshot {
   private final Checkpoint checkpoint;
   private final Consumer<RocksSnapshot> onClose;
-  private final ArrayDeque<Family.Cursor> cursors = new ArrayDeque<>();
+  private final ArrayDeque<ColumnFamily.Cursor> cursors = new ArrayDeque<>();
   private boolean closed;
 
   RocksSnapshot(GroupState flushed, Database database, Consumer<RocksSnapshot> onClose) {
     this.checkpoint = Objects.requireNonNull(flushed.checkpoint());
     this.onClose = onClose;
-    for (Table table : flushed.tables()) {
-      Family family = database.find(table.bucket());
+    for (BucketTable table : flushed.tables()) {
+      ColumnFamily family = database.find(table.bucket());
       if (family != null) {
         cursors.add(Objects.requireNonNull(family.openCursor(table)));
       }
@@ -54,7 +54,7 @@ final class RocksSnapshot implements StateStore.Snapshot {
   @Override
   public synchronized void close() {
     closed = true;
-    cursors.forEach(Family.Cursor::close);
+    cursors.forEach(ColumnFamily.Cursor::close);
     cursors.clear();
     onClose.accept(this);
   }

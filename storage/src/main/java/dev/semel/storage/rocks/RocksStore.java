@@ -1,13 +1,13 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
-import dev.semel.engine.store.Rows;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Folders;
 import dev.semel.storage.StateStore;
-import dev.semel.vsr.Checkpoint;
+import dev.semel.vsr.log.Checkpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -41,7 +41,7 @@ public final class RocksStore implements StateStore {
   private final Database database;
   private final Staging staging;
   private final Groups groups;
-  private final Janitor janitor;
+  private final GarbageCollector collector;
   private final Scrubber scrubber;
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
   private final Set<Incoming> installs = ConcurrentHashMap.newKeySet();
@@ -52,15 +52,15 @@ public final class RocksStore implements StateStore {
   /** The first failure. Nothing is written after it, since a flush may be half done. */
   private volatile @Nullable RuntimeException failure;
 
-  private RocksStore(Path folder, Database database, Catalog catalog)
+  private RocksStore(Path folder, Database database, Manifest manifest)
       throws DamagedDisk, IOException, RocksDBException {
     this.folder = folder;
     this.database = database;
     staging = new Staging(folder.resolve("staged"), database);
-    staging.ingest(catalog.flush());
-    staging.checkIngested(catalog.flush());
-    groups = new Groups(database, catalog);
-    janitor = new Janitor(database, this::fail);
+    staging.ingest(manifest.flush());
+    staging.checkIngested(manifest.flush());
+    groups = new Groups(database, manifest);
+    collector = new GarbageCollector(database, this::fail);
     scrubber = new Scrubber(database);
   }
 
@@ -76,9 +76,9 @@ public final class RocksStore implements StateStore {
   }
 
   static RocksStore open(Path folder, Scrubber.Pace pace) throws DamagedDisk, IOException {
-    Catalog catalog = readCatalog(folder);
+    Manifest manifest = readCatalog(folder);
     Path rocks = folder.resolve("rocksdb");
-    if (catalog.flush() > 0 && !Files.exists(rocks.resolve("CURRENT"))) {
+    if (manifest.flush() > 0 && !Files.exists(rocks.resolve("CURRENT"))) {
       throw new DamagedDisk("the state store has a catalog but no rocksdb/CURRENT");
     }
     Folders.create(rocks);
@@ -86,8 +86,8 @@ public final class RocksStore implements StateStore {
     Incoming.clear(folder.resolve(INCOMING));
     Database database = null;
     try {
-      database = Database.open(rocks, catalog.flush() == 0);
-      RocksStore store = new RocksStore(folder, database, catalog);
+      database = Database.open(rocks, manifest.flush() == 0);
+      RocksStore store = new RocksStore(folder, database, manifest);
       store.scrubber.checkAtBoot(pace.atBoot());
       store.tidy(store.groups.cut());
       store.scrubber.start(pace.betweenPasses(), store::fail);
@@ -112,28 +112,28 @@ public final class RocksStore implements StateStore {
   public static Map<Integer, Checkpoint> checkpointsIn(Path folder)
       throws DamagedDisk, IOException {
     Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
-    Catalog.read(folder)
+    Manifest.read(folder)
         .groups()
         .forEach((group, state) -> checkpoints.put(group, checkpointOf(state)));
     return checkpoints;
   }
 
-  private static Catalog readCatalog(Path folder) throws DamagedDisk, IOException {
+  private static Manifest readCatalog(Path folder) throws DamagedDisk, IOException {
     Folders.create(folder);
-    if (!Files.exists(folder.resolve(Catalog.NAME))) {
+    if (!Files.exists(folder.resolve(Manifest.NAME))) {
       if (Files.exists(folder.resolve("rocksdb"))) {
-        throw new DamagedDisk("the state store has lost its " + Catalog.NAME);
+        throw new DamagedDisk("the state store has lost its " + Manifest.NAME);
       }
-      Catalog.BLANK.write(folder);
+      Manifest.BLANK.write(folder);
     }
     // The last process may have died between renaming the catalog and syncing that.
     Folders.sync(folder);
-    Catalog catalog = Catalog.read(folder);
+    Manifest manifest = Manifest.read(folder);
     // An older release opens the store first, so only the catalog's version stops it in time.
-    if (!Arrays.equals(catalog.encode(), Files.readAllBytes(folder.resolve(Catalog.NAME)))) {
-      catalog.write(folder);
+    if (!Arrays.equals(manifest.encode(), Files.readAllBytes(folder.resolve(Manifest.NAME)))) {
+      manifest.write(folder);
     }
-    return catalog;
+    return manifest;
   }
 
   @Override
@@ -153,7 +153,7 @@ public final class RocksStore implements StateStore {
   @Override
   public void write(int group, Checkpoint checkpoint, List<Change> changes, long horizonSeconds) {
     checkUsable();
-    groups.write(group, checkpoint, new Run(changes), horizonSeconds);
+    groups.write(group, checkpoint, new Memtable(changes), horizonSeconds);
     flushIfFull();
   }
 
@@ -164,7 +164,7 @@ public final class RocksStore implements StateStore {
 
   @Override
   public synchronized @Nullable Snapshot openSnapshot(int group) {
-    GroupState flushed = flushCut().catalog().groups().get(group);
+    GroupState flushed = flushCut().manifest().groups().get(group);
     if (flushed == null) {
       return null;
     }
@@ -218,7 +218,7 @@ public final class RocksStore implements StateStore {
       closed = true;
       groups.close();
       scrubber.close();
-      janitor.close();
+      collector.close();
       snapshots.forEach(RocksSnapshot::close);
       installs.forEach(Incoming::close);
       database.close();
@@ -250,9 +250,9 @@ public final class RocksStore implements StateStore {
     change(
         () -> {
           if (cut.changed()) {
-            staging.stage(cut.catalog().flush(), cut.states());
-            cut.catalog().write(folder);
-            staging.ingest(cut.catalog().flush());
+            staging.stage(cut.manifest().flush(), cut.states());
+            cut.manifest().write(folder);
+            staging.ingest(cut.manifest().flush());
             groups.onFlushed(cut);
           }
           tidy(cut);
@@ -272,9 +272,9 @@ public final class RocksStore implements StateStore {
   }
 
   private synchronized void tidy(Groups.Cut cut) throws RocksDBException {
-    janitor.tidy(cut.states());
+    collector.tidy(cut.states());
     long bytes = installs.stream().mapToLong(Incoming::bytes).sum();
-    for (Family family : database.families()) {
+    for (ColumnFamily family : database.families()) {
       bytes += family.bytes();
     }
     bytesOnDisk = bytes;

@@ -11,7 +11,7 @@ final class RowBuffers {
 
   /** Makes room for a row whose key and value have so many bytes, and writes the key's prefix. */
   void begin(int generation, int rowBytes) {
-    int length = Table.PREFIX_BYTES + rowBytes;
+    int length = BucketTable.PREFIX_BYTES + rowBytes;
     if (length > key.capacity()) {
       key = ByteBuffer.allocateDirect(2 * length);
       value = ByteBuffer.allocateDirect(2 * length);

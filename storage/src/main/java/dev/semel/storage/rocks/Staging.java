@@ -1,10 +1,10 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.Row;
-import dev.semel.engine.store.SortedChanges;
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.Row;
+import dev.semel.rows.SortedChanges;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Folders;
-import dev.semel.vsr.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -29,7 +29,7 @@ import org.rocksdb.SstFileWriter;
  */
 final class Staging {
   /** Holds the number of the last flush that RocksDB has whole. */
-  private static final byte[] FLUSH_KEY = Table.prefix(0);
+  private static final byte[] FLUSH_KEY = BucketTable.prefix(0);
 
   private final Path folder;
   private final Database database;
@@ -91,7 +91,7 @@ final class Staging {
       throws RocksDBException {
     Long2ObjectMap<Output> outputs = new Long2ObjectOpenHashMap<>();
     state.tables().forEach(table -> outputs.put(table.bucket(), new Output(flush, table, files)));
-    SortedChanges changes = Run.merged(state.runs());
+    SortedChanges changes = Memtable.merged(state.runs());
     for (int i = 0; i < changes.size(); i++) {
       // A bucket with no table has expired, and needs neither rows nor deletes.
       Output replaced = outputs.get(changes.replaces(i));
@@ -130,13 +130,13 @@ final class Staging {
   /** One table's part of a file. RocksDB refuses an empty file, so it is opened on first use. */
   private final class Output {
     private final long flush;
-    private final Table table;
+    private final BucketTable table;
     private final Map<Long, SstFileWriter> files;
     private final LongArrayList added = new LongArrayList();
     private @Nullable SstFileWriter file;
     private int deleted;
 
-    Output(long flush, Table table, Map<Long, SstFileWriter> files) {
+    Output(long flush, BucketTable table, Map<Long, SstFileWriter> files) {
       this.flush = flush;
       this.table = table;
       this.files = files;

@@ -9,8 +9,8 @@ class FilterBudgetTest {
   private static final int KEYS = 100_000;
   private static final long ABSENT = 42;
 
-  private final Table first = Table.empty(1, 64, KEYS);
-  private final Table second = Table.empty(2, 64, KEYS);
+  private final BucketTable first = BucketTable.empty(1, 64, KEYS);
+  private final BucketTable second = BucketTable.empty(2, 64, KEYS);
   private final long roomForOne = first.filterBytes() * 3 / 2;
 
   @Test
@@ -25,7 +25,7 @@ class FilterBudgetTest {
   void buildsAFilterAgainOnceItsTableIsUsedAndAnotherIsIdle() {
     second.noteUse();
     share(roomForOne);
-    for (int i = 0; i < Table.IDLE_FLUSHES; i++) {
+    for (int i = 0; i < BucketTable.IDLE_FLUSHES; i++) {
       assertThat(share(roomForOne).toBuild()).isEmpty();
     }
     first.noteUse();
@@ -35,7 +35,7 @@ class FilterBudgetTest {
 
   @Test
   void scansNoIdleTableTwiceHoweverMuchRoomThereIs() {
-    Table found = Table.found(3, 64);
+    BucketTable found = BucketTable.found(3, 64);
     first.giveUpFilter();
     assertThat(FilterBudget.share(Long.MAX_VALUE, List.of(first, found)).toBuild())
         .containsExactly(found);

@@ -2,13 +2,13 @@ package dev.semel.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
-import dev.semel.engine.store.Rows;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
 import dev.semel.storage.StateStore;
-import dev.semel.vsr.Checkpoint;
-import dev.semel.vsr.Member;
-import dev.semel.vsr.Members;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;

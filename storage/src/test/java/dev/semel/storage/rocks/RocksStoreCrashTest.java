@@ -122,13 +122,13 @@ class RocksStoreCrashTest {
       }
       store.flush();
     }
-    Catalog before = Catalog.read(data);
+    Manifest before = Manifest.read(data);
     GroupState state =
-        before.groups().get(0).plus(new Run(model.advance()), OP).at(Model.checkpoint(OP));
+        before.groups().get(0).plus(new Memtable(model.advance()), OP).at(Model.checkpoint(OP));
     try (Database database = Database.open(data.resolve("rocksdb"), false)) {
       new Staging(data.resolve("staged"), database).stage(2, List.of(state));
       if (committed) {
-        new Catalog(2, before.nextGeneration(), Map.of(0, state)).write(data);
+        new Manifest(2, before.nextGeneration(), Map.of(0, state)).write(data);
       }
       List<Path> files = staged(data);
       for (Path file : files.subList(0, ingested)) {

@@ -3,11 +3,11 @@ package dev.semel.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.storage.ChecksummedFile;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
-import dev.semel.storage.Envelope;
 import dev.semel.storage.NewerFormat;
 import dev.semel.storage.StateStore;
 import java.io.IOException;
@@ -147,18 +147,18 @@ class RocksStoreDamageTest {
 
   @Test
   void refusesANewerFormatAndLeavesItAlone() throws Exception {
-    byte[] newer = Envelope.wrap(Catalog.VERSION + 1, out -> out.text("anything"));
-    Files.write(sound.resolve(Catalog.NAME), newer);
+    byte[] newer = ChecksummedFile.wrap(Manifest.VERSION + 1, out -> out.text("anything"));
+    Files.write(sound.resolve(Manifest.NAME), newer);
     List<Path> files = vitalFiles();
     assertThatThrownBy(() -> RocksStore.open(sound))
         .isInstanceOf(NewerFormat.class)
-        .hasMessageContaining("catalog has format version " + (Catalog.VERSION + 1));
+        .hasMessageContaining("catalog has format version " + (Manifest.VERSION + 1));
     assertThat(vitalFiles()).isEqualTo(files);
   }
 
   @Test
   void decodesAnyCatalogWithASoundChecksumOrCallsItDamaged() throws Exception {
-    byte[] file = Files.readAllBytes(sound.resolve(Catalog.NAME));
+    byte[] file = Files.readAllBytes(sound.resolve(Manifest.NAME));
     Random random = new Random(1);
     int refused = 0;
     for (int i = 0; i < 20_000; i++) {
@@ -166,8 +166,8 @@ class RocksStoreDamageTest {
       body[random.nextInt(body.length)] = (byte) random.nextInt();
       try {
         byte[] again =
-            Catalog.decode(Envelope.wrap(1, out -> out.raw(body, 0, body.length))).encode();
-        assertThat(Catalog.decode(again).encode()).isEqualTo(again);
+            Manifest.decode(ChecksummedFile.wrap(1, out -> out.raw(body, 0, body.length))).encode();
+        assertThat(Manifest.decode(again).encode()).isEqualTo(again);
       } catch (DamagedDisk damaged) {
         refused++;
       }

@@ -1,6 +1,6 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.engine.store.Row;
+import dev.semel.rows.Row;
 import dev.semel.storage.StateStore;
 import java.nio.file.Path;
 import java.util.List;

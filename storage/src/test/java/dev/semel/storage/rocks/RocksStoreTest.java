@@ -3,9 +3,9 @@ package dev.semel.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.engine.store.Change;
-import dev.semel.engine.store.Row;
-import dev.semel.engine.store.Rows;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
 import dev.semel.storage.StateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -68,7 +68,7 @@ class RocksStoreTest {
   void onlyAPrimarysLookUpsKeepAFilterInUse() {
     fill(0, Row.PERMANENT);
     GroupRows rows = (GroupRows) store.rows(0);
-    Table table = rows.state().permanent();
+    BucketTable table = rows.state().permanent();
     rows.get(key(1));
     assertThat(table.countIdleFlush()).isTrue();
     rows.peek(key(1));

@@ -1,0 +1,100 @@
+package dev.semel.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** Builds the binary formats, big-endian, in an array that grows. {@link ByteReader} reads them. */
+public final class ByteWriter {
+  private byte[] array;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int capacity) {
+    array = new byte[capacity];
+  }
+
+  public ByteWriter int8(int value) {
+    reserve(1);
+    array[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter bool(boolean value) {
+    return int8(value ? 1 : 0);
+  }
+
+  public ByteWriter int32(int value) {
+    return int8(value >>> 24).int8(value >>> 16).int8(value >>> 8).int8(value);
+  }
+
+  public ByteWriter int64(long value) {
+    return int32((int) (value >>> 32)).int32((int) value);
+  }
+
+  /** Seven bits a byte, low bits first. A negative value takes ten bytes. */
+  public ByteWriter varint(long value) {
+    reserve(10);
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      array[size++] = (byte) (rest | 0x80);
+    }
+    array[size++] = (byte) rest;
+    return this;
+  }
+
+  /** The length, then the bytes. */
+  public ByteWriter bytes(byte[] value) {
+    return varint(value.length).raw(value, 0, value.length);
+  }
+
+  public ByteWriter text(String value) {
+    return bytes(value.getBytes(UTF_8));
+  }
+
+  /** The bytes alone. */
+  public ByteWriter raw(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, array, size, length);
+    size += length;
+    return this;
+  }
+
+  /** The count, then each item. */
+  public <T> ByteWriter list(Collection<T> items, BiConsumer<T, ByteWriter> writeItem) {
+    varint(items.size());
+    for (T item : items) {
+      writeItem.accept(item, this);
+    }
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Forgets everything after the first {@code newSize} bytes. */
+  public void truncate(int newSize) {
+    size = newSize;
+  }
+
+  /** The live array, valid up to {@link #size} and until the next write. */
+  public byte[] array() {
+    return array;
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(array, size);
+  }
+
+  private void reserve(int length) {
+    if (length > array.length - size) {
+      array = Arrays.copyOf(array, Math.max(2 * array.length, size + length));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.semel.cli;
+
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.settings.BadSetting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The option by which a command finds its cluster. */
+public final class ConfigOption {
+  @Option(
+      names = {"-c", "--config"},
+      paramLabel = "FILE",
+      defaultValue = "${env:SEMEL_CONFIG:-cluster.toml}",
+      description = "The cluster file. SEMEL_CONFIG sets the default.")
+  private Path path;
+
+  public ClusterFile read() throws IOException {
+    if (Files.notExists(path)) {
+      throw new BadSetting(
+          "there is no " + path + "; name the cluster file with --config or SEMEL_CONFIG");
+    }
+    return ClusterFile.read(path);
+  }
+}

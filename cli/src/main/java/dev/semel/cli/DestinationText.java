@@ -1,0 +1,142 @@
+package dev.semel.cli;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.semel.cli.terminal.Columns;
+import dev.semel.engine.report.DestinationReport;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.admin.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** Adds up what the groups' primaries report of destinations, and puts it into words. */
+final class DestinationText {
+  /** Alarms may quote a sequence or an effect, so every group's can differ. */
+  private static final int MOST_ALARMS = 4;
+
+  /** One group's report. A group has two for one name while effects of an earlier kind are open. */
+  private record InGroup(int group, DestinationReport report) {}
+
+  private DestinationText() {}
+
+  /** A table of the backlogs, followed by a line for each thing that hinders one. */
+  static String backlogs(ClusterStatus clusterStatus) {
+    Map<String, List<InGroup>> byDestination =
+        reports(clusterStatus).stream()
+            .collect(groupingBy(it -> it.report.name() + " " + kind(it), TreeMap::new, toList()));
+    Columns table = new Columns("DESTINATION", "KIND", "OPEN", "UNKNOWN", "REFUSED", "OLDEST");
+    Columns notes = new Columns("DESTINATION", "TROUBLE");
+    for (List<InGroup> reports : byDestination.values()) {
+      String name = reports.getFirst().report.name();
+      table.add(
+          name,
+          kind(reports.getFirst()),
+          sum(reports, DestinationReport::open),
+          sum(reports, DestinationReport::unknown),
+          sum(reports, DestinationReport::refused),
+          reports.stream().mapToLong(it -> it.report.oldestOpenSeconds()).max().orElse(0) + " s");
+      troubles(reports).forEach(trouble -> notes.add(name, trouble));
+    }
+    return table.toString() + notes;
+  }
+
+  /** The alarms that halt a destination, by group. */
+  static Map<Integer, String> alarms(ClusterStatus clusterStatus, String name) {
+    return alarms(
+        reports(clusterStatus).stream().filter(it -> it.report.name().equals(name)).toList());
+  }
+
+  /** A line for each different alarm, which names its groups. */
+  static List<String> describeAlarms(Map<Integer, String> alarms) {
+    Map<String, List<Integer>> groups = new TreeMap<>();
+    alarms.forEach(
+        (group, text) -> groups.computeIfAbsent(text, _ -> new ArrayList<>()).add(group));
+    return groups.entrySet().stream()
+        .map(alarm -> "halted in groups " + alarm.getValue() + ": " + Columns.plain(alarm.getKey()))
+        .toList();
+  }
+
+  /** Whether any primary knows a destination of this name. */
+  static boolean isKnown(ClusterStatus clusterStatus, String name) {
+    return reports(clusterStatus).stream().anyMatch(it -> it.report.name().equals(name));
+  }
+
+  private static List<String> troubles(List<InGroup> reports) {
+    List<String> alarms = describeAlarms(alarms(reports));
+    List<String> troubles = new ArrayList<>(alarms.stream().limit(MOST_ALARMS).toList());
+    if (alarms.size() > MOST_ALARMS) {
+      troubles.add((alarms.size() - MOST_ALARMS) + " more alarms; --json shows them all");
+    }
+    List<InGroup> paused = where(reports, DestinationReport::paused);
+    if (!paused.isEmpty()) {
+      long groups = paused.size();
+      troubles.add(groups == reports.size() ? "paused" : "paused in " + groups + " groups");
+    }
+    List<InGroup> undeclared = where(reports, DestinationReport::undeclared);
+    if (!undeclared.isEmpty()) {
+      troubles.add(
+          "%d effects wait, because their primaries declare no %s destination of this name"
+              .formatted(sum(undeclared, DestinationReport::open), kind(reports.getFirst())));
+    }
+    reports.stream()
+        .map(it -> it.report.breaker())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(why -> troubles.add("the breaker is open: " + why));
+    where(reports, report -> report.unreachable() && !report.undeclared()).stream()
+        .findFirst()
+        .ifPresent(it -> troubles.add("unreachable: " + it.report.lastError()));
+    if (!where(reports, DestinationReport::outdatedReceiver).isEmpty()) {
+      troubles.add(
+          "its receiver lacks leases and the check for a restored store; run semel check-receiver");
+    }
+    return troubles;
+  }
+
+  /** Takes each group's figures from one node, since a deposed primary may still report its own. */
+  private static List<InGroup> reports(ClusterStatus clusterStatus) {
+    List<ClusterStatus.Group> groups = clusterStatus.groups();
+    List<InGroup> reports = new ArrayList<>();
+    for (NodeStatus node : clusterStatus.answers().values()) {
+      for (NodeStatus.Group replica : node.groups()) {
+        if (replica.report() != null
+            && Objects.equals(groups.get(replica.group()).primary(), node.node())) {
+          replica
+              .report()
+              .destinations()
+              .forEach(it -> reports.add(new InGroup(replica.group(), it)));
+        }
+      }
+    }
+    return reports;
+  }
+
+  private static Map<Integer, String> alarms(List<InGroup> reports) {
+    Map<Integer, String> alarms = new TreeMap<>();
+    for (InGroup each : reports) {
+      if (each.report.alarm() != null) {
+        alarms.put(each.group, each.report.alarm());
+      }
+    }
+    return alarms;
+  }
+
+  private static List<InGroup> where(List<InGroup> reports, Predicate<DestinationReport> holds) {
+    return reports.stream().filter(it -> holds.test(it.report)).toList();
+  }
+
+  private static long sum(List<InGroup> reports, ToLongFunction<DestinationReport> figure) {
+    return reports.stream().mapToLong(it -> figure.applyAsLong(it.report)).sum();
+  }
+
+  private static String kind(InGroup each) {
+    return each.report.kind().name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

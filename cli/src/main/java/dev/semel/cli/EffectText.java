@@ -1,0 +1,92 @@
+package dev.semel.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.cli.terminal.Columns;
+import java.util.List;
+
+/** Puts the API's descriptions of effects into words for an operator. */
+final class EffectText {
+  private EffectText() {}
+
+  static String table(List<JsonNode> effects) {
+    Columns table =
+        new Columns(
+            "ID",
+            "DESTINATION",
+            "PATH",
+            "APP",
+            "KEY",
+            "STATE",
+            "ACTED",
+            "AGE",
+            "ATTEMPTS",
+            "REPEATS",
+            "");
+    for (JsonNode effect : effects) {
+      table.add(
+          effect.path("id").asText(),
+          effect.path("destination").asText(),
+          effect.path("path").asText(),
+          effect.path("app").asText(),
+          effect.path("key").asText(),
+          effect.path("state").asText(),
+          mayHaveActed(effect) ? "maybe" : "no",
+          effect.path("ageSeconds").asLong() + " s",
+          effect.path("attempts").asLong(),
+          effect.path("repeats").asLong(),
+          effect.path("detail").asText());
+    }
+    return table.toString().strip();
+  }
+
+  /** One effect, and in a sentence whether its service may have acted on it. */
+  static String describe(JsonNode effect) {
+    return table(List.of(effect))
+        + (mayHaveActed(effect)
+            ? "\nThe service MAY HAVE ACTED on it."
+            : "\nThe service has not acted on it.");
+  }
+
+  /** The commands that fit the effect as it stands, ready to be copied. */
+  static String nextCommands(JsonNode effect) {
+    String id = effect.path("id").asText();
+    String state = effect.path("state").asText();
+    int count = effect.path("repeats").asInt();
+    String repeats = count == 0 ? "" : " --repeats " + count;
+    String expect = " --expect " + state;
+    String resolve = "  semel effects resolve " + id;
+    Columns commands = new Columns("What you can do:", "");
+    switch (state) {
+      case "unknown" -> {
+        commands.add(resolve + " --succeeded" + repeats, "if the service's records have it");
+        commands.add("  semel effects repeat " + id + repeats, "if they do not: send it again");
+        commands.add(resolve + " --refused" + repeats, "if they do not: give it up");
+      }
+      case "waiting", "backing-off" -> {
+        if (state.equals("backing-off")) {
+          commands.add("  semel effects retry " + id, "try it now");
+        }
+        if (mayHaveActed(effect)) {
+          commands.add(
+              resolve + " --succeeded" + expect + repeats, "if the service's records have it");
+        }
+        commands.add(resolve + " --refused" + expect + repeats, "give it up");
+      }
+      case "in-flight" ->
+          commands.add(
+              "  semel destinations pause " + effect.path("destination").asText(),
+              "make it rest once this call has ended");
+      case "outcome-pending" -> {
+        commands.add("  semel effects retry " + id, "run its handler now");
+        commands.add("  semel effects discard " + id + expect, "never tell the application");
+      }
+      case "refused" -> commands.add("  semel effects discard " + id + expect, "forget it");
+      default -> {}
+    }
+    return commands.toString().stripTrailing();
+  }
+
+  static boolean mayHaveActed(JsonNode effect) {
+    return effect.path("mayHaveActed").asBoolean(true);
+  }
+}

@@ -1,0 +1,298 @@
+package dev.semel.cli;
+
+import static dev.semel.cli.PrimariesClient.escape;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.cli.terminal.Output;
+import dev.semel.cli.terminal.TextOrFile;
+import dev.semel.engine.port.EffectId;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "effects",
+    description = {
+      "Shows why effects are still open, and settles those that need an operator.",
+      "Exits with 0 on success, 1 if any group could not be asked, and 2 if the request is wrong"
+          + " or does not fit the effect's state."
+    },
+    subcommands = {
+      EffectsCommand.Listing.class,
+      EffectsCommand.Show.class,
+      EffectsCommand.Retry.class,
+      EffectsCommand.Repeat.class,
+      EffectsCommand.Resolve.class,
+      EffectsCommand.Discard.class
+    })
+final class EffectsCommand {
+  private static final String REPEATS =
+      "How often it had been repeated when you looked it up. If that has changed, nothing is done.";
+
+  @Command(name = "list", description = "Lists open effects, pending outcomes and kept refusals.")
+  static final class Listing implements Callable<Integer> {
+    @Mixin private ConfigOption config;
+    @Mixin private Output output;
+
+    @Option(names = "--destination", paramLabel = "NAME", description = "Only this destination's.")
+    private @Nullable String destination;
+
+    @Option(
+        names = "--stuck",
+        description =
+            "Only those that are unknown, have failed, were refused or have a pending outcome.")
+    private boolean stuck;
+
+    @Option(names = "--group", paramLabel = "N", description = "Only this group's.")
+    private @Nullable Integer group;
+
+    @Option(
+        names = "--after",
+        paramLabel = "ID",
+        description = "The next page of one group: the effects that follow this one there.")
+    private @Nullable String after;
+
+    @Option(names = "--limit", paramLabel = "N", description = "How many to show, up to 1000.")
+    private int limit = 100;
+
+    /** {@code more} is whether the limit may have cut the list short. */
+    private record Result(List<JsonNode> effects, boolean more, Map<Integer, String> failures) {}
+
+    @Override
+    public Integer call() throws IOException {
+      String query = "/effects?limit=" + limit + "&stuck=" + stuck;
+      List<Integer> groups = group == null ? List.of() : List.of(group);
+      if (destination != null) {
+        query += "&destination=" + escape(destination);
+      }
+      if (after != null) {
+        query += "&after=" + escape(after);
+        groups = List.of(EffectId.parse(after).group());
+      }
+      try (PrimariesClient primaries = new PrimariesClient(config.read())) {
+        String suffix = query;
+        PrimariesClient.Round<Integer> asked =
+            primaries.askEach(primaries.groups(groups), "GET", it -> "/v1/groups/" + it + suffix);
+        asked.throwIfAllRefused();
+        PrimariesClient.Round<Integer> round = asked.withoutAbsent();
+        var found =
+            round.answers().values().stream().flatMap(it -> it.path("effects").valueStream());
+        // One group's list keeps its order, so that its last ID can start the next page.
+        if (groups.isEmpty()) {
+          found = found.sorted(Comparator.comparingLong(it -> -it.path("ageSeconds").asLong()));
+        }
+        List<JsonNode> effects = found.limit(limit).toList();
+        Result result = new Result(effects, effects.size() == limit, round.failures());
+        output.result(result, text(result) + round.complaint("in groups"));
+        return round.exitCode();
+      }
+    }
+
+    private static String text(Result result) {
+      if (result.effects.isEmpty()) {
+        return "No such effects were found.";
+      }
+      return EffectText.table(result.effects)
+          + (result.more ? "\nThere may be more: raise --limit, or use --group and --after." : "");
+    }
+  }
+
+  /** A request about one effect, whose answer is how that effect then stands. */
+  abstract static class OneEffect implements Callable<Integer> {
+    @Mixin private ConfigOption config;
+    @Mixin private Output output;
+
+    @Parameters(paramLabel = "ID", description = "The effect's ID.")
+    private String id;
+
+    abstract JsonNode ask(PrimariesClient primaries, String path) throws IOException;
+
+    /** The text for an effect that the request has been applied to. */
+    abstract String text(JsonNode effect);
+
+    @Override
+    public final Integer call() throws IOException {
+      String path = "/v1/effects/" + EffectId.parse(id.strip());
+      try (PrimariesClient primaries = new PrimariesClient(config.read())) {
+        try {
+          JsonNode effect = ask(primaries, path).path("effects").path(0);
+          output.result(effect, text(effect));
+          return 0;
+        } catch (PrimariesClient.Refused refusal) {
+          throw refusal.isConflict() ? explained(refusal, primaries, path) : refusal;
+        }
+      }
+    }
+
+    /** Adds how the effect stands now, and the commands that would fit. */
+    private static IllegalArgumentException explained(
+        PrimariesClient.Refused conflict, PrimariesClient primaries, String path) {
+      try {
+        JsonNode effect = primaries.ask("GET", path, new byte[0]).path("effects").path(0);
+        return new IllegalArgumentException(
+            "%s\nNothing was changed.\n\n%s%s"
+                .formatted(
+                    conflict.getMessage(),
+                    EffectText.describe(effect),
+                    EffectText.nextCommands(effect)),
+            conflict);
+      } catch (IOException | PrimariesClient.Refused _) {
+        return conflict;
+      }
+    }
+  }
+
+  @Command(
+      name = "show",
+      description =
+          "Shows one effect: why it waits, whether it may have acted, and what you can do.")
+  static final class Show extends OneEffect {
+    @Override
+    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+      return primaries.ask("GET", path, new byte[0]);
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect) + EffectText.nextCommands(effect);
+    }
+  }
+
+  @Command(
+      name = "retry",
+      description =
+          "Ends an effect's back-off, or runs its pending outcome handler again. It never sends an"
+              + " unknown effect, so it cannot make an action happen twice.")
+  static final class Retry extends OneEffect {
+    @Override
+    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+      return primaries.ask("POST", path + "/retry", new byte[0]);
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect);
+    }
+  }
+
+  @Command(
+      name = "repeat",
+      description =
+          "Sends an unknown effect again. It HAPPENS TWICE if the service did take it, so check"
+              + " with the service first.")
+  static final class Repeat extends OneEffect {
+    @Option(names = "--repeats", paramLabel = "N", description = REPEATS)
+    private int repeats;
+
+    @Override
+    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+      return primaries.ask("POST", path + "/repeat?repeats=" + repeats, new byte[0]);
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect) + " It will be sent again.";
+    }
+  }
+
+  @Command(
+      name = "discard",
+      description =
+          "Drops a pending outcome without running its handler, so that the application never"
+              + " hears of it, or forgets a kept refusal. This cannot be undone.")
+  static final class Discard extends OneEffect {
+    @Option(
+        names = "--expect",
+        required = true,
+        paramLabel = "STATE",
+        description = "Its state as you saw it: outcome-pending or refused.")
+    private String expected;
+
+    @Override
+    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+      return primaries.ask("POST", path + "/discard?expect=" + escape(expected), new byte[0]);
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      return EffectText.describe(effect) + " It is discarded, and its application is not told.";
+    }
+  }
+
+  @Command(
+      name = "resolve",
+      description =
+          "Closes an open effect as if its service had answered, and runs its outcome handler."
+              + " This cannot be undone.")
+  static final class Resolve extends OneEffect {
+    @Option(
+        names = "--expect",
+        paramLabel = "STATE",
+        description =
+            "Its state as you saw it. Not needed if it is unknown, or to give up one whose every"
+                + " attempt was turned away.")
+    private @Nullable String expected;
+
+    @Option(names = "--repeats", paramLabel = "N", description = REPEATS)
+    private int repeats;
+
+    @ArgGroup(multiplicity = "1")
+    private Verdict verdict = new Verdict();
+
+    @Option(
+        names = "--status",
+        paramLabel = "CODE",
+        description = "The HTTP status that the handler sees: 200 or 400 unless told.")
+    private @Nullable Integer status;
+
+    @Option(
+        names = "--body",
+        paramLabel = "TEXT",
+        converter = TextOrFile.class,
+        description = "The response body that the handler sees, or @FILE.")
+    private String body = "{}";
+
+    private static final class Verdict {
+      @Option(names = "--succeeded", description = "The service did it.")
+      boolean succeeded;
+
+      @Option(names = "--refused", description = "The service did not do it, and never will.")
+      boolean refused;
+    }
+
+    @Override
+    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+      String query =
+          "?outcome="
+              + outcome()
+              + "&repeats="
+              + repeats
+              + (expected == null ? "" : "&expect=" + escape(expected))
+              + (status == null ? "" : "&status=" + status);
+      return primaries.ask("POST", path + "/resolve" + query, body.getBytes(UTF_8));
+    }
+
+    @Override
+    String text(JsonNode effect) {
+      boolean risky = outcome().equals("refused") && EffectText.mayHaveActed(effect);
+      return "%s It is resolved as %s%s."
+          .formatted(
+              EffectText.describe(effect),
+              outcome(),
+              risky ? " all the same, so make sure of that in the service's records" : "");
+    }
+
+    private String outcome() {
+      return verdict.succeeded && !verdict.refused ? "succeeded" : "refused";
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.semel.cli;
+
+import dev.semel.server.Halt;
+import dev.semel.server.Node;
+import dev.semel.server.NodeOptions;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
+
+@Command(
+    name = "node",
+    description = {
+      "Runs one node. On SIGTERM or Ctrl-C it hands its primaries over, and exits with 0.",
+      "It exits with 70 if a write fails or its state is inconsistent; start it again."
+    })
+final class NodeCommand implements Callable<Integer> {
+  @ParentCommand private Semel semel;
+  @Mixin private ConfigOption config;
+
+  @Option(
+      names = "--id",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "Its number in the cluster file.")
+  private int id;
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its data folder.")
+  private Path data;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "Listen on this address, such as 0.0.0.0, instead of the cluster file's hosts.")
+  private @Nullable String bind;
+
+  @Option(
+      names = "--insecure",
+      description = "Allow traffic beyond this machine without TLS and tokens.")
+  private boolean insecure;
+
+  @Override
+  public Integer call() throws Exception {
+    Node node = Node.start(new NodeOptions(config.read(), id, data, bind, insecure), semel.ports());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+    Thread.sleep(Long.MAX_VALUE);
+    return 0;
+  }
+
+  private static void stop(Node node) {
+    node.stop();
+    // Otherwise the exit code would be the signal's, which service managers take for a failure.
+    Halt.with(0);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.semel.cli;
+
+import dev.semel.cli.check.CheckReceiverCommand;
+import dev.semel.server.Halt;
+import dev.semel.server.Ports;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code semel} command. */
+@Command(
+    name = "semel",
+    description = "Runs and operates a Semel cluster.",
+    mixinStandardHelpOptions = true,
+    version = Semel.VERSION,
+    scope = ScopeType.INHERIT,
+    showDefaultValues = true,
+    subcommands = {
+      DevCommand.class,
+      CertsCommand.class,
+      NodeCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      NodesCommand.class,
+      RecoverCommand.class,
+      InspectCommand.class,
+      EffectsCommand.class,
+      DestinationsCommand.class,
+      CheckReceiverCommand.class,
+    })
+public final class Semel {
+  public static final String VERSION = "Semel 1.0.0";
+
+  private final Ports ports;
+
+  private Semel(Ports ports) {
+    this.ports = ports;
+  }
+
+  public static void main(String[] args) {
+    Halt.with(execute(Ports.REAL, args));
+  }
+
+  /**
+   * Runs one command, and returns 0 if it succeeded, 1 if it failed, or 2 if what it was asked is
+   * wrong or unsafe. A node that has started does not return.
+   */
+  public static int execute(Ports ports, String... args) {
+    return commandLine(ports).execute(args);
+  }
+
+  static CommandLine commandLine(Ports ports) {
+    // Picocli would replace "@FILE" by that file's words, with their quotes removed.
+    return new CommandLine(new Semel(ports))
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(Semel::explain);
+  }
+
+  Ports ports() {
+    return ports;
+  }
+
+  /** Only a bug gets a stack trace. */
+  public static int explain(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    if (!(failure instanceof IllegalArgumentException
+        || failure instanceof IOException
+        || failure instanceof TimeoutException
+        || failure instanceof GeneralSecurityException)) {
+      throw failure;
+    }
+    // These have only a file's name for a message, and their type for the reason.
+    String message =
+        failure instanceof FileSystemException ? failure.toString() : failure.getMessage();
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    return failure instanceof IllegalArgumentException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.semel.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.semel.cli.terminal.Columns;
+import dev.semel.cli.terminal.Output;
+import dev.semel.server.admin.ClusterAdmin;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.map.NodeEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {
+      "Shows the nodes, the backlog of each destination, and every group that is not whole.",
+      "Exits with 0 if all is whole, 3 if every group serves but something is down or moving,"
+          + " and 1 if a group does not serve."
+    })
+final class StatusCommand implements Callable<Integer> {
+  private static final int DEGRADED = 3;
+
+  @Mixin private ConfigOption config;
+  @Mixin private Output output;
+
+  @Option(names = "--groups", description = "List every group.")
+  private boolean allGroups;
+
+  private record Result(
+      String cluster,
+      long mapVersion,
+      boolean serving,
+      boolean healthy,
+      List<ClusterStatus.Group> groups,
+      List<String> advice,
+      Map<Integer, NodeStatus> nodes,
+      Map<Integer, String> unreachable) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ClusterAdmin operator = new ClusterAdmin(config.read())) {
+      ClusterStatus clusterStatus = operator.settledSurvey();
+      Result result =
+          new Result(
+              clusterStatus.map().cluster(),
+              clusterStatus.map().version(),
+              clusterStatus.serving(),
+              clusterStatus.healthy(),
+              clusterStatus.groups(),
+              clusterStatus.advice(),
+              clusterStatus.answers(),
+              clusterStatus.silences());
+      output.result(
+          result,
+          "Cluster %s, map version %d\n%s%s%s\n%s%s"
+              .formatted(
+                  result.cluster(),
+                  result.mapVersion(),
+                  nodes(clusterStatus),
+                  DestinationText.backlogs(clusterStatus),
+                  groups(result.groups()),
+                  result.advice().stream().map(advice -> advice + "\n\n").collect(joining()),
+                  clusterStatus.summary()));
+      return result.healthy() ? 0 : result.serving() ? DEGRADED : 1;
+    }
+  }
+
+  private static Columns nodes(ClusterStatus clusterStatus) {
+    Columns table = new Columns("NODE", "HTTP", "ZONE", "STATE", "REPLICAS", "LEADS", "DISK", "");
+    for (NodeEntry node : clusterStatus.map().nodes()) {
+      NodeStatus status = clusterStatus.answers().get(node.id());
+      if (status == null) {
+        String why = Objects.toString(clusterStatus.silences().get(node.id()));
+        table.add(node.id(), node.http(), node.zone(), "down", "", "", "", why);
+        continue;
+      }
+      Enum<?> state = node.state() == NodeEntry.State.ACTIVE ? status.state() : node.state();
+      table.add(
+          node.id(),
+          node.http(),
+          node.zone(),
+          state,
+          status.groups().size(),
+          clusterStatus.ledBy(node.id()),
+          (status.counters().diskBytes() >> 20) + " MiB",
+          String.join("; ", status.warnings()));
+    }
+    return table;
+  }
+
+  private Columns groups(List<ClusterStatus.Group> groups) {
+    Columns table = new Columns("GROUP", "PRIMARY", "VIEW", "MEMBERS", "SOUND", "TO MOVE", "");
+    for (ClusterStatus.Group group : groups) {
+      if (allGroups || !group.whole()) {
+        table.add(
+            group.group(),
+            Objects.toString(group.primary(), "-"),
+            Objects.toString(group.view(), "-"),
+            group.members(),
+            group.sound().size(),
+            group.moves(),
+            Objects.toString(group.trouble(), ""));
+      }
+    }
+    return table;
+  }
+}

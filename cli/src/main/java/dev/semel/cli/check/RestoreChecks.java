@@ -1,0 +1,57 @@
+package dev.semel.cli.check;
+
+import static dev.semel.cli.check.ProtocolViolation.expectEqual;
+
+import dev.semel.cli.check.ReceiverChecks.Check;
+import dev.semel.cli.check.ReceiverChecks.Lack;
+import java.util.List;
+
+/**
+ * The rules for noticing a restored store, which bind a receiver that shows a clock. No store is
+ * restored: the probe claims effects that it never sent, which looks the same to the receiver.
+ */
+final class RestoreChecks {
+  static final List<Check> ALL =
+      List.of(
+          new Check("an effect call finds a restore", RestoreChecks::checksAcknowledged),
+          new Check("closed finds a restore", RestoreChecks::checksAcceptedRanges),
+          new Check("an effect can be given up", RestoreChecks::closesWhatWasNeverTaken));
+
+  /** What it costs a receiver to have no restore checks. */
+  static final Lack LACK =
+      new Lack(
+          "restore checks",
+          "if this service's store falls back to an earlier copy under traffic, actions that were"
+              + " reported as done can be lost with no alarm");
+
+  private RestoreChecks() {}
+
+  private static void checksAcknowledged(ProbeSender probe) {
+    probe.acknowledging(1).effect(2, 1).expect("restored");
+    probe.effect(5, 1).expect("accepted");
+    probe.toOtherDestination().acknowledging(5).effect(6, 1).expect("restored");
+    probe.acknowledging(6).effect(7, 2).expect("restored");
+    probe.acknowledging(6).effect(7, 1).expectStale(2);
+    expectEqual(probe.highest(2), "5", "highest, after calls that found a restore,");
+    probe.closed(2, "[5,5]").expect("ok");
+    probe.acknowledging(5).effect(7, 2).expect("accepted");
+  }
+
+  private static void checksAcceptedRanges(ProbeSender probe) {
+    for (long sequence : new long[] {1, 2, 4}) {
+      probe.effect(sequence, 1).expect("accepted");
+    }
+    probe.closed(1, "[1,1]", 0).expect("ok");
+    probe.closed(1, "[1,4]", 2).expect("restored");
+    probe.effect(2, 1).expect("duplicate");
+    probe.effect(3, 1).expect("accepted");
+    probe.closed(1, "[1,4]", 0).expect("ok");
+    probe.closed(1, "[1,4]", 0).expect("ok");
+  }
+
+  private static void closesWhatWasNeverTaken(ProbeSender probe) {
+    probe.effect(2, 1).expect("accepted");
+    probe.closed(1, "[1,2]", 1).expect("ok");
+    probe.effect(1, 1).expect("closed");
+  }
+}

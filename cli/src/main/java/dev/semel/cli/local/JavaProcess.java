@@ -1,0 +1,120 @@
+package dev.semel.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A child JVM with this one's class path. It can be started again after it has ended. */
+public final class JavaProcess implements AutoCloseable {
+  /** What {@code bin/semel node} uses, followed by {@code SEMEL_JAVA_OPTS}. */
+  public static final List<String> NODE_OPTIONS = thenTheUsers(shippedOptions());
+
+  /** For several nodes on a laptop: a heap that takes memory only as it needs it. */
+  public static final List<String> DEV_OPTIONS =
+      thenTheUsers(
+          Stream.of("-XX:+UseSerialGC", "-Xms64m", "-Xmx3g", "-XX:+ExitOnOutOfMemoryError"));
+
+  /** For many short-lived nodes on few cores: quick to start, and slow under load. */
+  public static final List<String> LIGHT_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx512m", "-XX:+ExitOnOutOfMemoryError");
+
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(15);
+
+  private final ProcessBuilder builder;
+  private final Path log;
+  private volatile Process process;
+
+  /** Starts it. Whatever it prints is appended to {@code log}. */
+  public JavaProcess(List<String> jvmOptions, Class<?> main, List<String> arguments, Path log)
+      throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(arguments);
+    this.log = log;
+    builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    process = builder.start();
+  }
+
+  /** Starts it again, killing it first if it still runs. */
+  public void restart() throws IOException {
+    kill();
+    process = builder.start();
+  }
+
+  /** As a crash: SIGKILL. Returns once it is gone. */
+  public void kill() {
+    process.destroyForcibly().onExit().join();
+  }
+
+  /** Sends SIGTERM and waits for the exit code, killing it if it takes too long. */
+  public int stop() throws InterruptedException {
+    process.destroy();
+    if (!process.waitFor(TIME_TO_STOP)) {
+      kill();
+    }
+    return process.exitValue();
+  }
+
+  public void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** The process that was started last. */
+  public Process process() {
+    return process;
+  }
+
+  /** All that it has printed, in every run. */
+  public String output() throws IOException {
+    return new String(Files.readAllBytes(log), UTF_8);
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+
+  private void signal(String name) throws IOException, InterruptedException {
+    String command = "kill -" + name + " " + process.pid();
+    if (!process.isAlive() || new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+      throw new IOException("'" + command + "' failed; see " + log);
+    }
+  }
+
+  private static List<String> thenTheUsers(Stream<String> options) {
+    String extra = System.getenv().getOrDefault("SEMEL_JAVA_OPTS", "");
+    return Stream.concat(options, Pattern.compile("\\s+").splitAsStream(extra))
+        .filter(option -> option.startsWith("-"))
+        .toList();
+  }
+
+  private static Stream<String> shippedOptions() {
+    try (InputStream in = JavaProcess.class.getResourceAsStream("node-jvm.options")) {
+      return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8).lines();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.semel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.cli.local.JavaProcess;
+import dev.semel.cli.testing.Traffic;
+import dev.semel.client.SemelClient;
+import dev.semel.server.config.FreePorts;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DevTest extends ProcessTest {
+  @Test
+  void keepsItsDataAndStopsItsNodes() throws Exception {
+    String data = "--data=" + folder;
+    assertThat(Run.of("dev", data, "--groups=0").exitedWith(2).err()).contains("groups must be");
+
+    List<String> arguments =
+        List.of(
+            "dev",
+            data,
+            "--nodes=1",
+            "--groups=4",
+            "--fenced=pay=http://127.0.0.1:" + FreePorts.next());
+    JavaProcess dev =
+        new JavaProcess(JavaProcess.LIGHT_OPTIONS, Semel.class, arguments, folder.resolve("log"));
+    try {
+      awaitServing(dev, 1);
+      assertThat(cluster.config()).content().contains("[[nodes]]", "[destinations.\"pay\"]");
+      try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
+        Traffic traffic = new Traffic(client);
+        traffic.round();
+        List<ProcessHandle> nodes = dev.process().children().toList();
+        dev.stop();
+        assertThat(nodes).hasSize(1).noneMatch(ProcessHandle::isAlive);
+        assertThat(dev.output()).doesNotContain("has stopped");
+        assertThat(Run.of("inspect", folder.toString()).exitedWith(2).err()).contains("node-1");
+        assertThat(Run.of("dev", data, "--nodes=3").exitedWith(2).err())
+            .contains("holds a cluster of 1 nodes and 4 groups");
+
+        dev.restart();
+        awaitServing(dev, 2);
+        traffic.round();
+      }
+    } finally {
+      dev.stop();
+    }
+  }
+
+  private static void awaitServing(JavaProcess dev, int times) throws Exception {
+    while (dev.output().lines().filter(line -> line.contains("is serving at")).count() < times) {
+      assertThat(dev.process().isAlive()).as(dev.output()).isTrue();
+      Thread.sleep(50);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.semel.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.cli.api.OnHarness;
+import dev.semel.http.HttpRequest;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.map.StatusJson;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code semel effects} and {@code semel destinations}. */
+class EffectsTest extends OnHarness {
+  @Test
+  void anUnknownEffectIsListedShownAndResolvedOnce(@TempDir Path folder) throws Exception {
+    String id = nodes.emit("resolved%1B", "it", "/lost-once");
+    awaitState(id, "unknown");
+
+    assertThat(semel("effects", "list", "--stuck").succeeded().out())
+        .contains(id, "/lost-once", "unknown", "500")
+        .doesNotContain("\033");
+    semel("effects", "resolve", id).exitedWith(2);
+    Path saved = Files.writeString(folder.resolve("answer"), "\uFEFF{\"why\": \"ø\"}\r\n");
+    assertThat(
+            semel("effects", "resolve", id, "--refused", "--body", "@absent").exitedWith(2).err())
+        .contains("absent: there is no such file");
+    semel("effects", "resolve", id, "--refused", "--status=402", "--body", "@" + saved).succeeded();
+
+    assertThat(nodes.get(2, "/v1/apps/outbox/resolved%1B/outcome?name=it").bodyText())
+        .contains("refused", "402", "{\"why\":\"ø\"}");
+    assertThat(semel("effects", "resolve", id, "--succeeded").exitedWith(2).err()).contains(id);
+    assertThat(semel("effects", "list").succeeded().out()).doesNotContain(id);
+    assertThat(nodes.calls).containsOnlyOnce("/lost-once");
+  }
+
+  @Test
+  void onlyRepeatSendsAnUnknownEffectAgainAndOnlyOnceForEachLook() throws Exception {
+    String id = nodes.emit("retried", "it", "/lost-twice");
+    awaitState(id, "unknown");
+
+    assertThat(semel("effects", "retry", id).exitedWith(2).err())
+        .contains("is unknown", "MAY HAVE ACTED", "semel effects repeat " + id);
+    assertThat(json("effects", "show", id).get("repeats").asInt()).isZero();
+    assertThat(json("effects", "repeat", id).get("mayHaveActed").asBoolean()).isTrue();
+
+    eventually(() -> assertThat(Collections.frequency(nodes.calls, "/lost-twice")).isEqualTo(2));
+    awaitState(id, "unknown");
+    assertThat(semel("effects", "repeat", id).exitedWith(2).err())
+        .contains("semel effects repeat " + id + " --repeats 1");
+    semel("effects", "resolve", id, "--refused").exitedWith(2);
+    assertThat(Collections.frequency(nodes.calls, "/lost-twice")).isEqualTo(2);
+    String resolve = "/v1/effects/" + id + "/resolve?outcome=succeeded&repeats=1";
+    HttpRequest request = HttpRequest.post(resolve, nodes.asOperator(), new byte[0]);
+    int backup = nodes.backupOf("retried");
+    // A change is forwarded only once, and a restarted node's first TLS handshake may be too slow.
+    awaitAnswer(backup, "/v1/effects/" + id);
+    assertThat(nodes.send(backup, false, request).bodyText()).contains("closed");
+  }
+
+  @Test
+  void aPauseHoldsEffectsThroughAFailOverUntilItIsResumed() throws Exception {
+    assertThat(semel("destinations", "pause", "sms").succeeded().out()).contains("4 of 4");
+    List<String> ids =
+        List.of(
+            nodes.emit("held", "a", "/ok"),
+            nodes.emit("held", "b", "/ok"),
+            nodes.emit("held", "c", "/ok"));
+    nodes.cluster.start(nodes.primaryOf("held"));
+    nodes.cluster.await(ClusterStatus::healthy);
+
+    assertThat(semel("effects", "show", ids.get(0)).succeeded().out()).contains("paused");
+    JsonNode page = json("effects", "list", "--after=" + ids.get(0), "--limit=1");
+    assertThat(page.findValuesAsText("id")).containsExactly(ids.get(1));
+    assertThat(page.get("more").asBoolean()).isTrue();
+    assertThat(semel("effects", "resolve", ids.get(0), "--succeeded").exitedWith(2).err())
+        .contains("is waiting", "has not acted", "--refused --expect waiting");
+    assertThat(nodes.calls).doesNotContain("/ok");
+
+    assertThat(json("destinations", "resume", "sms").get("groups")).hasSize(4);
+    eventually(() -> assertThat(Collections.frequency(nodes.calls, "/ok")).isEqualTo(3));
+  }
+
+  @Test
+  void mistakesAreNamedAndExitWith2() {
+    assertThat(semel("destinations", "pause", "smss").exitedWith(2).err()).contains("smss");
+    assertThat(semel("effects", "list", "--destination=smss").exitedWith(2).err()).contains("smss");
+    assertThat(semel("effects", "list", "--group=4").exitedWith(2).err()).contains("0 to 3");
+    assertThat(semel("effects", "list", "--limit=0").exitedWith(2).err()).contains("1 to 1000");
+    assertThat(semel("effects", "show", "42").exitedWith(2).err()).contains("looks like");
+    String absent = "000000000000-0-1-1";
+    semel("effects", "show", absent).exitedWith(2);
+    assertThat(semel("effects", "discard", absent).exitedWith(2).err()).contains("--expect");
+    assertThat(semel("effects", "discard", absent, "--expect=stuck").exitedWith(2).err())
+        .contains("outcome-pending");
+    assertThat(semel("effects", "repeat", absent, "--repeats=-1").exitedWith(2).err())
+        .contains("repeats must be");
+    String large = "--body=" + "x".repeat((64 << 10) + 1);
+    assertThat(semel("effects", "resolve", absent, "--refused", large).exitedWith(2).err())
+        .contains("65536 bytes");
+    assertThat(semel("destinations", "clear-alarm", "smss", "--alarm=the").exitedWith(2).err())
+        .contains("smss");
+    semel("destinations", "clear-alarm", "sms", "--alarm= ").exitedWith(2);
+    assertThat(semel("destinations", "discard-refusals", "smss").exitedWith(2).err())
+        .contains("smss");
+  }
+
+  @Test
+  void groupsWithoutAMajorityAreNamedAndExitWith1() throws Exception {
+    nodes.cluster.node(1).kill();
+    nodes.cluster.node(2).kill();
+    try {
+      assertThat(semel("effects", "list").exitedWith(1).out()).contains("Failed in groups [0");
+      JsonNode listed = json(semel("effects", "list", "--json").exitedWith(1));
+      assertThat(listed.get("failures").fieldNames())
+          .toIterable()
+          .containsExactly("0", "1", "2", "3");
+      assertThat(semel("destinations", "resume", "sms").exitedWith(1).out()).contains("0 of 4");
+    } finally {
+      nodes.cluster.start(1);
+      nodes.cluster.start(2);
+      nodes.cluster.await(ClusterStatus::healthy);
+    }
+  }
+
+  private void awaitState(String id, String state) {
+    eventually(
+        () -> assertThat(json("effects", "show", id).get("state").asText()).isEqualTo(state));
+  }
+
+  private Run semel(String... arguments) {
+    return Run.on(nodes.cluster, arguments);
+  }
+
+  private JsonNode json(String... arguments) {
+    String[] all = Arrays.copyOf(arguments, arguments.length + 1);
+    all[arguments.length] = "--json";
+    return json(semel(all).succeeded());
+  }
+
+  private static JsonNode json(Run run) {
+    return StatusJson.read(run.out().getBytes(UTF_8), JsonNode.class);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.semel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.cli.testing.Traffic;
+import dev.semel.client.SemelClient;
+import dev.semel.server.admin.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RestartTest extends ProcessTest {
+  @Test
+  void aNodeThatIsToldToStopHandsOverAndStatusSaysWhatIsLeft() throws Exception {
+    ClusterStatus before = cluster.configure(SMALL, 3).startAll();
+    int busy = before.groups().getFirst().primary();
+    int other = busy % 3 + 1;
+    Run.on(cluster, "status").succeeded();
+
+    try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
+      Traffic traffic = new Traffic(client);
+      traffic.during(() -> assertThat(cluster.node(busy).stop()).isZero());
+      assertThat(cluster.node(busy).output())
+          .containsPattern("handing over [1-9]")
+          .contains("with 0 primaries not handed over");
+      cluster.await(ClusterStatus::serving);
+      assertThat(Run.on(cluster, "status").exitedWith(3).out()).contains("2 of 3 nodes answer");
+
+      cluster.node(other).kill();
+      cluster.await(
+          clusterStatus -> clusterStatus.groups().stream().allMatch(it -> it.primary() == null));
+      assertThat(Run.on(cluster, "status").exitedWith(1).out())
+          .contains("only 1 of its 3 members are up");
+
+      cluster.start(busy);
+      traffic.round();
+    }
+  }
+
+  @Test
+  void aNodeWithAnOldOrDamagedDiskRejoinsAsAStrangerAndThenDeletesIt() throws Exception {
+    cluster.configure(SMALL, 3).startAll();
+    try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
+      Traffic traffic = new Traffic(client);
+      traffic.round();
+      cluster.node(2).kill();
+      Path backup = folder.resolve("backup");
+      for (Path file : tree(cluster.data(2))) {
+        Files.copy(file, backup.resolve(cluster.data(2).relativize(file)));
+      }
+      cluster.start(2);
+      String first = cluster.await(ClusterStatus::healthy).answers().get(2).disk();
+      traffic.round();
+
+      cluster.node(2).kill();
+      wipe(2);
+      Files.move(backup, cluster.data(2));
+      String second = rejoin(traffic, first);
+
+      cluster.node(2).kill();
+      for (Path file : tree(cluster.data(2))) {
+        if (Files.isRegularFile(file)) {
+          Files.writeString(file, "not what was written");
+        }
+      }
+      assertThat(Run.of("inspect", cluster.data(2).toString()).exitedWith(1).out())
+          .contains("cluster-map fails its checksum", "catalog fails its checksum");
+      rejoin(traffic, second);
+
+      // Every commit now needs the node that came back.
+      cluster.node(1).kill();
+      traffic.round();
+    }
+  }
+
+  /** Starts node 2 on a bad disk, and returns its new identity. */
+  private String rejoin(Traffic traffic, String oldDisk) throws Exception {
+    cluster.start(2);
+    traffic.during(() -> cluster.await(it -> it.healthy() && hasMovedOn(it, oldDisk)));
+    assertThat(cluster.data(2)).isDirectoryNotContaining("glob:**/set-aside-*");
+    return cluster.await(ClusterStatus::healthy).answers().get(2).disk();
+  }
+
+  private static boolean hasMovedOn(ClusterStatus clusterStatus, String oldDisk) {
+    return !clusterStatus.answers().get(2).disk().equals(oldDisk)
+        && clusterStatus.answers().get(2).warnings().stream()
+            .noneMatch(it -> it.contains("damaged"));
+  }
+
+  @Test
+  void aDataFolderServesOneProcessAndOneNode() throws Exception {
+    cluster.configure(SMALL, 1).startAll();
+    cluster.declare(2, "");
+    String data = "--data=" + cluster.data(1);
+
+    assertThat(Run.on(cluster, "node", "--id=2", data).exitedWith(1).err())
+        .contains("another process is using the data folder");
+
+    cluster.node(1).kill();
+    assertThat(Run.of("inspect", cluster.data(1).toString()).succeeded().out())
+        .contains("Node 1, ")
+        .containsPattern("\n7 .* \\[1/[0-9a-f]+]");
+    Files.move(cluster.data(1), cluster.data(2));
+    assertThat(cluster.start(2).process().waitFor()).isEqualTo(2);
+    assertThat(cluster.node(2).output()).contains("belongs to node 1, not to node 2");
+  }
+
+  private static List<Path> tree(Path root) throws IOException {
+    try (Stream<Path> all = Files.walk(root)) {
+      return all.toList();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.semel.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.engine.report.Counters;
+import dev.semel.server.admin.AdminRoutes;
+import dev.semel.server.admin.RecoveryRoutes;
+import dev.semel.server.api.Access;
+import dev.semel.server.api.Api;
+import dev.semel.server.api.Problem;
+import dev.semel.server.api.Router;
+import dev.semel.server.api.Tokens;
+import dev.semel.server.monitor.Monitor;
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** {@link Harness} also holds every response of a running node against the file. */
+class OpenApiTest {
+  private static final Set<String> PAGE = Set.of("GET /", "GET /status.css", "GET /status.js");
+
+  @Test
+  void isValid() throws Exception {
+    var parsed = new OpenAPIV3Parser().readContents(Files.readString(OpenApi.FILE));
+
+    assertThat(parsed.getMessages()).isEmpty();
+    assertThat(parsed.getOpenAPI().getPaths()).isNotEmpty();
+  }
+
+  @Test
+  void describesExactlyTheRoutesAndWhoMayUseThem() {
+    Router router = new Router(new Tokens(null, null));
+    new Api(null, null).addTo(router);
+    new AdminRoutes(null, null, null).addTo(router);
+    new RecoveryRoutes(null, null, null).addTo(router);
+    new Monitor(() -> null, new Counters(), Runnable::run).watch(router);
+    Map<String, Access> served = router.routes();
+    served.keySet().removeAll(PAGE);
+
+    Map<String, Access> described = new HashMap<>();
+    for (var path : OpenApi.SPEC.get("paths").properties()) {
+      for (var operation : path.getValue().properties()) {
+        if (!operation.getKey().equals("parameters")) {
+          described.put(
+              operation.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey(),
+              access(operation.getValue().path("security")));
+        }
+      }
+    }
+    assertThat(described).containsExactlyInAnyOrderEntriesOf(served);
+  }
+
+  @Test
+  void listsEveryProblem() {
+    JsonNode codes = OpenApi.SPEC.at("/components/schemas/Problem/properties/code/enum");
+
+    assertThat(codes.valueStream().map(JsonNode::asText).filter(it -> !it.equals("refused")))
+        .containsExactlyElementsOf(Arrays.stream(Problem.values()).map(Problem::code).toList());
+  }
+
+  private static Access access(JsonNode security) {
+    if (security.isMissingNode()) {
+      return Access.CLIENT;
+    }
+    if (security.path(0).has("monitorToken")) {
+      return Access.MONITOR;
+    }
+    return security.path(0).has("operatorToken") ? Access.OPERATOR : Access.OPEN;
+  }
+}

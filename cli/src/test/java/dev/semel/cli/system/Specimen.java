@@ -1,0 +1,228 @@
+package dev.semel.cli.system;
+
+import static dev.semel.cli.system.Requests.result;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.cli.Semel;
+import dev.semel.cli.local.JavaProcess;
+import dev.semel.cli.local.LocalCluster;
+import dev.semel.client.Answer;
+import dev.semel.client.Call;
+import dev.semel.client.SemelClient;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.Transport;
+import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.Responder;
+import dev.semel.http.server.ServerOptions;
+import dev.semel.receiver.Outcome;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.fixtures.FencedService;
+import dev.semel.storage.rocks.RocksStore;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of one node and its receiver, whose files hold one of everything: records, receipts,
+ * and effects that are closed, unanswered, unsent, unknown or have a pending outcome. It has each
+ * of them twice, once in the store and once only in the log.
+ *
+ * <p>Released specimens are checked against {@link #checkEverything}, so what it expects of them
+ * must not change.
+ */
+final class Specimen implements AutoCloseable {
+  static final String NODE_FOLDER = "node-1";
+  static final String RECEIVER_FOLDER = "receiver";
+
+  /** The keys of the two sets of effects. */
+  private static final List<String> KEYS = List.of("in the store", "ログの中");
+
+  /** Enough text for each group to train a dictionary, which later entries then need. */
+  private static final int PAGES = 120;
+
+  private static final String SETTINGS =
+      """
+      groups = 2
+      loops = 1
+      destinations.shop = { kind = "fenced", url = "URL", timeout = "10m", headers.authorization = "Bearer TOKEN" }
+      destinations.sms = { kind = "at-most-once", url = "URL" }
+      """;
+
+  private static final String ORDER =
+      """
+      {'put': {'order': {'item': 'thé', 'total': 4.50}}, 'effects': [
+        {'name': 'closed', 'destination': 'shop', 'path': '/closed', 'text': 'KEY'},
+        {'name': 'unanswered', 'destination': 'shop', 'path': '/unanswered', 'text': 'KEY',
+         'then': [{'name': 'sequel', 'destination': 'shop', 'path': '/sequel', 'text': 'KEY'}]},
+        {'name': 'unsent', 'destination': 'shop', 'path': '/unsent', 'text': 'KEY'}]}
+      """;
+  private static final String NOTICE =
+      "{'effects': [{'name': 'unknown', 'destination': 'sms', 'path': '/sms', 'text': 'KEY'}]}";
+
+  final LocalCluster cluster;
+
+  private final List<String> actions = new CopyOnWriteArrayList<>();
+  private final EventLoopGroup loops = Transport.loops("service", 1);
+  private final FencedService service;
+  private final HttpServer server;
+  private final SemelClient client;
+  private final URI node;
+  private volatile boolean obstructing;
+
+  /** Opens the receiver's files in this folder, or makes them. The node is not started yet. */
+  Specimen(Path folder) throws IOException {
+    service = new FencedService(folder.resolve(RECEIVER_FOLDER), this::act);
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = HttpServer.start(loops, anyPort, new ServerOptions(), this::serve);
+    String url = "http://127.0.0.1:" + server.address().getPort();
+    cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS);
+    cluster.configure(SETTINGS.replace("URL", url).replace("TOKEN", FencedService.TOKEN), 1);
+    node = cluster.urls().getFirst();
+    client = Requests.client(cluster.urls());
+  }
+
+  /** Founds the cluster, fills it, and kills the node. */
+  void write() throws Exception {
+    obstructing = true;
+    Files.writeString(cluster.config(), "\n[settings.refunds]\nbroken = 1\n", APPEND);
+    cluster.startAll();
+    for (int page = 0; page < PAGES; page++) {
+      send(transact("page " + page, "write", "{'put': {'text': '" + text(page) + "'}}"));
+    }
+    Answer last = openEffects(KEYS.getFirst());
+    Path store = cluster.data(1).resolve("current/store");
+    await()
+        .atMost(LocalCluster.PATIENCE)
+        .until(
+            () -> RocksStore.checkpointsIn(store).get(last.group()),
+            checkpoint -> checkpoint != null && checkpoint.op() >= last.op());
+    openEffects(KEYS.getLast());
+    cluster.node(1).kill();
+  }
+
+  /** Starts the node on what {@link #write} left, and checks that all of it is there. */
+  void checkEverything() throws Exception {
+    cluster.start(1);
+    for (int page = 0; page < PAGES; page++) {
+      assertThat(query("page " + page, "record", "text").path("value").asText())
+          .isEqualTo(text(page));
+    }
+    for (String key : KEYS) {
+      Answer repeat = send(transact(key, "order", ORDER).awaitSettled(Duration.ofSeconds(60)));
+      assertThat(repeat.status()).isEqualTo(200);
+      assertThat(result(repeat).path("version").asInt()).as("the first answer").isEqualTo(1);
+      JsonNode order = query(key, "record", "order");
+      assertThat(order.path("version").asInt()).isEqualTo(2);
+      assertThat(order.at("/value/item").asText()).isEqualTo("thé");
+      for (String effect : List.of("closed", "unanswered", "sequel", "unsent")) {
+        assertThat(query(key, "outcome", effect).path("text").asText())
+            .isEqualTo("/" + effect + " " + key);
+      }
+      assertThat(query(key, "outcome", "unknown").path("state").asText()).isEqualTo("pending");
+      await().atMost(LocalCluster.PATIENCE).until(() -> !story(key).equals("asked"));
+      assertThat(story(key)).as("handled once").isEqualTo("asked; why; /refund " + key);
+    }
+    assertThat(actions)
+        .containsExactlyInAnyOrderElementsOf(
+            KEYS.stream().flatMap(key -> Stream.of("/unsent " + key, "/sequel " + key)).toList());
+    assertThat(cluster.node(1).output()).doesNotContain("new disk identity");
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.close();
+    cluster.close();
+    server.close();
+    service.close();
+    loops.shutdownGracefully();
+  }
+
+  private Answer openEffects(String key) throws Exception {
+    send(transact(key, "order", ORDER));
+    send(Call.command("refunds", key, "refund", "refund", "{}".getBytes(UTF_8)));
+    long pending = KEYS.indexOf(key) + 1L;
+    cluster.await(clusterStatus -> pendingOutcomes(clusterStatus) == pending);
+    Answer last = send(transact(key, "notice", NOTICE));
+    await()
+        .atMost(LocalCluster.PATIENCE)
+        .until(
+            () ->
+                actions.containsAll(List.of("/unanswered " + key, "/sms " + key))
+                    && query(key, "outcome", "closed").has("status"));
+    return last;
+  }
+
+  private void serve(HttpRequest request, Responder responder) {
+    if (request.path().equals("/sms")) {
+      actions.add(describe(request));
+      responder.respond(HttpResponse.text(500, ""));
+    } else if (obstructing && request.path().equals("/unanswered")) {
+      // It is noted only once the receiver has it on disk.
+      service.serve(request, _ -> actions.add(describe(request)));
+    } else if (!(obstructing && request.path().equals("/unsent"))) {
+      service.serve(request, responder::respond);
+    }
+  }
+
+  private Outcome act(HttpRequest request) {
+    if (!obstructing) {
+      actions.add(describe(request));
+    }
+    return Outcome.of(200, describe(request));
+  }
+
+  private static String describe(HttpRequest request) {
+    return request.path() + " " + new String(request.body(), UTF_8);
+  }
+
+  private static long pendingOutcomes(ClusterStatus clusterStatus) {
+    return clusterStatus.answers().values().stream()
+        .flatMap(status -> status.groups().stream())
+        .mapToLong(group -> group.report() == null ? 0 : group.report().pendingOutcomes())
+        .sum();
+  }
+
+  private String story(String key) {
+    return result(send(Call.query("refunds", key, "story"))).asText();
+  }
+
+  private JsonNode query(String key, String query, String name) {
+    return result(send(Call.query("outbox", key, query, "name", name)));
+  }
+
+  /** Names the node, since the stored map has the address that it had when it was written. */
+  private Answer send(Call call) {
+    return await()
+        .pollDelay(Duration.ZERO)
+        .atMost(LocalCluster.PATIENCE)
+        .ignoreException(CompletionException.class)
+        .until(() -> client.send(call.at(node)).join(), _ -> true);
+  }
+
+  private static Call transact(String key, String idempotencyKey, String json) {
+    byte[] body = json.replace("KEY", key).replace('\'', '"').getBytes(UTF_8);
+    return Call.command("outbox", key, "transact", idempotencyKey, body);
+  }
+
+  private static String text(int page) {
+    return IntStream.range(0, 200)
+        .mapToObj(line -> "page " + page + " has line " + line + ".")
+        .collect(joining(" "));
+  }
+}

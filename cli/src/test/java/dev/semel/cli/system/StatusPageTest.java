@@ -1,0 +1,102 @@
+package dev.semel.cli.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.cli.api.Harness;
+import dev.semel.cli.api.OnHarness;
+import dev.semel.server.admin.ClusterAdmin;
+import dev.semel.server.map.MapChanges;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** The status page in a real browser. */
+@Tag("external")
+class StatusPageTest extends OnHarness {
+  @Test
+  void thePageAsksForATokenThenFollowsTheCluster() throws Exception {
+    int node = 1;
+    int victim = 2;
+    nodes.emit("lost", "it", "/lost");
+    leaveAllGroupsTo(node, List.of(victim, 3));
+    ChromeDriver page = browser();
+    try {
+      page.get(nodes.url(node) + "/");
+      eventually(() -> assertThat(text(page, "#summary")).contains("asks for a token"));
+      page.findElement(By.id("token")).sendKeys("wrong\n");
+      eventually(() -> assertThat(text(page, "#warnings")).contains("does not accept"));
+      page.findElement(By.id("token")).clear();
+      page.findElement(By.id("token")).sendKeys(nodes.credentials.monitorToken() + "\n");
+
+      eventually(() -> assertThat(text(page, "#destinations")).contains("at-most-once\t1\t0\t1"));
+      assertThat(page.getTitle()).isEqualTo("Semel node " + node);
+      assertThat(page.findElements(By.cssSelector("#nodes .primary"))).hasSize(Harness.GROUPS);
+      eventually(
+          () -> {
+            nodes.get(node, "/v1/apps/outbox/lost/version");
+            assertThat(text(page, "#figures")).containsPattern("Queries/s\\s+[1-9]");
+          });
+
+      for (int i = 0; i < 10; i++) {
+        nodes.emit("lost", "again-" + i, "/lost");
+      }
+      eventually(() -> assertThat(text(page, "#destinations")).contains("the breaker is open"));
+
+      nodes.cluster.node(victim).kill();
+      eventually(() -> assertThat(text(page, "#warnings")).contains("short of members: 4"));
+      assertThat(page.findElements(By.cssSelector("#nodes .down"))).hasSize(Harness.GROUPS);
+      Files.write(Path.of("target/status-page.png"), page.getScreenshotAs(OutputType.BYTES));
+      nodes.cluster.node(node).kill();
+      eventually(() -> assertThat(text(page, "#warnings")).contains("out of date"));
+    } finally {
+      page.quit();
+    }
+  }
+
+  /** A page shows only its own node's backlogs, so balancing must not move them elsewhere. */
+  private void leaveAllGroupsTo(int node, List<Integer> others) throws Exception {
+    try (ClusterAdmin operator = new ClusterAdmin(nodes.cluster.file())) {
+      operator.change(map -> MapChanges.drain(map, others, true));
+    }
+    nodes.cluster.await(
+        clusterStatus -> clusterStatus.healthy() && clusterStatus.ledBy(node) == Harness.GROUPS);
+  }
+
+  private static String text(ChromeDriver page, String selector) {
+    return page.findElement(By.cssSelector(selector)).getDomProperty("innerText");
+  }
+
+  private static ChromeDriver browser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(onPath("chromium"))
+            .addArguments(
+                "--headless", "--window-size=1280,900", "--disable-gpu", "--disable-dev-shm-usage")
+            .addArguments("--disable-quic", "--no-first-run", "--disable-sync")
+            .addArguments("--disable-background-networking", "--disable-component-update");
+    options.setAcceptInsecureCerts(true);
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    return new ChromeDriver(
+        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+        options);
+  }
+
+  private static File onPath(String program) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(folder -> new File(folder, program))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(program + " is not on the PATH; see .ci/run"));
+  }
+}

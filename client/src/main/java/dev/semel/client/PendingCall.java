@@ -1,0 +1,54 @@
+package dev.semel.client;
+
+import dev.semel.http.HttpResponse;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One call, across all its attempts. */
+final class PendingCall {
+  private static final Logger LOG = LoggerFactory.getLogger(SemelClient.class);
+
+  final Call call;
+  final long deadlineNanos;
+  private final Callback callback;
+
+  /** Some attempt may have been applied. Doubt is sticky: no later refusal takes it back. */
+  boolean inDoubt;
+
+  int overloads;
+
+  PendingCall(Call call, long deadlineNanos, Callback callback) {
+    this.call = call;
+    this.deadlineNanos = deadlineNanos;
+    this.callback = callback;
+  }
+
+  void end(HttpResponse response) {
+    Answer answer;
+    try {
+      answer = Codec.answer(response);
+    } catch (SemelException failure) {
+      fail(failure);
+      return;
+    }
+    try {
+      callback.onAnswer(answer);
+    } catch (RuntimeException e) {
+      LOG.error("A call's callback failed", e);
+    }
+  }
+
+  void giveUp(@Nullable HttpResponse refusal, String trouble) {
+    fail(refusal == null ? SemelException.unreachable(trouble) : Codec.failure(refusal));
+  }
+
+  void fail(SemelException failure) {
+    boolean maybeApplied = call.isCommand() && (inDoubt || failure.maybeApplied());
+    try {
+      callback.onFailure(failure.applied(maybeApplied));
+    } catch (RuntimeException e) {
+      LOG.error("A call's callback failed", e);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.semel.client.routing;
+
+import io.netty.util.AsciiString;
+
+/** The names in the HTTP API that both its ends depend on. */
+public final class ApiNames {
+  public static final String APPS_PATH = "/v1/apps/";
+
+  /** Gives the {@link Routing}. With a group's number after a slash, names its primary. */
+  public static final String ROUTING_PATH = "/v1/routing";
+
+  public static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+
+  /** On a request: answer {@link #NOT_PRIMARY} rather than forward it. */
+  public static final AsciiString DIRECT = AsciiString.cached("semel-direct");
+
+  /** On an answer: it is the stored answer to an earlier use of the idempotency key. */
+  public static final AsciiString REPEATED = AsciiString.cached("semel-repeated");
+
+  public static final AsciiString TRUE = AsciiString.cached("true");
+
+  /** The node that the sender takes for the primary. Absent if it knows of none. */
+  public static final AsciiString PRIMARY = AsciiString.cached("semel-primary");
+
+  /** The version of the sender's cluster map. */
+  public static final AsciiString MAP = AsciiString.cached("semel-map");
+
+  /** On every problem but an application's refusal: {@link #NO} or {@link #MAYBE}. */
+  public static final AsciiString APPLIED = AsciiString.cached("semel-applied");
+
+  public static final String NO = "no";
+  public static final String MAYBE = "maybe";
+
+  public static final int NOT_PRIMARY = 421;
+
+  private ApiNames() {}
+}

@@ -1,0 +1,115 @@
+package dev.semel.client.routing;
+
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.client.ResponseHandler;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The way to one node, and whether that node is alive. A request may rightly take long, so a quiet
+ * node is probed with one that never does.
+ *
+ * <p>Suspicion is quick because a mistake is cheap: requests move only when another member names
+ * another primary, and any response clears it.
+ */
+final class NodeLink {
+  private static final long PROBE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long SUSPECT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long QUESTION_TIMEOUT_MILLIS = 500;
+
+  final URI url;
+  private final HttpClient http;
+
+  private int outstanding;
+
+  /** The last response, or the start of the oldest wait for one, whichever is later. */
+  private long quietSinceNanos;
+
+  private long nextProbeNanos = System.nanoTime();
+  private boolean suspect;
+  private boolean retired;
+
+  NodeLink(URI url, HttpClient http) {
+    this.url = url;
+    this.http = http;
+  }
+
+  boolean isSuspect() {
+    return suspect || retired;
+  }
+
+  boolean isBusy() {
+    return outstanding > 0;
+  }
+
+  void send(HttpRequest request, long timeoutMillis, ResponseHandler handler) {
+    if (outstanding++ == 0) {
+      quietSinceNanos = System.nanoTime();
+    }
+    http.send(
+        request,
+        timeoutMillis,
+        new ResponseHandler() {
+          @Override
+          public void onResponse(HttpResponse response) {
+            outstanding--;
+            quietSinceNanos = System.nanoTime();
+            suspect = false;
+            handler.onResponse(response);
+          }
+
+          @Override
+          public void onFailure(HttpFailure failure) {
+            outstanding--;
+            suspect |= failure.kind() == HttpFailure.Kind.UNREACHABLE;
+            suspect |= failure.kind() == HttpFailure.Kind.BROKEN;
+            handler.onFailure(failure);
+          }
+        });
+  }
+
+  /** Asks whom the node takes for a group's primary. It may never say. */
+  void askForPrimary(int group, Consumer<HttpResponse> onAnswer) {
+    send(
+        HttpRequest.get(ApiNames.ROUTING_PATH + "/" + group, new Headers()),
+        QUESTION_TIMEOUT_MILLIS,
+        new ResponseHandler() {
+          @Override
+          public void onResponse(HttpResponse response) {
+            onAnswer.accept(response);
+          }
+
+          @Override
+          public void onFailure(HttpFailure failure) {
+            // Another member is asked at the next tick.
+          }
+        });
+  }
+
+  /** Called every tick while requests are outstanding. */
+  void watch(long nowNanos) {
+    long quietNanos = nowNanos - quietSinceNanos;
+    suspect |= quietNanos > SUSPECT_AFTER_NANOS;
+    if (quietNanos > PROBE_AFTER_NANOS) {
+      probe(nowNanos);
+    }
+  }
+
+  /** Gives the node a chance to show that it is alive. */
+  void probe(long nowNanos) {
+    if (nowNanos - nextProbeNanos >= 0 && !retired) {
+      nextProbeNanos = nowNanos + PROBE_AFTER_NANOS;
+      askForPrimary(0, response -> {});
+    }
+  }
+
+  void close() {
+    retired = true;
+    http.close();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.semel.client.routing;
+
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import io.netty.channel.EventLoop;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers requests to the primaries of one cluster. Every method must run on its loop. */
+public final class RequestRouter {
+  private static final long TICK_MILLIS = 10;
+
+  private final EventLoop loop;
+  private final ClientOptions options;
+  private final Consumer<@Nullable URI> onStale;
+  private final List<Route> routes = new ArrayList<>();
+
+  private Map<Integer, NodeLink> links = new HashMap<>();
+  private Routing routing;
+  private boolean ticking;
+
+  /**
+   * Starts from a routing, which {@link #follow} replaces.
+   *
+   * @param onStale told, perhaps very often, when the routing may be out of date; with the node
+   *     that has a later one, if any is known to
+   */
+  public RequestRouter(
+      EventLoop loop, ClientOptions options, Routing routing, Consumer<@Nullable URI> onStale) {
+    this.loop = loop;
+    this.options = options;
+    this.onStale = onStale;
+    this.routing = routing;
+    link();
+  }
+
+  /** Connection settings that suit nodes, which answer a probe at once unless they are gone. */
+  public static ClientOptions options() {
+    return new ClientOptions().silenceTimeout(Duration.ofSeconds(3)).maxConnections(8);
+  }
+
+  public int groups() {
+    return routing.groups().size();
+  }
+
+  /** Moves to the given routing if it is later than the one in use. */
+  public void follow(Routing next) {
+    if (next.version() > routing.version() || !next.cluster().equals(routing.cluster())) {
+      routing = next;
+      link();
+    }
+  }
+
+  /** Passes on first-hand knowledge of who leads a group. */
+  public void suggest(int group, int primary) {
+    routes.get(group).believe(links.get(primary));
+  }
+
+  public void deliver(int group, Delivery delivery) {
+    routes.get(group).deliver(delivery);
+    if (!ticking) {
+      ticking = true;
+      loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Gives up every delivery and closes the connections. */
+  public void close() {
+    routes.forEach(route -> route.abandonAll("the client was closed"));
+    links.values().forEach(NodeLink::close);
+  }
+
+  @Nullable NodeLink primaryNamedIn(HttpResponse response, NodeLink sender) {
+    if (response.headers().getLong(ApiNames.MAP, 0) > routing.version()) {
+      onStale.accept(sender.url);
+    }
+    return links.get((int) response.headers().getLong(ApiNames.PRIMARY, -1));
+  }
+
+  void onNoMemberAlive() {
+    onStale.accept(null);
+  }
+
+  private void link() {
+    Map<Integer, NodeLink> old = links;
+    links = new HashMap<>();
+    for (Routing.Node node : routing.nodes()) {
+      NodeLink link = old.get(node.id());
+      if (link != null && link.url.equals(node.url())) {
+        old.remove(node.id());
+      } else {
+        link = new NodeLink(node.url(), new HttpClient(loop, node.url(), options));
+      }
+      links.put(node.id(), link);
+    }
+    old.values().forEach(NodeLink::close);
+    for (int group = 0; group < groups(); group++) {
+      List<NodeLink> members =
+          routing.groups().get(group).stream()
+              .map(node -> Objects.requireNonNull(links.get(node)))
+              .toList();
+      if (group < routes.size()) {
+        routes.get(group).setMembers(members);
+      } else {
+        routes.add(new Route(group, members, this));
+      }
+    }
+  }
+
+  private void tick() {
+    long nowNanos = System.nanoTime();
+    boolean anyStranded = false;
+    for (NodeLink link : links.values()) {
+      if (link.isBusy()) {
+        link.watch(nowNanos);
+        anyStranded |= link.isSuspect();
+      }
+    }
+    for (Route route : routes) {
+      route.tick(nowNanos, anyStranded);
+    }
+    ticking = routes.stream().anyMatch(Route::isBusy);
+    if (ticking) {
+      loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.semel.engine;
+
+import dev.semel.engine.report.PrimaryReport;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import java.util.function.Consumer;
+
+/** A group's engine for the length of one view. Every call is made on the replica's loop. */
+public interface GroupEngine {
+  /** Answers exactly once, perhaps inside this call. Requests wait until the view is opened. */
+  void submit(GroupRequest request, Consumer<GroupReply> then);
+
+  /** Appends the open batch to the log, and asks for a confirmation round if one is needed. */
+  void flush();
+
+  /** The term's commit or confirmed round rose. */
+  void onProgress();
+
+  /** Called every 10 ms. */
+  void tick();
+
+  /** The group's rows now reflect every entry up to {@code op}. */
+  void onCheckpoint(long op);
+
+  /**
+   * Prepares a hand-over: appends what is decided and then nothing more, sends no more effects, and
+   * answers new requests "not primary". Waiting replies still go out as they commit.
+   */
+  void quiesce();
+
+  /** The view is over. Answers everyone who waits, and never touches the term's log again. */
+  void close();
+
+  PrimaryReport report();
+}

@@ -1,0 +1,263 @@
+package dev.semel.engine;
+
+import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.GroupId;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.Sender;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.port.PrimaryLog;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One primary's whole world, in memory: a log with no backups, and a service that accepts
+ * everything. No time passes in it, as a {@link Warmup} wants, unless a subclass keeps time.
+ */
+public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
+  private static final int COMMIT_MILLIS = 3;
+
+  /** The entries since the last checkpoint. */
+  private final List<Entry> log = new ArrayList<>();
+
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final RandomGenerator random = new SplittableRandom(0);
+  private final Service service = new Service();
+  private @Nullable GroupEngine primary;
+  private long view;
+  private long round;
+  private long lastOp;
+  private long commit;
+
+  /** Starts the next view, and returns its primary once it has nothing left to do. */
+  GroupEngine elect(Engine engine) {
+    lead(engine, new NoRows());
+    runUntilIdle();
+    return primary();
+  }
+
+  /** Starts the next view over a store that holds what {@link #checkpoint} has given out. */
+  protected GroupEngine lead(Engine engine, Rows store) {
+    view++;
+    service.holdsOutcomes = false;
+    add(Entry.Kind.VIEW_START, new byte[0]);
+    commit = lastOp;
+    primary =
+        engine.lead(new GroupId(0, 0, 1), this, new RecoveredState(store, this).add(log), this);
+    return primary;
+  }
+
+  /** Commits the log, has it stored, and drops it. */
+  protected void checkpoint(Consumer<List<Entry>> store) {
+    commit = lastOp;
+    store.accept(log);
+    log.clear();
+    primary().onCheckpoint(commit);
+  }
+
+  /** Runs a task later. Here it only waits its turn. */
+  protected void after(long delayMillis, Runnable task) {
+    tasks.add(task);
+  }
+
+  protected long callMillis(String destination) {
+    return 1;
+  }
+
+  /** Until the next view, the service takes effects and does not reply. */
+  void holdOutcomes() {
+    service.holdsOutcomes = true;
+  }
+
+  void runUntilIdle() {
+    do {
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      primary().tick();
+    } while (!tasks.isEmpty());
+  }
+
+  @Override
+  public long view() {
+    return view;
+  }
+
+  @Override
+  public long lastOp() {
+    return lastOp;
+  }
+
+  @Override
+  public long commit() {
+    return commit;
+  }
+
+  @Override
+  public long append(byte[] body) {
+    add(Entry.Kind.DECISIONS, body);
+    long op = lastOp;
+    after(
+        COMMIT_MILLIS,
+        () -> {
+          commit = Math.max(commit, op);
+          primary().onProgress();
+        });
+    return op;
+  }
+
+  @Override
+  public long uncommittedBytes() {
+    return 0;
+  }
+
+  @Override
+  public long requestRound() {
+    return ++round;
+  }
+
+  @Override
+  public long confirmedRound() {
+    return round;
+  }
+
+  @Override
+  public boolean inContact() {
+    return true;
+  }
+
+  @Override
+  public long nanos() {
+    return TimeUnit.MILLISECONDS.toNanos(wallMillis());
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public <T> void background(Supplier<T> task, Consumer<T> then) {
+    after(1, () -> then.accept(task.get()));
+  }
+
+  @Override
+  public void requestFlush() {
+    after(1, () -> primary().flush());
+  }
+
+  @Override
+  public boolean shortOfRoom() {
+    return false;
+  }
+
+  @Override
+  public Sender sender() {
+    return service;
+  }
+
+  @Override
+  public void warn(String message, @Nullable Throwable cause) {
+    throw new IllegalStateException("a lone group went wrong: " + message, cause);
+  }
+
+  private void add(Entry.Kind kind, byte[] body) {
+    log.add(new Entry(++lastOp, view, log.isEmpty() ? 0 : log.getLast().view(), kind, body));
+  }
+
+  private GroupEngine primary() {
+    return Objects.requireNonNull(primary);
+  }
+
+  private final class Service implements Sender {
+    private static final ServiceAnswer DONE = new ServiceAnswer(true, 200, new byte[] {'{', '}'});
+    private static final Result.Accepted ACCEPTED = new Result.Accepted(DONE, false);
+
+    /** By destination number. */
+    private final Int2LongMap highest = new Int2LongOpenHashMap();
+
+    private boolean holdsOutcomes;
+
+    @Override
+    public void send(DestinationChannel channel, EffectCall call, Consumer<Result.OfSend> then) {
+      highest.mergeLong(channel.number(), call.sequence(), Math::max);
+      if (!holdsOutcomes) {
+        after(callMillis(channel.destination().name()), () -> then.accept(ACCEPTED));
+      }
+    }
+
+    @Override
+    public void fence(
+        DestinationChannel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
+      ReceiverTime now = new ReceiverTime("clock", wallMillis());
+      after(1, () -> then.accept(new Result.Fenced("store", highest.get(channel.number()), now)));
+    }
+
+    @Override
+    public void taken(
+        DestinationChannel channel,
+        long after,
+        long upTo,
+        int limit,
+        Consumer<Result.OfTaken> then) {
+      List<Result.Taken> taken =
+          LongStream.rangeClosed(after + 1, Math.min(upTo, highest.get(channel.number())))
+              .mapToObj(sequence -> new Result.Taken(sequence, DONE))
+              .toList();
+      after(1, () -> then.accept(new Result.Page(taken, false)));
+    }
+
+    @Override
+    public void closed(
+        DestinationChannel channel,
+        List<Range> ranges,
+        long acceptedAbove,
+        Consumer<Result.OfFence> then) {
+      fence(channel, null, then);
+    }
+  }
+
+  private static final class NoRows implements Rows {
+    @Override
+    public Row peek(byte[] key) {
+      return NOT_IN_MEMORY;
+    }
+
+    @Override
+    public @Nullable Row get(byte[] key) {
+      return null;
+    }
+
+    @Override
+    public List<byte[]> expiringKeys(byte[] from, byte[] until, long bucket, int limit) {
+      return List.of();
+    }
+
+    @Override
+    public List<Row> scan(byte[] from, byte[] until, int limit) {
+      return List.of();
+    }
+  }
+}

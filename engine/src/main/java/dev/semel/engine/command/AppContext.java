@@ -1,0 +1,17 @@
+package dev.semel.engine.command;
+
+import dev.semel.engine.outbox.Outbox;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.GroupClock;
+import dev.semel.engine.state.PendingState;
+import dev.semel.engine.state.ViewContext;
+import java.util.Map;
+
+/** What running a handler takes. {@code apps} is by name. */
+record AppContext(
+    ViewContext view,
+    DecisionLog log,
+    GroupClock clock,
+    PendingState pending,
+    Outbox outbox,
+    Map<String, Handlers> apps) {}

@@ -1,0 +1,244 @@
+package dev.semel.engine.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.CommandId;
+import dev.semel.engine.json.MalformedInput;
+import dev.semel.engine.json.ValueJson;
+import dev.semel.engine.outbox.DestinationQueue;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.engine.state.RowRef;
+import dev.semel.engine.state.ViewContext;
+import dev.semel.engine.state.Waiter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each command once: its receipt commits with its decisions, and answers every repeat. */
+final class Commands {
+  private static final int OK = 200;
+
+  /** A client that waits for effects waits far longer than one that waits for a commit. */
+  private static final int SETTLEMENTS_PER_WAITING_REQUEST = 8;
+
+  private final AppContext context;
+  private final ViewContext view;
+  private final Limits limits;
+  private final PendingFetches fetches;
+  private final SettlementWaits settlements;
+  private final HandlerFailures failures;
+  private final MessageDigest digest = sha256();
+  private long count;
+
+  Commands(
+      AppContext context,
+      PendingFetches fetches,
+      SettlementWaits settlements,
+      HandlerFailures failures) {
+    this.context = context;
+    this.view = context.view();
+    this.limits = view.limits();
+    this.fetches = fetches;
+    this.settlements = settlements;
+    this.failures = failures;
+  }
+
+  long count() {
+    return count;
+  }
+
+  void submit(GroupRequest.Command request, Handlers app, Consumer<GroupReply> then) {
+    Handlers.Command<?> declared = app.command(request.name());
+    if (declared == null) {
+      then.accept(new GroupReply.Failure(Problem.NOT_FOUND, app.lacks("command", request.name())));
+    } else {
+      new Attempt(request, app.appKey(request.key()), declared, then).run();
+    }
+  }
+
+  /** One request. It starts afresh after each fetch, since the tip has moved meanwhile. */
+  private final class Attempt implements Runnable {
+    private final GroupRequest.Command request;
+    private final Handlers.Command<?> declared;
+    private final Consumer<GroupReply> then;
+    private final AppKey appKey;
+    private final byte[] body;
+    private final List<String> receiptNames;
+
+    /** The rows that earlier runs were given. */
+    private List<RowRef> kept = List.of();
+
+    Attempt(
+        GroupRequest.Command request,
+        AppKey appKey,
+        Handlers.Command<?> declared,
+        Consumer<GroupReply> then) {
+      this.request = request;
+      this.declared = declared;
+      this.then = then;
+      this.appKey = appKey;
+      this.body = ValueJson.normalize(request.body());
+      this.receiptNames = IdempotencyKeys.spellings(request.idempotencyKey());
+    }
+
+    @Override
+    public void run() {
+      if (request.settleMillis() > 0
+          && settlements.waiting() >= SETTLEMENTS_PER_WAITING_REQUEST * limits.waitingRequests()) {
+        refuse("too many clients of this group wait for effects");
+        return;
+      }
+      List<RowRef> receiptSlots = new ArrayList<>(receiptNames.size());
+      for (String name : receiptNames) {
+        receiptSlots.add(context.pending().find(appKey.receipt(name)));
+      }
+      for (RowRef ref : receiptSlots) {
+        if (!ref.isLoaded()) {
+          await(ref, receiptSlots);
+          return;
+        }
+      }
+      byte[] receipt = receiptIn(receiptSlots);
+      if (receipt != null) {
+        repeat(IdempotencyRecord.decode(receipt, view.group()));
+        return;
+      }
+      String overload = overload(declared);
+      if (overload == null) {
+        execute(receiptSlots);
+      } else {
+        refuse(overload);
+      }
+    }
+
+    /** Release 1.0.0 may have run a command under each spelling. Each then keeps its answer. */
+    private byte @Nullable [] receiptIn(List<RowRef> slots) {
+      int asSent = receiptNames.indexOf(request.idempotencyKey());
+      byte[] receipt = context.pending().read(slots.get(asSent));
+      return receipt != null
+          ? receipt
+          : context.pending().read(slots.get(slots.size() - 1 - asSent));
+    }
+
+    private void await(RowRef missing, List<RowRef> found) {
+      kept = Stream.concat(kept.stream(), found.stream()).distinct().toList();
+      fetches.await(missing, kept, this, then);
+    }
+
+    private void refuse(String overload) {
+      view.counters().count(Event.OVERLOAD_REFUSAL);
+      then.accept(new GroupReply.Failure(Problem.OVERLOADED, overload));
+    }
+
+    private void repeat(IdempotencyRecord stored) {
+      if (stored.fingerprint() == fingerprint(request.name(), body)) {
+        view.counters().count(Event.REPEATED_COMMAND);
+        answer(stored, true);
+      } else {
+        GroupReply reused =
+            new GroupReply.Failure(
+                Problem.KEY_REUSED, "this idempotency key was used with another command or body");
+        context.log().await(Waiter.ofRead(reused, then));
+      }
+    }
+
+    private void execute(List<RowRef> receiptSlots) {
+      RowRef receiptSlot = receiptSlots.getFirst();
+      HandlerRun run = new HandlerRun(context, appKey, body, declared.destinations());
+      switch (run.run(declared::run)) {
+        case HandlerRun.NeedsRow(RowRef ref) -> await(ref, run.rowsWith(receiptSlots));
+        case HandlerRun.Threw(MalformedInput malformed) ->
+            then.accept(
+                new GroupReply.Failure(Problem.MALFORMED, String.valueOf(malformed.getMessage())));
+        case HandlerRun.Threw(Throwable cause) ->
+            context
+                .log()
+                .await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
+        case HandlerRun.Refused(var refusal, byte[] reply) ->
+            decide(receiptSlot, CommandId.NONE, refusal.status(), List.of(), reply);
+        case HandlerRun.Returned(byte[] reply) -> {
+          long origin = run.hasEffects() ? context.clock().nextOrigin() : CommandId.NONE;
+          decide(receiptSlot, origin, OK, run.commit(origin), reply);
+        }
+      }
+    }
+
+    private void decide(
+        RowRef receiptSlot, long origin, int status, List<EffectId> effects, byte[] reply) {
+      long op = view.primaryLog().lastOp() + 1;
+      IdempotencyRecord stored =
+          new IdempotencyRecord(
+              fingerprint(request.name(), body), op, origin, status, effects, reply);
+      long bucket = context.clock().bucketFor(limits.idempotencyRetention());
+      context.pending().write(appKey, receiptSlot, stored.encode(), bucket);
+      count++;
+      view.counters().count(Event.COMMAND);
+      answer(stored, false);
+      context.log().sealIfFull();
+    }
+
+    private void answer(IdempotencyRecord stored, boolean repeated) {
+      GroupReply.Done reply =
+          new GroupReply.Done(
+              view.group().group(),
+              view.primaryLog().view(),
+              stored.op(),
+              stored.status(),
+              stored.body(),
+              stored.effects(),
+              repeated,
+              false);
+      if (request.settleMillis() > 0 && stored.origin() != CommandId.NONE) {
+        context
+            .log()
+            .await(settlements.waiter(reply, stored.origin(), request.settleMillis(), then));
+      } else {
+        context.log().await(repeated ? Waiter.ofRead(reply, then) : Waiter.ofWrite(reply, then));
+      }
+    }
+  }
+
+  /**
+   * Why a new command cannot be taken now; or null. A repeat adds nothing, so it is never asked.
+   */
+  private @Nullable String overload(Handlers.Command<?> declared) {
+    if (context.log().uncommittedBytes() >= limits.uncommittedBytes()) {
+      return "this group's replicas are behind";
+    }
+    if (view.ports().shortOfRoom()) {
+      return "the primary is short of memory or disk";
+    }
+    for (String destination : declared.destinations()) {
+      DestinationQueue queue = context.outbox().queue(destination);
+      if (queue != null && queue.isOverQuota()) {
+        return "too many effects of this group wait for " + destination;
+      }
+    }
+    return null;
+  }
+
+  private long fingerprint(String name, byte[] body) {
+    digest.update(name.getBytes(UTF_8));
+    digest.update((byte) 0);
+    return ByteBuffer.wrap(digest.digest(body)).getLong();
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform has SHA-256", e);
+    }
+  }
+}

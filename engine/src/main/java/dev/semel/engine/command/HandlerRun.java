@@ -1,0 +1,170 @@
+package dev.semel.engine.command;
+
+import dev.semel.api.Refusal;
+import dev.semel.api.Transaction;
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.CommandId;
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.outbox.DestinationQueue;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.state.RowRef;
+import dev.semel.rows.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of one handler on a primary. What it decides reaches the tip only in {@link #commit}. */
+final class HandlerRun extends WriteSet<RowRef> {
+  /** How a run ended. */
+  sealed interface End {}
+
+  record Returned(byte[] reply) implements End {}
+
+  record Refused(Refusal refusal, byte[] reply) implements End {}
+
+  record Threw(Throwable cause) implements End {}
+
+  /** The run counts for nothing, and must be repeated when this row has been fetched. */
+  record NeedsRow(RowRef ref) implements End {}
+
+  private record Overdue(RowRef ref, byte[] value) {}
+
+  /** Unwinds the handler. It may catch this, so the run does not rely on it. */
+  private static final class Abandoned extends Error {
+    private static final long serialVersionUID = 1;
+
+    Abandoned() {
+      super("the run is abandoned, and will start afresh", null, false, false);
+    }
+  }
+
+  private final AppContext context;
+  private final AppKey appKey;
+  private @Nullable RuntimeException storeFailure;
+
+  /** A null {@code allowedDestinations} allows all. */
+  HandlerRun(
+      AppContext context, AppKey appKey, byte[] input, @Nullable List<String> allowedDestinations) {
+    super(context.view().limits(), appKey, input, allowedDestinations);
+    this.context = context;
+    this.appKey = appKey;
+  }
+
+  End run(Function<Transaction, Object> handler) {
+    End end;
+    try {
+      end = new Returned(decide(handler));
+    } catch (Refusal refusal) {
+      end = refused(refusal);
+    } catch (Throwable cause) { // Whatever an application does, it fails only this request.
+      end = new Threw(cause);
+    }
+    if (storeFailure != null) {
+      throw storeFailure;
+    }
+    for (Touched<RowRef> record : records()) {
+      if (!record.row().isLoaded()) {
+        return new NeedsRow(record.row());
+      }
+    }
+    return end;
+  }
+
+  /** The rows that this run has touched, with those that earlier runs for the same work kept. */
+  List<RowRef> rowsWith(List<RowRef> kept) {
+    Set<RowRef> rows = new LinkedHashSet<>(kept);
+    records().forEach(record -> rows.add(record.row()));
+    return List.copyOf(rows);
+  }
+
+  boolean hasEffects() {
+    return !emitted().isEmpty();
+  }
+
+  /**
+   * Adds the writes and effects to the open entry, and returns the effects' IDs. It may seal that
+   * entry first, so nothing that must commit with them may have been added yet.
+   */
+  List<EffectId> commit(long origin) {
+    for (Emitted effect : emitted()) {
+      if (effect.intent().hasHandler()) {
+        renewOverdue(origin);
+        break;
+      }
+    }
+    List<EffectId> ids = new ArrayList<>(emitted().size());
+    for (Emitted effect : emitted()) {
+      DestinationQueue queue = Objects.requireNonNull(context.outbox().queue(effect.destination()));
+      ids.add(queue.emit(new EffectRow(origin, appKey, effect.intent(), EffectProgress.PLAIN)));
+    }
+    for (Touched<RowRef> record : records()) {
+      if (record.isWritten()) {
+        Duration lifetime = record.lifetime();
+        long bucket = lifetime == null ? Row.PERMANENT : context.clock().bucketFor(lifetime);
+        context.pending().write(appKey, record.row(), record.value(), bucket);
+      }
+    }
+    return ids;
+  }
+
+  /**
+   * An effect holds the horizon at its origin's time. That does not save a record whose time was up
+   * before then, and which only the horizon's lag let this handler see: it is written again.
+   *
+   * <p>A handler may read far more than an entry holds. These writes change no value, so they need
+   * not commit with the decision, and go before it into as many entries as they fill.
+   */
+  private void renewOverdue(long origin) {
+    // All are read before the first is written, since sealing an entry may move the horizon.
+    List<Overdue> overdue = new ArrayList<>();
+    for (Touched<RowRef> record : records()) {
+      RowRef ref = record.row();
+      byte[] value = record.isWritten() ? null : context.pending().read(ref);
+      if (value != null && Row.expiresBy(ref.bucket(), CommandId.seconds(origin))) {
+        overdue.add(new Overdue(ref, value));
+      }
+    }
+    for (Overdue row : overdue) {
+      long bucket = context.clock().bucketFor(Duration.ZERO);
+      context.pending().write(appKey, row.ref(), row.value(), bucket);
+      context.log().sealIfFull();
+    }
+  }
+
+  private End refused(Refusal refusal) {
+    try {
+      return new Refused(refusal, replyTo(refusal));
+    } catch (OverLimit tooLong) {
+      return new Threw(tooLong);
+    }
+  }
+
+  @Override
+  protected boolean hasDestination(String name) {
+    return context.outbox().queue(name) != null;
+  }
+
+  @Override
+  protected byte @Nullable [] read(RowRef ref) {
+    if (!ref.isLoaded()) {
+      throw new Abandoned();
+    }
+    return context.pending().read(ref);
+  }
+
+  @Override
+  protected RowRef find(String name) {
+    try {
+      return context.pending().find(appKey.record(name));
+    } catch (RuntimeException failure) {
+      storeFailure = failure; // A damaged store is the node's trouble, not the handler's.
+      throw new Abandoned();
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.semel.engine.command;
+
+import dev.semel.api.Transaction;
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.outbox.Outbox;
+import dev.semel.engine.outbox.OutcomeListener;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.GroupClock;
+import dev.semel.engine.state.PendingState;
+import dev.semel.engine.state.RowRef;
+import dev.semel.engine.state.ViewContext;
+import dev.semel.engine.state.Waiter;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each command, query and outcome of one view to its application's handler. */
+public final class HandlerRunner implements OutcomeListener {
+  private static final byte[] NO_INPUT = new byte[0];
+
+  private final AppContext context;
+  private final PendingFetches fetches;
+  private final SettlementWaits settlements;
+  private final HandlerFailures failures;
+  private final Commands commands;
+  private final Outcomes outcomes;
+
+  public HandlerRunner(
+      ViewContext view,
+      DecisionLog log,
+      GroupClock clock,
+      PendingState pending,
+      Outbox outbox,
+      Map<String, Handlers> apps) {
+    context = new AppContext(view, log, clock, pending, outbox, apps);
+    fetches = new PendingFetches(pending);
+    settlements = new SettlementWaits(context);
+    failures = new HandlerFailures(view);
+    commands = new Commands(context, fetches, settlements, failures);
+    outcomes = new Outcomes(context, failures);
+  }
+
+  public void command(GroupRequest.Command request, Consumer<GroupReply> then) {
+    Handlers app = appFor(request.app(), request.key(), request.body().length, then);
+    if (app != null) {
+      commands.submit(request, app, then);
+    }
+  }
+
+  public void query(GroupRequest.Query request, Consumer<GroupReply> then) {
+    Handlers app = appFor(request.app(), request.key(), 0, then);
+    if (app == null) {
+      return;
+    }
+    Function<Transaction, Object> handler = app.query(request.name(), request.parameters());
+    if (handler == null) {
+      then.accept(new GroupReply.Failure(Problem.NOT_FOUND, app.lacks("query", request.name())));
+    } else {
+      context.view().counters().count(Event.QUERY);
+      run(request, handler, List.of(), then);
+    }
+  }
+
+  @Override
+  public void take(OpenEffect effect, ServiceAnswer answer) {
+    outcomes.take(effect, answer);
+  }
+
+  @Override
+  public void onQuiet(long origin) {
+    settlements.check(origin);
+  }
+
+  public void tick() {
+    settlements.tick();
+  }
+
+  /** Tells those who wait for effects that their commands have committed, and no more. */
+  public void giveUpSettlements() {
+    settlements.giveUpAll();
+  }
+
+  public int waitingForDisk() {
+    return fetches.waiting();
+  }
+
+  public long commandCount() {
+    return commands.count();
+  }
+
+  private @Nullable Handlers appFor(
+      String name, String key, int bodyBytes, Consumer<GroupReply> then) {
+    Handlers app = context.apps().get(name);
+    if (app == null) {
+      then.accept(new GroupReply.Failure(Problem.NOT_FOUND, "no application is named " + name));
+      return null;
+    }
+    GroupReply.Failure failure = Handlers.check(key, bodyBytes, context.view().limits());
+    if (failure != null) {
+      then.accept(failure);
+      return null;
+    }
+    return app;
+  }
+
+  private void run(
+      GroupRequest.Query request,
+      Function<Transaction, Object> handler,
+      List<RowRef> kept,
+      Consumer<GroupReply> then) {
+    HandlerRun run =
+        new HandlerRun(context, AppKey.of(request.app(), request.key()), NO_INPUT, List.of());
+    switch (run.run(handler)) {
+      case HandlerRun.NeedsRow(RowRef ref) -> {
+        List<RowRef> keep = run.rowsWith(kept);
+        fetches.await(ref, keep, () -> run(request, handler, keep, then), then);
+      }
+      case HandlerRun.Threw(Throwable cause) ->
+          answer(failures.failed(request.app(), request.name(), cause), then);
+      case HandlerRun.Refused(var refusal, byte[] reply) ->
+          answer(done(refusal.status(), reply), then);
+      case HandlerRun.Returned(byte[] reply) -> answer(done(200, reply), then);
+    }
+  }
+
+  private GroupReply done(int status, byte[] body) {
+    ViewContext view = context.view();
+    return new GroupReply.Done(
+        view.group().group(),
+        view.primaryLog().view(),
+        context.log().tipOp(),
+        status,
+        body,
+        List.of(),
+        false,
+        false);
+  }
+
+  private void answer(GroupReply reply, Consumer<GroupReply> then) {
+    context.log().await(Waiter.ofRead(reply, then));
+  }
+}

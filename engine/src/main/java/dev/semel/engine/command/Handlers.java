@@ -1,0 +1,165 @@
+package dev.semel.engine.command;
+
+import dev.semel.api.Application;
+import dev.semel.api.CommandHandler;
+import dev.semel.api.Outcome;
+import dev.semel.api.OutcomeHandler;
+import dev.semel.api.QueryHandler;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.Intent;
+import dev.semel.engine.json.Unicode;
+import dev.semel.engine.json.ValueJson;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One application's handlers, by name, and the rules for running them. A primary and the test kit
+ * both use it. It does not change once it has been made.
+ */
+public final class Handlers {
+  /** A command's declaration. Its destinations are sorted. */
+  public record Command<I>(Class<I> input, List<String> destinations, CommandHandler<I> handler) {
+    public Object run(Transaction transaction) {
+      return handler.handle(transaction, ValueJson.readInput(transaction.rawInput(), input));
+    }
+  }
+
+  private record GivenOutcome(ServiceAnswer answer, String context) implements Outcome {
+    @Override
+    public boolean succeeded() {
+      return answer.succeeded();
+    }
+
+    @Override
+    public int status() {
+      return answer.status();
+    }
+
+    @Override
+    public boolean truncated() {
+      return answer.truncated();
+    }
+
+    @Override
+    public <T> T body(Class<T> type) {
+      return ValueJson.read(answer.body(), type);
+    }
+  }
+
+  /**
+   * What an outcome handler may call: any destination. The command's declaration is not stored with
+   * its effects, and refusing here would strand a chain of calls that has already begun.
+   */
+  public static final @Nullable List<String> OUTCOME_DESTINATIONS = null;
+
+  private static final int LONGEST_KEY = 1024;
+  private static final byte[] NO_REPLY = new byte[0];
+
+  private final String app;
+  private final Map<String, Command<?>> commands = new HashMap<>();
+  private final Map<String, QueryHandler> queries = new HashMap<>();
+  private final Map<String, OutcomeHandler> outcomes = new HashMap<>();
+
+  public Handlers(Application application, Settings settings, Set<String> allDestinations) {
+    app = application.name();
+    application.register(
+        new Registry() {
+          @Override
+          public <I> void command(
+              String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
+            add(
+                commands,
+                "command",
+                name,
+                new Command<>(input, destinations.stream().sorted().toList(), handler));
+          }
+
+          @Override
+          public void query(String name, QueryHandler handler) {
+            add(queries, "query", name, handler);
+          }
+
+          @Override
+          public void outcome(String name, OutcomeHandler handler) {
+            add(outcomes, "outcome handler", name, handler);
+          }
+
+          @Override
+          public Set<String> destinations() {
+            return allDestinations;
+          }
+        },
+        settings);
+  }
+
+  /** Why a request with this key and body cannot be given to any handler; or null. */
+  public static GroupReply.@Nullable Failure check(String key, int bodyBytes, Limits limits) {
+    if (key.isEmpty() || key.length() > LONGEST_KEY) {
+      return new GroupReply.Failure(
+          Problem.MALFORMED, "a key has 1 to " + LONGEST_KEY + " characters");
+    } else if (!Unicode.isWellFormed(key)) {
+      return new GroupReply.Failure(Problem.MALFORMED, "the key has half of a surrogate pair");
+    } else if (bodyBytes > limits.bodyBytes()) {
+      return new GroupReply.Failure(
+          Problem.TOO_LARGE, "a command's body has at most " + limits.bodyBytes() + " bytes");
+    }
+    return null;
+  }
+
+  /** Its name here is this very string, which is quicker to look up than a request's copy. */
+  public AppKey appKey(String key) {
+    return AppKey.of(app, key);
+  }
+
+  public @Nullable Command<?> command(String name) {
+    return commands.get(name);
+  }
+
+  /** A query, ready to run. Each run gets its own copy of the parameters. */
+  public @Nullable Function<Transaction, Object> query(
+      String name, Map<String, String> parameters) {
+    QueryHandler handler = queries.get(name);
+    return handler == null
+        ? null
+        : records -> handler.handle(records, new LinkedHashMap<>(parameters));
+  }
+
+  /** The outcome handler that an effect names, ready to run on this answer. */
+  public @Nullable Function<Transaction, Object> outcome(Intent effect, ServiceAnswer answer) {
+    OutcomeHandler handler = outcomes.get(effect.handler());
+    if (handler == null) {
+      return null;
+    }
+    return transaction -> {
+      handler.handle(transaction, new GivenOutcome(answer, effect.context()));
+      return NO_REPLY;
+    };
+  }
+
+  /** Says that the application has no handler of some kind, such as "query", with this name. */
+  public String lacks(String kind, String name) {
+    return app + " has no " + kind + " named " + name;
+  }
+
+  private <H> void add(Map<String, H> handlers, String kind, String name, H handler) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("application " + app + " has a " + kind + " with no name");
+    }
+    if (handlers.putIfAbsent(name, handler) != null) {
+      throw new IllegalArgumentException(
+          "application " + app + " declares the " + kind + " " + name + " twice");
+    }
+  }
+}

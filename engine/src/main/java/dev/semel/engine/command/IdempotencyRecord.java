@@ -1,0 +1,33 @@
+package dev.semel.engine.command;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.GroupId;
+import java.util.List;
+
+/**
+ * The idempotency record: a command's answer, kept under its idempotency key.
+ *
+ * @param fingerprint of the command's name and body
+ */
+record IdempotencyRecord(
+    long fingerprint, long op, long origin, int status, List<EffectId> effects, byte[] body) {
+  byte[] encode() {
+    ByteWriter out = new ByteWriter(48 + 8 * effects.size() + body.length);
+    out.int64(fingerprint).varint(op).varint(origin);
+    out.list(effects, (id, item) -> item.varint(id.destination()).varint(id.sequence()));
+    return out.varint(status).bytes(body).toArray();
+  }
+
+  static IdempotencyRecord decode(byte[] value, GroupId group) {
+    ByteReader in = new ByteReader(value);
+    long fingerprint = in.int64();
+    long op = in.varint();
+    long origin = in.varint();
+    List<EffectId> effects =
+        in.list(
+            item -> new EffectId(group.cluster(), group.group(), item.varint32(), item.varint()));
+    return new IdempotencyRecord(fingerprint, op, origin, in.varint32(), effects, in.bytes());
+  }
+}

@@ -1,0 +1,57 @@
+package dev.semel.engine.command;
+
+import dev.semel.api.Transaction;
+import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.state.RowRef;
+import java.util.List;
+import java.util.function.Function;
+
+/** Runs outcome handlers. One's decisions and the acknowledgement go into the same entry. */
+final class Outcomes {
+  private static final byte[] NO_INPUT = new byte[0];
+
+  private final AppContext context;
+  private final HandlerFailures failures;
+
+  Outcomes(AppContext context, HandlerFailures failures) {
+    this.context = context;
+    this.failures = failures;
+  }
+
+  void take(OpenEffect effect, ServiceAnswer answer) {
+    take(effect, answer, List.of());
+  }
+
+  private void take(OpenEffect effect, ServiceAnswer answer, List<RowRef> kept) {
+    EffectRow row = effect.row();
+    Handlers app = context.apps().get(row.appKey().app());
+    Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
+    if (handler == null) {
+      fail(effect, answer, new IllegalStateException("this node has no such outcome handler"));
+      return;
+    }
+    HandlerRun run = new HandlerRun(context, row.appKey(), NO_INPUT, Handlers.OUTCOME_DESTINATIONS);
+    switch (run.run(handler)) {
+      case HandlerRun.NeedsRow(RowRef ref) -> {
+        List<RowRef> keep = run.rowsWith(kept);
+        context.pending().whenLoaded(ref, keep, () -> take(effect, answer, keep));
+      }
+      case HandlerRun.Threw(Throwable cause) -> fail(effect, answer, cause);
+      case HandlerRun.Refused(var refusal, _) -> fail(effect, answer, refusal);
+      case HandlerRun.Returned _ -> {
+        run.commit(row.origin());
+        context.outbox().close(effect);
+      }
+    }
+  }
+
+  private void fail(OpenEffect effect, ServiceAnswer answer, Throwable cause) {
+    String handler = effect.row().intent().handler();
+    failures.failed(effect.row().appKey().app(), handler, cause);
+    context
+        .outbox()
+        .postpone(effect, answer, "the outcome handler " + handler + " failed: " + cause);
+  }
+}

@@ -1,0 +1,10 @@
+package dev.semel.engine.command;
+
+/** A handler has decided more than one entry may hold. The message is fit for a client. */
+final class OverLimit extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  OverLimit(String limit) {
+    super(limit);
+  }
+}

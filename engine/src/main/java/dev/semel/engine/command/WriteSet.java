@@ -1,0 +1,266 @@
+package dev.semel.engine.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
+import dev.semel.api.Transaction;
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.Intent;
+import dev.semel.engine.json.MalformedInput;
+import dev.semel.engine.json.Unicode;
+import dev.semel.engine.json.ValueJson;
+import dev.semel.engine.port.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a handler has decided so far, and the rules that it is held to. A primary and the
+ * test kit each lay it over their own records, so a handler meets the same rules in both.
+ *
+ * @param <R> how the owner finds a record again, when it applies the writes
+ */
+public abstract class WriteSet<R> implements Transaction {
+  private static final int FEW_RECORDS = 4;
+
+  /** A record that the handler has read or written. */
+  public static final class Touched<R> {
+    private final String name;
+    private final R row;
+    private boolean written;
+    private byte @Nullable [] value;
+    private @Nullable Duration lifetime;
+
+    private Touched(String name, R row) {
+      this.name = name;
+      this.row = row;
+    }
+
+    public R row() {
+      return row;
+    }
+
+    public boolean isWritten() {
+      return written;
+    }
+
+    /** What was written; null for a delete. */
+    public byte @Nullable [] value() {
+      return value;
+    }
+
+    /** Null if what was written never expires. */
+    public @Nullable Duration lifetime() {
+      return lifetime;
+    }
+  }
+
+  /** An effect that the handler has emitted. */
+  public record Emitted(String destination, Intent intent) {}
+
+  private final Limits limits;
+  private final AppKey appKey;
+  private final byte[] input;
+  private final @Nullable Collection<String> allowedDestinations;
+
+  private final List<Touched<R>> records = new ArrayList<>(FEW_RECORDS);
+
+  /** Made only for a handler that touches more than a few records. */
+  private @Nullable Map<String, Touched<R>> recordsByName;
+
+  private final List<Emitted> emitted = new ArrayList<>();
+  private long decidedBytes;
+  private boolean ended;
+
+  /** The handler's own copy of the input, which it may change. */
+  private byte @Nullable [] rawInput;
+
+  /** A null {@code allowedDestinations} allows all. */
+  protected WriteSet(
+      Limits limits,
+      AppKey appKey,
+      byte[] input,
+      @Nullable Collection<String> allowedDestinations) {
+    this.limits = limits;
+    this.appKey = appKey;
+    this.input = input;
+    this.allowedDestinations = allowedDestinations;
+  }
+
+  /** Called once for each name that the handler uses. */
+  protected abstract R find(String name);
+
+  /** The value from before this run, or null. */
+  protected abstract byte @Nullable [] read(R row);
+
+  protected abstract boolean hasDestination(String name);
+
+  /** Runs the handler, and returns its reply as JSON. */
+  public final byte[] decide(Function<Transaction, Object> handler) {
+    try {
+      byte[] reply = ValueJson.write(handler.apply(this));
+      spend(reply.length);
+      return reply;
+    } finally {
+      ended = true;
+    }
+  }
+
+  /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
+  public final byte[] replyTo(Refusal refusal) {
+    byte[] reply = ValueJson.write(Map.of("detail", refusal.detail()));
+    checkWithinLimit(reply.length);
+    return reply;
+  }
+
+  public final List<Touched<R>> records() {
+    return records;
+  }
+
+  public final List<Emitted> emitted() {
+    return emitted;
+  }
+
+  @Override
+  public final String key() {
+    return appKey.key();
+  }
+
+  @Override
+  public final <T> Optional<T> get(String name, Class<T> type) {
+    Touched<R> record = touch(name);
+    byte[] value = record.written ? record.value : read(record.row);
+    return value == null ? Optional.empty() : Optional.of(ValueJson.read(value, type));
+  }
+
+  @Override
+  public final void put(String name, Object value) {
+    write(name, ValueJson.writeRecord(value), null);
+  }
+
+  @Override
+  public final void put(String name, Object value, Duration lifetime) {
+    if (!lifetime.isPositive()) {
+      throw new IllegalArgumentException("a record's lifetime must be above zero");
+    }
+    write(name, ValueJson.writeRecord(value), lifetime);
+  }
+
+  @Override
+  public final void delete(String name) {
+    write(name, null, null);
+  }
+
+  @Override
+  public final void emit(Effect effect) {
+    checkRunning();
+    String destination = effect.destination();
+    if (!hasDestination(destination)) {
+      throw new IllegalArgumentException("the cluster has no destination named " + destination);
+    }
+    if (allowedDestinations != null && !allowedDestinations.contains(destination)) {
+      throw new IllegalArgumentException(
+          "the command does not declare the destination " + destination);
+    }
+    int most = limits.effectsPerHandler();
+    if (emitted.size() == most) {
+      throw new OverLimit("a handler may emit at most " + most + " effects");
+    }
+    String handler = Objects.requireNonNullElse(effect.handler(), "");
+    Intent intent =
+        new Intent(handler, effect.context(), effect.path(), ValueJson.write(effect.body()));
+    spend(
+        utf8Length("an outcome handler's name", handler)
+            + utf8Length("an effect's context", intent.context())
+            + intent.path().length()
+            + intent.body().length);
+    emitted.add(new Emitted(destination, intent));
+  }
+
+  @Override
+  public final byte[] rawInput() {
+    if (rawInput == null) {
+      rawInput = input.clone();
+    }
+    return rawInput;
+  }
+
+  @Override
+  public final byte[] toJson(Object value) {
+    return ValueJson.write(value);
+  }
+
+  private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
+    spend(value == null ? 0 : value.length);
+    Touched<R> record = touch(name);
+    record.written = true;
+    record.value = value;
+    record.lifetime = lifetime;
+  }
+
+  private Touched<R> touch(String name) {
+    checkRunning();
+    Touched<R> record = touched(name);
+    if (record == null) {
+      spend(appKey.prefix().length + utf8Length("a record's name", name));
+      record = new Touched<>(name, find(name));
+      records.add(record);
+      if (recordsByName != null) {
+        recordsByName.put(name, record);
+      } else if (records.size() > FEW_RECORDS) {
+        recordsByName = new HashMap<>();
+        for (Touched<R> each : records) {
+          recordsByName.put(each.name, each);
+        }
+      }
+    }
+    return record;
+  }
+
+  private @Nullable Touched<R> touched(String name) {
+    if (recordsByName != null) {
+      return recordsByName.get(name);
+    }
+    for (Touched<R> record : records) {
+      if (record.name.equals(name)) {
+        return record;
+      }
+    }
+    return null;
+  }
+
+  /** Refuses text that UTF-8 cannot hold. It would be stored with a '?', as some other text is. */
+  private static long utf8Length(String what, String text) {
+    if (!Unicode.isWellFormed(text)) {
+      // Such text nearly always comes from a client, so a command gets 400 and the reason.
+      throw new MalformedInput(what + " has half of a surrogate pair");
+    }
+    return text.getBytes(UTF_8).length;
+  }
+
+  private void spend(long bytes) {
+    decidedBytes += bytes;
+    checkWithinLimit(decidedBytes);
+  }
+
+  private void checkWithinLimit(long bytes) {
+    int most = limits.decisionBytes();
+    if (bytes > most) {
+      throw new OverLimit("a handler may write, emit and reply at most " + most + " bytes");
+    }
+  }
+
+  private void checkRunning() {
+    if (ended) {
+      throw new IllegalStateException("a handler's records cannot be used after it has returned");
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.semel.engine.entry;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The one row that sums a group up. The fold keeps it, so entries need carry no counters. */
+public final class GroupMetadata {
+  long op;
+  long clockMillis;
+  long watermarkSeconds;
+  long lastOrigin;
+  long restoredOrigin;
+  byte[] dictionary = new byte[0];
+
+  /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
+  final List<AppliedDestination> destinations = new ArrayList<>();
+
+  private long storedIn = Change.NOTHING;
+
+  private GroupMetadata() {}
+
+  static GroupMetadata read(Rows rows) {
+    GroupMetadata metadata = new GroupMetadata();
+    Row row = rows.get(RowKey.ofTally());
+    if (row != null) {
+      ByteReader in = new ByteReader(row.value());
+      int version = EntryFormat.readVersion(in, "the stored state");
+      metadata.storedIn = row.bucket();
+      metadata.op = in.varint();
+      metadata.clockMillis = in.varint();
+      metadata.watermarkSeconds = in.varint();
+      metadata.lastOrigin = in.varint();
+      metadata.dictionary = in.bytes();
+      metadata.destinations.addAll(in.list(item -> AppliedDestination.readFrom(item, version)));
+      metadata.restoredOrigin = version == 1 ? CommandId.NONE : in.varint();
+    }
+    return metadata;
+  }
+
+  Change toChange() {
+    ByteWriter out = new ByteWriter().int8(EntryFormat.VERSION);
+    out.varint(op)
+        .varint(clockMillis)
+        .varint(watermarkSeconds)
+        .varint(lastOrigin)
+        .bytes(dictionary);
+    out.list(destinations, AppliedDestination::writeTo).varint(restoredOrigin);
+    return new Change(RowKey.ofTally(), out.toArray(), Row.PERMANENT, storedIn);
+  }
+
+  /** The last entry that this reflects. */
+  public long op() {
+    return op;
+  }
+
+  /** How long the group has had a primary, in all. */
+  public long clockMillis() {
+    return clockMillis;
+  }
+
+  public long watermarkSeconds() {
+    return watermarkSeconds;
+  }
+
+  public long lastOrigin() {
+    return lastOrigin;
+  }
+
+  /**
+   * The last origin in the copy that the log was last restored from; {@link CommandId#NONE} if
+   * never.
+   */
+  public long restoredOrigin() {
+    return restoredOrigin;
+  }
+
+  /** What the next entry is compressed with; empty if nothing. */
+  public byte[] dictionary() {
+    return dictionary;
+  }
+
+  /** In order of number, from 1. */
+  public List<AppliedDestination> destinations() {
+    return destinations;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.semel.engine.entry;
+
+import dev.semel.base.ByteReader;
+import java.util.ArrayDeque;
+
+/**
+ * One entry's steps, unpacked. Its open effects are read from here, so the array is used for
+ * another entry only when the fold has passed it and all of them have closed.
+ */
+final class Mutations {
+  final byte[] bytes;
+  private final ArrayDeque<Mutations> spare;
+  private int length;
+  private int users;
+
+  private Mutations(int capacity, ArrayDeque<Mutations> spare) {
+    this.bytes = new byte[capacity];
+    this.spare = spare;
+  }
+
+  /** Room for {@code length} bytes, with the caller as its one user. */
+  static Mutations take(int length, ArrayDeque<Mutations> spare) {
+    Mutations mutations = spare.pollLast();
+    if (mutations == null || mutations.bytes.length < length) {
+      mutations =
+          new Mutations(length > Compressor.MOST_BYTES ? length : length + length / 2, spare);
+    }
+    mutations.length = length;
+    mutations.users = 1;
+    return mutations;
+  }
+
+  ByteReader from(int offset) {
+    return new ByteReader(bytes, offset, length - offset);
+  }
+
+  void retain() {
+    users++;
+  }
+
+  void release() {
+    if (--users == 0) {
+      spare.add(this);
+    }
+  }
+}

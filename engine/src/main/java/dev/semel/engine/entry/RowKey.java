@@ -1,0 +1,63 @@
+package dev.semel.engine.entry;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A row's key as a value, for maps; and the layout of a group's keys, by their first byte. */
+public final class RowKey implements Comparable<RowKey> {
+  static final byte TALLY = 0;
+  static final byte EFFECT = 1;
+  static final byte SUBJECT = 2;
+
+  private static final int EFFECT_LENGTH = 1 + Integer.BYTES + Long.BYTES;
+
+  private final byte[] bytes;
+  private final int hash;
+
+  public RowKey(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = Arrays.hashCode(bytes);
+  }
+
+  static byte[] ofTally() {
+    return new byte[] {TALLY};
+  }
+
+  /** A destination's effects sort by sequence. */
+  public static byte[] ofEffect(int destination, long sequence) {
+    return ByteBuffer.allocate(EFFECT_LENGTH)
+        .put(EFFECT)
+        .putInt(destination)
+        .putLong(sequence)
+        .array();
+  }
+
+  public static long sequenceOf(byte[] effectKey) {
+    return ByteBuffer.wrap(effectKey).getLong(1 + Integer.BYTES);
+  }
+
+  /** The least key above this one. */
+  public static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** Never modified. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  @Override
+  public int compareTo(RowKey other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RowKey key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}

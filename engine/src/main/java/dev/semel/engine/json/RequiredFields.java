@@ -1,0 +1,64 @@
+package dev.semel.engine.json;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes each component of an input record required and not null, unless it is {@code @Nullable}.
+ */
+final class RequiredFields extends JacksonAnnotationIntrospector {
+  private static final long serialVersionUID = 1;
+
+  @Override
+  public @Nullable Boolean hasRequiredMarker(AnnotatedMember member) {
+    RecordComponent component = componentOf(member);
+    return component == null
+        ? super.hasRequiredMarker(member)
+        : Boolean.valueOf(!isNullable(component));
+  }
+
+  @Override
+  public JsonSetter.Value findSetterInfo(Annotated annotated) {
+    RecordComponent component = componentOf(annotated);
+    return component == null
+        ? super.findSetterInfo(annotated)
+        : JsonSetter.Value.construct(
+            isNullable(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component));
+  }
+
+  /** Free-form JSON, bound as a map or list of objects, may hold nulls. */
+  private static Nulls contentNulls(RecordComponent component) {
+    return component.getGenericType().getTypeName().endsWith("java.lang.Object>")
+        ? Nulls.SET
+        : Nulls.FAIL;
+  }
+
+  private static @Nullable RecordComponent componentOf(Annotated annotated) {
+    if (annotated instanceof AnnotatedParameter parameter
+        && parameter.getDeclaringClass().isRecord()) {
+      RecordComponent[] components = parameter.getDeclaringClass().getRecordComponents();
+      return parameter.getOwner().getParameterCount() == components.length
+          ? components[parameter.getIndex()]
+          : null;
+    }
+    return null;
+  }
+
+  private static boolean isNullable(RecordComponent component) {
+    return hasNullable(component.getAnnotatedType()) || hasNullable(component.getAccessor());
+  }
+
+  /** By simple name, so that any library's annotation will do. */
+  private static boolean hasNullable(AnnotatedElement element) {
+    return Arrays.stream(element.getAnnotations())
+        .anyMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+  }
+}

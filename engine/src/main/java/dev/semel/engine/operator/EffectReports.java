@@ -1,0 +1,180 @@
+package dev.semel.engine.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.engine.entry.CommandId;
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.outbox.DestinationQueue;
+import dev.semel.engine.outbox.backlog.Backlog;
+import dev.semel.engine.outbox.backlog.OnDiskRanges;
+import dev.semel.engine.outbox.backlog.OnDiskRetries;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.report.EffectReport;
+import dev.semel.engine.report.EffectReport.State;
+import dev.semel.engine.state.GroupClock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Describes effects to operators, whether they are in memory or only in the store. */
+final class EffectReports {
+  private static final Comparator<EffectReport> BY_ID =
+      Comparator.<EffectReport>comparingInt(effect -> effect.id().destination())
+          .thenComparingLong(effect -> effect.id().sequence());
+
+  /**
+   * What is known of an effect beside its row.
+   *
+   * @param underWay whether an earlier primary may still be making a call for it
+   */
+  private record Status(
+      State state, int attempts, boolean mayHaveActed, boolean underWay, String detail) {}
+
+  private final GroupClock clock;
+
+  EffectReports(GroupClock clock) {
+    this.clock = clock;
+  }
+
+  /** Looks at memory now, and returns the background task that adds what is only in the store. */
+  Supplier<List<EffectReport>> search(
+      List<DestinationQueue> queues, EffectId after, boolean stuckOnly, int limit) {
+    List<EffectReport> found = new ArrayList<>();
+    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
+    for (DestinationQueue queue : queues) {
+      if (queue.number() < after.destination()) {
+        continue;
+      }
+      long above = queue.number() == after.destination() ? after.sequence() : 0;
+      boolean all = !stuckOnly || queue.isUndeclared();
+      Backlog backlog = queue.backlog();
+      backlog
+          .inMemory()
+          .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
+          .sorted(Comparator.comparingLong(effect -> effect.sequence))
+          .limit(limit)
+          .forEach(effect -> found.add(describe(queue, effect)));
+      queue.refusals().above(above).keySet().stream()
+          .limit(limit)
+          .forEach(sequence -> found.add(describeRefusal(queue, sequence, State.REFUSED)));
+      long[] shelved =
+          backlog
+              .onDiskRetries()
+              .above(above, limit)
+              .filter(each -> backlog.get(each) == null)
+              .toArray();
+      reads.add(
+          describing(
+              queue,
+              backlog.onDiskRetries().reader(shelved),
+              State.BACKING_OFF,
+              OnDiskRetries.WHY));
+      if (all) {
+        Supplier<OnDiskRanges.Window> spilled = backlog.onDisk().reader(above, limit);
+        reads.add(
+            describing(queue, () -> spilled.get().effects(), State.WAITING, queue.whyWaiting()));
+      }
+    }
+    return () -> {
+      reads.forEach(read -> found.addAll(read.get()));
+      return found.stream().sorted(BY_ID).limit(limit).toList();
+    };
+  }
+
+  EffectReport describe(DestinationQueue queue, OpenEffect effect) {
+    State state =
+        switch (effect.stage) {
+          case IN_FLIGHT, MARKING, HANDLING -> State.IN_FLIGHT;
+          case BACKING_OFF -> State.BACKING_OFF;
+          // An effect that waits only for its turn between two attempts is still failing.
+          case QUEUED -> effect.attempts > 0 ? State.BACKING_OFF : State.WAITING;
+          case CHECKING, PARKED -> State.WAITING;
+          case CLOSED -> State.CLOSED;
+        };
+    String detail =
+        effect.detail.isEmpty() && state == State.WAITING ? queue.whyWaiting() : effect.detail;
+    boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
+    Status status =
+        new Status(state, effect.attempts, mayHaveActed, queue.mayHaveEarlierCall(effect), detail);
+    return report(
+        queue.destinationState().channel(), effect.sequence, effect.row, status, clock.seconds());
+  }
+
+  EffectReport describeRefusal(DestinationQueue queue, long sequence, State state) {
+    EffectRow row = requireNonNull(queue.refusals().get(sequence));
+    Status status = new Status(state, 0, false, false, "");
+    return report(queue.destinationState().channel(), sequence, row, status, clock.seconds());
+  }
+
+  private static boolean isStuck(OpenEffect effect) {
+    return effect.stage == Stage.PARKED || effect.isAnswered() || !effect.detail.isEmpty();
+  }
+
+  private Supplier<List<EffectReport>> describing(
+      DestinationQueue queue, Supplier<List<OnDiskRanges.Stored>> read, State state, String why) {
+    DestinationChannel channel = queue.destinationState().channel();
+    long restoredThrough = queue.destinationState().record().restoredThrough();
+    long earlierCallsThrough = queue.earlierCallsThrough();
+    long nowSeconds = clock.seconds();
+    return () ->
+        read.get().stream()
+            .map(
+                stored -> {
+                  boolean mayHaveActed =
+                      Doubt.ofStored(channel.destination().kind(), stored.row()) != Doubt.NONE
+                          || stored.sequence() <= restoredThrough;
+                  boolean underWay = stored.sequence() <= earlierCallsThrough;
+                  Status status = new Status(state, 0, mayHaveActed, underWay, why);
+                  return report(channel, stored.sequence(), stored.row(), status, nowSeconds);
+                })
+            .toList();
+  }
+
+  private static EffectReport report(
+      DestinationChannel channel, long sequence, EffectRow row, Status known, long nowSeconds) {
+    Status status =
+        known.state() == State.CLOSED
+            ? new Status(State.CLOSED, known.attempts(), known.mayHaveActed(), false, "")
+            : withLogged(row, known);
+    return new EffectReport(
+        channel.effectId(sequence),
+        channel.destination().name(),
+        row.appKey().app(),
+        row.appKey().key(),
+        row.intent().path(),
+        status.state(),
+        Math.max(0, nowSeconds - CommandId.seconds(row.origin())),
+        status.attempts(),
+        row.repeats(),
+        status.mayHaveActed() || row.repeats() > 0,
+        status.detail());
+  }
+
+  private static Status withLogged(EffectRow row, Status known) {
+    return switch (row.progress()) {
+      // An operator who saw "unknown" would look at the service's records too early.
+      case EffectProgress.Unknown _ when known.underWay() ->
+          new Status(State.IN_FLIGHT, known.attempts(), true, true, EffectReport.UNDER_WAY);
+      case EffectProgress.Unknown(String why) ->
+          new Status(State.UNKNOWN, known.attempts(), true, false, why);
+      case EffectProgress.Answered(ServiceAnswer answer) when row.isKeptRefusal() ->
+          new Status(
+              State.REFUSED,
+              0,
+              false,
+              false,
+              "HTTP " + answer.status() + ", and no outcome handler");
+      case EffectProgress.Answered(ServiceAnswer answer) ->
+          new Status(
+              State.OUTCOME_PENDING, known.attempts(), answer.succeeded(), false, known.detail());
+      case EffectProgress.Plain _, EffectProgress.Marked _ -> known;
+    };
+  }
+}

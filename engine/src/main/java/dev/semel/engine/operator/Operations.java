@@ -1,0 +1,287 @@
+package dev.semel.engine.operator;
+
+import dev.semel.engine.outbox.DestinationQueue;
+import dev.semel.engine.outbox.Outbox;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.report.EffectReport;
+import dev.semel.engine.report.EffectReport.State;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.GroupClock;
+import dev.semel.engine.state.ViewContext;
+import dev.semel.engine.state.ViewFailures;
+import dev.semel.engine.state.Waiter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves operators. Their changes go through the log, and their reads are confirmed like any other.
+ * A change that could repeat or lose an action applies only to the state that the operator names.
+ */
+public final class Operations {
+  private static final int LONGEST_LIST = 10_000;
+
+  private final ViewContext view;
+  private final DecisionLog log;
+  private final Outbox outbox;
+  private final EffectReports reports;
+
+  /** Those who wait for the store. */
+  private final List<Consumer<GroupReply>> reading = new ArrayList<>();
+
+  public Operations(ViewContext view, DecisionLog log, GroupClock clock, Outbox outbox) {
+    this.view = view;
+    this.log = log;
+    this.outbox = outbox;
+    this.reports = new EffectReports(clock);
+  }
+
+  public void serve(GroupRequest.Operation operation, Consumer<GroupReply> then) {
+    switch (operation) {
+      case GroupRequest.ListEffects list -> list(list, then);
+      case GroupRequest.ShowEffect show -> show(show.id(), then);
+      case GroupRequest.EffectChange change -> fetchAndChange(change, then);
+      case GroupRequest.SetPaused pause -> setPaused(pause, then);
+      case GroupRequest.ClearAlarm clear -> clearAlarm(clear, then);
+    }
+  }
+
+  /** Answers those who wait for the store, once the log has stopped or the majority is lost. */
+  public void abandon() {
+    List<Consumer<GroupReply>> waiting = List.copyOf(reading);
+    reading.clear();
+    waiting.forEach(then -> then.accept(ViewFailures.NOT_PRIMARY));
+  }
+
+  private void list(GroupRequest.ListEffects request, Consumer<GroupReply> then) {
+    String name = request.destination();
+    List<DestinationQueue> queues = name == null ? outbox.queues() : outbox.queuesNamed(name);
+    if (name != null && queues.isEmpty()) {
+      then.accept(noDestination(name));
+    } else if (request.limit() < 1 || request.limit() > LONGEST_LIST) {
+      then.accept(
+          new GroupReply.Failure(Problem.MALFORMED, "the limit must be from 1 to " + LONGEST_LIST));
+    } else {
+      EffectId after = request.after() == null ? new EffectId(0, 0, 0, 0) : request.after();
+      answerFromStore(
+          reports.search(queues, after, request.stuckOnly(), request.limit()), this::effects, then);
+    }
+  }
+
+  private void show(EffectId id, Consumer<GroupReply> then) {
+    DestinationQueue queue = outbox.queueOf(id);
+    EffectId before = new EffectId(id.cluster(), id.group(), id.destination(), id.sequence() - 1);
+    answerFromStore(
+        reports.search(queue == null ? List.of() : List.of(queue), before, false, 1),
+        found ->
+            found.isEmpty() || !found.getFirst().id().equals(id) ? notOpen(id) : effects(found),
+        then);
+  }
+
+  private void fetchAndChange(GroupRequest.EffectChange change, Consumer<GroupReply> then) {
+    DestinationQueue queue = outbox.queueOf(change.id());
+    if (queue == null) {
+      log.await(Waiter.ofRead(notOpen(change.id()), then));
+      return;
+    }
+    reading.add(then);
+    queue.fetch(
+        change.id().sequence(),
+        () -> {
+          if (reading.remove(then)) {
+            change(queue, change, then);
+          }
+        });
+  }
+
+  private void change(
+      DestinationQueue queue, GroupRequest.EffectChange change, Consumer<GroupReply> then) {
+    long sequence = change.id().sequence();
+    OpenEffect effect = queue.backlog().get(sequence);
+    if (effect == null && queue.refusals().get(sequence) == null) {
+      log.await(Waiter.ofRead(notOpen(change.id()), then));
+      return;
+    }
+    EffectReport before =
+        effect == null
+            ? reports.describeRefusal(queue, sequence, State.REFUSED)
+            : reports.describe(queue, effect);
+    String objection = objection(change, before, effect);
+    if (objection != null) {
+      String is = "the effect " + change.id() + " is " + before.state().label();
+      log.await(
+          Waiter.ofRead(new GroupReply.Failure(Problem.CONFLICT, is + ": " + objection), then));
+      return;
+    }
+    EffectReport after;
+    if (effect == null) {
+      after = reports.describeRefusal(queue, sequence, State.CLOSED);
+      queue.refusals().discard(sequence);
+    } else {
+      apply(change, effect);
+      after = reports.describe(queue, effect).withMayHaveActed(before.mayHaveActed());
+    }
+    String was =
+        before.state().label()
+            + (before.mayHaveActed() ? " and may have acted" : " and had not acted");
+    decided(
+        act(change) + " effect " + change.id() + " for " + queue.name() + ", which was " + was,
+        List.of(after),
+        then);
+  }
+
+  /** Why the change must not be made, or null. {@code effect} is null for a kept refusal. */
+  private @Nullable String objection(
+      GroupRequest.EffectChange change, EffectReport seen, @Nullable OpenEffect effect) {
+    State state = seen.state();
+    boolean answered = state == State.OUTCOME_PENDING || state == State.REFUSED;
+    if (change instanceof GroupRequest.DiscardEffect discard) {
+      if (!answered) {
+        return "only a pending outcome or a refusal can be discarded; resolve it instead";
+      }
+      return state != discard.expected()
+          ? "it was expected to be " + discard.expected().label()
+          : effect != null && effect.stage == Stage.HANDLING
+              ? "its handler is about to run; try again"
+              : null;
+    } else if (effect == null || (answered && !(change instanceof GroupRequest.RetryEffect))) {
+      return "it has its answer, and can only be discarded";
+    }
+    return switch (change) {
+      case GroupRequest.RepeatEffect repeat ->
+          effect.stage == Stage.PARKED
+              ? unseenCall(effect, repeat.repeats())
+              : "only an unknown effect can be repeated";
+      case GroupRequest.ResolveEffect resolve -> objectionToResolving(resolve, state, effect);
+      case GroupRequest.RetryEffect _, GroupRequest.DiscardEffect _ ->
+          effect.stage == Stage.PARKED
+              ? "sending it again could repeat the action, so it must be resolved or repeated"
+              : null;
+    };
+  }
+
+  private @Nullable String objectionToResolving(
+      GroupRequest.ResolveEffect resolve, State state, OpenEffect effect) {
+    State expected = resolve.expected();
+    boolean givesUpRejected = !resolve.answer().succeeded() && effect.doubt != Doubt.UNANSWERED;
+    if (state == State.IN_FLIGHT && effect.stage != Stage.PARKED) {
+      return "try again when its call has ended, and pause the destination if it never rests";
+    } else if (state == State.IN_FLIGHT) {
+      return unseenCall(effect, resolve.repeats());
+    } else if (expected != null && expected != state) {
+      return "it was expected to be " + expected.label();
+    } else if (expected == null && state != State.UNKNOWN && !givesUpRejected) {
+      return "to resolve an effect that is still being tried, name the state that you expect";
+    }
+    return unseenCall(effect, resolve.repeats());
+  }
+
+  /** The operator has judged by the service's records, which a call that they missed outdates. */
+  private @Nullable String unseenCall(OpenEffect effect, int repeats) {
+    if (effect.row.repeats() != repeats) {
+      return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
+    }
+    return outbox.queueOf(effect).mayHaveEarlierCall(effect)
+        ? "an earlier primary's call may still be under way; when the destination's timeout has"
+            + " passed, look at the service's records again"
+        : null;
+  }
+
+  private void apply(GroupRequest.EffectChange change, OpenEffect effect) {
+    DestinationQueue queue = outbox.queueOf(effect);
+    switch (change) {
+      case GroupRequest.RetryEffect _ -> queue.retryNow(effect);
+      case GroupRequest.RepeatEffect _ -> queue.repeat(effect);
+      case GroupRequest.ResolveEffect resolve when effect.row.intent().hasHandler() -> {
+        queue.withdraw(effect);
+        queue.resolve(effect, resolve.answer().bounded());
+      }
+      case GroupRequest.ResolveEffect _, GroupRequest.DiscardEffect _ -> {
+        queue.withdraw(effect);
+        outbox.close(effect);
+      }
+    }
+  }
+
+  private static String act(GroupRequest.EffectChange change) {
+    return switch (change) {
+      case GroupRequest.RetryEffect _ -> "retried";
+      case GroupRequest.RepeatEffect _ -> "repeated";
+      case GroupRequest.DiscardEffect _ -> "discarded";
+      case GroupRequest.ResolveEffect resolve ->
+          resolve.answer().succeeded() ? "resolved as succeeded" : "resolved as refused";
+    };
+  }
+
+  private void setPaused(GroupRequest.SetPaused request, Consumer<GroupReply> then) {
+    List<DestinationQueue> queues = outbox.queuesNamed(request.destination());
+    if (queues.isEmpty()) {
+      then.accept(noDestination(request.destination()));
+      return;
+    }
+    queues.forEach(queue -> queue.setPaused(request.paused()));
+    decided((request.paused() ? "paused " : "resumed ") + request.destination(), List.of(), then);
+  }
+
+  private void clearAlarm(GroupRequest.ClearAlarm request, Consumer<GroupReply> then) {
+    DestinationQueue queue = outbox.queue(request.destination());
+    if (queue == null) {
+      then.accept(noDestination(request.destination()));
+      return;
+    }
+    String alarm = queue.destinationState().record().alarm();
+    if (alarm.isEmpty()) {
+      log.await(Waiter.ofRead(effects(List.of()), then));
+    } else if (request.alarm().isBlank() || !alarm.startsWith(request.alarm())) {
+      GroupReply other = new GroupReply.Failure(Problem.CONFLICT, "the alarm is another: " + alarm);
+      log.await(Waiter.ofRead(other, then));
+    } else {
+      queue.clearAlarm();
+      decided("cleared the alarm of " + queue.name() + ": " + alarm, List.of(), then);
+    }
+  }
+
+  /** Logs a decision before it commits, since it may commit after this node has stopped. */
+  private void decided(String what, List<EffectReport> effects, Consumer<GroupReply> then) {
+    view.ports().warn("an operator " + what, null);
+    log.await(Waiter.ofWrite(effects(effects), then));
+  }
+
+  private void answerFromStore(
+      Supplier<List<EffectReport>> search,
+      Function<List<EffectReport>, GroupReply> toReply,
+      Consumer<GroupReply> then) {
+    reading.add(then);
+    view.ports()
+        .background(
+            search,
+            found -> {
+              if (reading.remove(then)) {
+                log.await(Waiter.ofRead(toReply.apply(found), then));
+              }
+            });
+  }
+
+  private GroupReply effects(List<EffectReport> effects) {
+    return new GroupReply.Effects(
+        view.group().group(), view.primaryLog().view(), log.tipOp(), effects);
+  }
+
+  private static GroupReply notOpen(EffectId id) {
+    return new GroupReply.Failure(
+        Problem.NOT_FOUND, "the effect " + id + " is closed, or never existed");
+  }
+
+  private static GroupReply noDestination(String name) {
+    return new GroupReply.Failure(Problem.NOT_FOUND, "no destination is named " + name);
+  }
+}

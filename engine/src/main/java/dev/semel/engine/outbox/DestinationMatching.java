@@ -1,0 +1,38 @@
+package dev.semel.engine.outbox;
+
+import dev.semel.engine.entry.AppliedDestination;
+import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.port.Destination;
+import java.time.Duration;
+import java.util.List;
+
+/** Compares the destinations that a node declares with those in a group's log. */
+final class DestinationMatching {
+  private DestinationMatching() {}
+
+  /** The number that the log gives to a destination of this name and kind, or 0 if none. */
+  static int numberOf(Destination declared, List<AppliedDestination> logged) {
+    for (int number = logged.size(); number > 0; number--) {
+      DestinationRecord record = logged.get(number - 1).record();
+      if (record.name().equals(declared.name()) && record.kind() == declared.kind()) {
+        return number;
+      }
+    }
+    return 0;
+  }
+
+  /** Describes a destination that has open effects and that this node does not declare. */
+  static Destination standIn(DestinationRecord record) {
+    return Destination.of(
+            record.name(), record.kind(), Duration.ofMillis(record.keyLifetimeMillis()))
+        .withAddresses(List.of(""));
+  }
+
+  /** A longer lifetime is not believed of keys that were sent under a shorter one. */
+  static long keyLifetimeMillis(Destination declared, AppliedDestination logged) {
+    long millis = declared.keyLifetime().toMillis();
+    return logged.sequences().open() == 0
+        ? millis
+        : Math.min(millis, logged.record().keyLifetimeMillis());
+  }
+}

@@ -1,0 +1,543 @@
+package dev.semel.engine.outbox;
+
+import dev.semel.engine.entry.AppliedDestination;
+import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.entry.Nonce;
+import dev.semel.engine.entry.Sequences;
+import dev.semel.engine.outbox.backlog.Backlog;
+import dev.semel.engine.outbox.backlog.OnDiskRanges;
+import dev.semel.engine.outbox.backlog.OnDiskRetries;
+import dev.semel.engine.outbox.backlog.ReadyQueues;
+import dev.semel.engine.outbox.backlog.RetryQueue;
+import dev.semel.engine.outbox.close.Acknowledgements;
+import dev.semel.engine.outbox.close.KeptRefusals;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.outbox.effect.OutboxContext;
+import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.effect.RetryPolicy;
+import dev.semel.engine.outbox.limit.Breaker;
+import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.outbox.limit.Throttle;
+import dev.semel.engine.outbox.send.CallProtocol;
+import dev.semel.engine.outbox.send.Dispatcher;
+import dev.semel.engine.outbox.send.FencedProtocol;
+import dev.semel.engine.outbox.send.TakeOver;
+import dev.semel.engine.outbox.send.ThirdPartyProtocol;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.report.DestinationReport;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.ViewContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's effects for one destination: it moves each from stage to stage. Lanes share no limit.
+ */
+public final class DestinationQueue {
+  private static final int WINDOWS_IN_TAKE_OVER = 8;
+
+  /**
+   * With fewer inherited effects open, a take-over is as good as done: some may be stuck for good.
+   * The receiver has kept every outcome of it, and is told soon that it may forget them.
+   */
+  private static final int STRAGGLERS = 1024;
+
+  private final OutboxContext context;
+  private final ViewContext view;
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final int number;
+  private final Destination declared;
+  private final Sequences sequences;
+  private final long inheritedThrough;
+
+  private final DestinationState destinationState;
+  private final Backlog backlog;
+  private final ReadyQueues ready;
+  private final Throttle throttle;
+  private final Dispatcher dispatcher;
+  private final TakeOver takeOver;
+  private final CallProtocol protocol;
+  private final @Nullable FencedProtocol fence;
+  private final Breaker breaker;
+  private final KeptRefusals refusals;
+
+  /** Whether this node lacks the destination, so that its effects only wait. */
+  private final boolean undeclared;
+
+  private final ProgressLog progress;
+  private final Acknowledgements acknowledgements;
+  private final RetryQueue retries;
+
+  private long inheritedOpen;
+
+  private boolean loading;
+
+  DestinationQueue(
+      OutboxContext context,
+      RateLimiter share,
+      int number,
+      AppliedDestination inherited,
+      boolean undeclared) {
+    this.undeclared = undeclared;
+    this.context = context;
+    this.view = context.view();
+    this.ports = view.ports();
+    this.log = context.log();
+    this.number = number;
+    this.declared = share.destination();
+    this.sequences = inherited.sequences();
+    this.inheritedThrough = sequences.issued();
+    this.inheritedOpen = sequences.open();
+
+    destinationState = new DestinationState(view, log, declared, number, inherited.record());
+    OnDiskRanges onDisk =
+        new OnDiskRanges(
+            view.rows(),
+            number,
+            inherited,
+            view.primaryLog().lastOp(),
+            context.clock().lastOrigin());
+    backlog = new Backlog(context.origins(), onDisk, new OnDiskRetries(view.rows(), number));
+    ready = new ReadyQueues(log);
+    progress = new ProgressLog(log);
+    refusals = new KeptRefusals(context, destinationState, sequences);
+    acknowledgements = new Acknowledgements(context, sequences, backlog, progress, refusals);
+    retries = new RetryQueue(context, destinationState, backlog, ready, progress, this::retry);
+    throttle = new Throttle(share, view.group().groupCount(), ports.nanos());
+    takeOver = new TakeOver(ports, log, destinationState, ready::addOld);
+    fence =
+        declared.kind() == Kind.FENCED
+            ? new FencedProtocol(
+                context,
+                destinationState,
+                sequences,
+                () -> backlog.closedRanges(sequences.issued(), progress.pendingOutcomes() > 0))
+            : null;
+    breaker = share.breaker();
+    protocol = fence != null ? fence : new ThirdPartyProtocol(context, destinationState, breaker);
+    dispatcher =
+        new Dispatcher(
+            context,
+            destinationState,
+            throttle,
+            protocol,
+            progress,
+            retries,
+            acknowledgements,
+            this::onCallEnded);
+
+    List<OnDiskRanges.Stored> unstored = new ArrayList<>();
+    inherited.forEachEmitted(
+        (sequence, row) -> unstored.add(new OnDiskRanges.Stored(sequence, row)));
+    admit(unstored);
+  }
+
+  public String name() {
+    return declared.name();
+  }
+
+  /** Whether commands that lead here must be refused. */
+  public boolean isOverQuota() {
+    return sequences.open() - refusals.size() >= declared.backlogQuota();
+  }
+
+  /** Decides an effect. It is sent once the open entry has committed. */
+  public EffectId emit(EffectRow decided) {
+    EffectRow row =
+        fence != null ? decided : decided.withNonce(Nonce.draw(ports.wallMillis(), ports.random()));
+    log.entry().emit(number, row);
+    long sequence = sequences.issue(row.intent().hasHandler());
+    OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
+    backlog.add(effect);
+    if (row.origin() > context.restoredOrigin()) {
+      ready.addFresh(effect);
+      throttle.onEmit();
+    } else {
+      // Its handler may have run after the copy was taken, and emitted it under another ID and key.
+      String why =
+          "it follows an effect that was open in a restored copy, and may have been sent before";
+      progress.amendWithinDecision(effect, row.with(new EffectProgress.Unknown(why)));
+      effect.addDoubt(Doubt.UNANSWERED);
+      retries.park(effect);
+    }
+    view.counters().count(Event.EFFECT_EMITTED);
+    return effectId(sequence);
+  }
+
+  public int number() {
+    return number;
+  }
+
+  EffectId effectId(long sequence) {
+    return destinationState.channel().effectId(sequence);
+  }
+
+  public DestinationState destinationState() {
+    return destinationState;
+  }
+
+  public Backlog backlog() {
+    return backlog;
+  }
+
+  public boolean isUndeclared() {
+    return undeclared;
+  }
+
+  public KeptRefusals refusals() {
+    return refusals;
+  }
+
+  /** Whether no receiver here can still take a call of an earlier view. */
+  boolean letsViewOpen(long nowNanos) {
+    return fence == null || fence.hasFencedEarlierViews(nowNanos);
+  }
+
+  /** Whether an earlier primary may still be making a call for this effect. */
+  public boolean mayHaveEarlierCall(OpenEffect effect) {
+    return effect.isInDoubt() && effect.sequence <= earlierCallsThrough();
+  }
+
+  /** The highest sequence for which an earlier primary may still be making a call, or 0. */
+  public long earlierCallsThrough() {
+    return protocol.hasFencedEarlierViews(ports.nanos()) ? 0 : inheritedThrough;
+  }
+
+  /** Why its effects that wait for a call are not being sent. */
+  public String whyWaiting() {
+    DestinationRecord record = destinationState.record();
+    if (undeclared) {
+      return "this node declares no destination of this name and kind";
+    } else if (record.halted()) {
+      return "the destination is halted: " + record.alarm();
+    } else if (record.paused()) {
+      return "the destination is paused";
+    } else if (fence != null && !fence.isConfirmed()) {
+      return "the destination has not confirmed the fence: " + destinationState.lastError();
+    } else if (breaker.reason() != null) {
+      return "the breaker is open: " + breaker.reason();
+    } else if (destinationState.isUnreachable()) {
+      return "calls to the destination fail: " + destinationState.lastError();
+    }
+    return "it waits its turn";
+  }
+
+  /** Starts whatever loads, questions and calls are possible now. */
+  void advance(long nowNanos) {
+    load();
+    if (undeclared) {
+      if (fence != null) {
+        fence.letLeaseEnd(nowNanos);
+      }
+      return;
+    }
+    boolean paused = destinationState.record().paused();
+    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
+    if (!destinationState.isSound() || (fence != null && !fence.isConfirmed())) {
+      return;
+    }
+    takeOver.ask(nowNanos);
+    if (!paused
+        && acknowledgements.hasRoom()
+        && protocol.maySend(nowNanos)
+        && context.maySend().getAsBoolean()) {
+      dispatcher.dispatch(ready, nowNanos);
+    }
+  }
+
+  void tick(long nowNanos) {
+    if (fence != null && fence.isFailing() && destinationState.isUnreachable()) {
+      throttle.slowToProbes(); // No effect can be sent to fail, and the drain must still ramp up.
+    }
+
+    throttle.tick(ready.peek(true) == null && backlog.onDisk().isEmpty(), nowNanos);
+    retries.tick(nowNanos);
+    advance(nowNanos);
+  }
+
+  void onRecoveryBurst() {
+    throttle.onBurst();
+  }
+
+  private void onCallEnded() {
+    if (ready.size() > 0 && dispatcher.inFlight() + 1 >= declared.concurrency() / 2) {
+      advance(ports.nanos());
+    }
+  }
+
+  /** Spills the oldest of the new effects that the store now has, if too many wait. */
+  void onCheckpoint(long op) {
+    backlog.onDisk().onCheckpoint(op);
+    retries.onCheckpoint(op);
+    OpenEffect surplus;
+    while ((surplus = ready.pollSurplus(view.limits().window(), op)) != null) {
+      backlog.evict(surplus);
+      view.counters().count(Event.EFFECT_SPILLED);
+    }
+  }
+
+  /** Acknowledges some of the outcomes that the take-over found, and returns how many. */
+  int recover(int limit) {
+    int count = 0;
+    while (count < limit
+        && acknowledgements.hasRoom()
+        && takeOver.deliverNext(acknowledgements::acknowledge)) {
+      count++;
+    }
+    if (count > 0) {
+      view.counters().add(Event.EFFECT_RECOVERED, count);
+      advance(ports.nanos());
+    }
+    return count;
+  }
+
+  /**
+   * The group time that the horizon must not pass, for the sake of this lane's outcome handlers.
+   */
+  long watermarkLimitSeconds() {
+    return backlog.onDisk().mayHoldThrough(sequences.lastWithHandler())
+        ? 0
+        : backlog.oldestWithHandlerSeconds();
+  }
+
+  public void setPaused(boolean paused) {
+    if (paused) {
+      liftUnusedMarks();
+    }
+    destinationState.update(destinationState.record().withPaused(paused));
+  }
+
+  /** Takes the receiver as it is now, whatever it has lost. */
+  public void clearAlarm() {
+    destinationState.update(
+        destinationState.record().withAlarm("").withStore("").forgiving(sequences.issued(), 0));
+    if (fence != null) {
+      fence.fenceAgain();
+    }
+  }
+
+  void liftUnusedMarks() {
+    dispatcher.liftUnusedMarks(ready);
+  }
+
+  void stop() {
+    throttle.close();
+  }
+
+  // From stage to stage.
+
+  /** Returns whether it was the last effect of its origin in memory. */
+  boolean close(OpenEffect effect) {
+    countClosed(effect);
+    return acknowledgements.close(effect);
+  }
+
+  /** Like {@link #close}, for a refused effect with no handler. */
+  boolean keepRefusal(OpenEffect effect, int status) {
+    countClosed(effect);
+    return acknowledgements.keepRefusal(effect, status);
+  }
+
+  private void countClosed(OpenEffect effect) {
+    if (effect.sequence <= inheritedThrough) {
+      inheritedOpen--;
+      if (fence != null && inheritedOpen < STRAGGLERS) {
+        fence.reports().expedite();
+      }
+    }
+  }
+
+  void postpone(OpenEffect effect, ServiceAnswer answer, String why) {
+    acknowledgements.postpone(effect, answer);
+    effect.detail = why;
+    retries.backOff(effect, RetryPolicy.HANDLER.nanos(++effect.attempts, ports.random()));
+  }
+
+  /** Ends the back-off of a call or of a handler. */
+  public void retryNow(OpenEffect effect) {
+    if (effect.stage == Stage.BACKING_OFF) {
+      retries.release(effect);
+      retry(effect);
+    }
+  }
+
+  /** An operator's word that an unknown effect did not happen, or may happen twice. */
+  public void repeat(OpenEffect effect) {
+    retries.release(effect);
+    progress.amend(effect, effect.row.repeated());
+    effect.doubt = Doubt.NONE;
+    effect.firstRefusalMillis = Long.MAX_VALUE;
+    retry(effect);
+  }
+
+  /** Takes a waiting effect from whatever part has it, so that an operator's word can close it. */
+  public void withdraw(OpenEffect effect) {
+    switch (effect.stage) {
+      case QUEUED -> ready.withdraw(effect);
+      case BACKING_OFF, PARKED -> retries.release(effect);
+      case CHECKING -> {} // The take-over passes over an effect that has left this stage.
+      case MARKING, IN_FLIGHT, HANDLING, CLOSED ->
+          throw new IllegalStateException("only a waiting effect is withdrawn");
+    }
+    if (fence != null && !effect.isAnswered()) {
+      destinationState.update(
+          destinationState.record().forgiving(effect.sequence, fence.acknowledged()));
+    }
+    acknowledgements.begin(effect);
+  }
+
+  /** Gives a withdrawn effect's handler an operator's word on what became of it. */
+  public void resolve(OpenEffect effect, ServiceAnswer answer) {
+    // The handler may have to wait for the disk, and the operator's word must commit all the same.
+    progress.amend(effect, new EffectProgress.Answered(answer));
+    context.onOutcome().accept(effect, answer);
+  }
+
+  private void retry(OpenEffect effect) {
+    if (effect.row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)) {
+      acknowledgements.acknowledge(effect, answer);
+    } else {
+      ready.addRetry(effect);
+    }
+  }
+
+  // Back from the store.
+
+  /** Runs {@code then} once the effect is in memory, if it is open. */
+  public void fetch(long sequence, Runnable then) {
+    OnDiskRanges onDisk = backlog.onDisk();
+    if (!onDisk.mayHold(sequence)) {
+      retries.fetch(sequence, then);
+      return;
+    }
+    ports.background(
+        onDisk.reader(sequence - 1, 1),
+        window -> {
+          if (log.isStopped()) {
+            return;
+          }
+          if (onDisk.mayHold(sequence)) {
+            onDisk.remove(sequence);
+            admit(window.effects().stream().filter(each -> each.sequence() == sequence).toList());
+          }
+          retries.fetch(sequence, then);
+        });
+  }
+
+  private void load() {
+    int window = view.limits().window();
+    boolean hasRoom =
+        ready.oldCount() < window && takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window;
+    if (!loading && !backlog.onDisk().isEmpty() && hasRoom) {
+      loading = true;
+      ports.background(backlog.onDisk().reader(0, window), this::onLoaded);
+    }
+  }
+
+  private void onLoaded(OnDiskRanges.Window window) {
+    loading = false;
+    if (!log.isStopped()) {
+      OnDiskRanges onDisk = backlog.onDisk();
+      // An operator may have fetched one of them since the read began.
+      List<OnDiskRanges.Stored> effects =
+          window.effects().stream().filter(stored -> onDisk.mayHold(stored.sequence())).toList();
+      onDisk.removeThrough(window.through());
+      admit(effects);
+      retries.trim();
+      advance(ports.nanos());
+    }
+  }
+
+  private void admit(List<OnDiskRanges.Stored> effects) {
+    List<OpenEffect> toCheck = new ArrayList<>();
+    for (OnDiskRanges.Stored stored : effects) {
+      if (stored.row().isKeptRefusal()) {
+        inheritedOpen--;
+        refusals.add(stored.sequence(), stored.row());
+        continue;
+      }
+      OpenEffect effect = new OpenEffect(destinationState, stored.sequence(), stored.row(), 0);
+      backlog.add(effect);
+      progress.count(effect.row, 1);
+      if (effect.sequence <= inheritedThrough) {
+        effect.addDoubt(Doubt.ofStored(declared.kind(), stored.row()));
+        markIfRestored(effect);
+        bindIfUnbound(effect);
+      }
+      switch (effect.row.progress()) {
+        case EffectProgress.Plain _ when fence != null && effect.sequence <= inheritedThrough ->
+            toCheck.add(effect);
+        case EffectProgress.Plain _ -> ready.addOld(effect);
+        case EffectProgress.Marked _ when declared.kind() == Kind.AT_MOST_ONCE ->
+            retries.makeUnknown(effect, "an earlier primary may have made the call");
+        case EffectProgress.Marked _ -> ready.addOld(effect);
+        case EffectProgress.Unknown _ -> retries.park(effect);
+        case EffectProgress.Answered _ -> retries.backOff(effect, 0);
+      }
+    }
+    takeOver.add(toCheck);
+  }
+
+  /** A mark of format 1 has no address. The first primary to see it takes the present one. */
+  private void bindIfUnbound(OpenEffect effect) {
+    if (!undeclared
+        && effect.row.progress() instanceof EffectProgress.Marked mark
+        && mark.address().isEmpty()) {
+      String address = destinationState.channel().address();
+      progress.amend(
+          effect, new EffectProgress.Marked(mark.wallMillis(), mark.clockMillis(), address));
+    }
+  }
+
+  /** A copy of the log cannot know which calls were made after it was taken. */
+  private void markIfRestored(OpenEffect effect) {
+    if (fence == null
+        && effect.sequence <= destinationState.record().restoredThrough()
+        && effect.row.progress() instanceof EffectProgress.Plain) {
+      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
+      String address = destinationState.channel().address();
+      progress.amend(
+          effect, new EffectProgress.Marked(emittedMillis, context.clock().millis(), address));
+      effect.addDoubt(Doubt.UNANSWERED);
+    }
+  }
+
+  int pendingOutcomes() {
+    return progress.pendingOutcomes();
+  }
+
+  DestinationReport report() {
+    DestinationRecord record = destinationState.record();
+    long open = sequences.open() - progress.pendingOutcomes() - refusals.size();
+    return new DestinationReport(
+        name(),
+        number,
+        declared.kind(),
+        open,
+        dispatcher.inFlight(),
+        progress.unknown(),
+        refusals.size(),
+        Math.min(open, inheritedOpen),
+        Math.max(0, context.clock().seconds() - backlog.oldestSeconds()),
+        fence != null && fence.isConfirmed() ? destinationState.channel().view() : -1,
+        record.paused(),
+        undeclared ? open > 0 : destinationState.isUnreachable(),
+        record.halted() ? record.alarm() : null,
+        breaker.reason(),
+        undeclared && open > 0,
+        fence != null && fence.isOutdated(),
+        destinationState.lastError());
+  }
+}

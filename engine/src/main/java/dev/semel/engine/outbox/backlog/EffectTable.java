@@ -1,0 +1,60 @@
+package dev.semel.engine.outbox.backlog;
+
+import dev.semel.engine.outbox.effect.OpenEffect;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's effects in memory, by sequence. Neighbours share a page, because they open and close
+ * at about the same time: a hash of each would be a cache miss for each.
+ */
+final class EffectTable {
+  private static final int PAGE_SIZE = 32;
+
+  private static final class Page {
+    final @Nullable OpenEffect[] effects = new OpenEffect[PAGE_SIZE];
+    int count;
+  }
+
+  private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
+
+  @Nullable OpenEffect get(long sequence) {
+    Page page = pages.get(sequence / PAGE_SIZE);
+    return page == null ? null : page.effects[placeOf(sequence)];
+  }
+
+  /** Its sequence must be free. */
+  void add(OpenEffect effect) {
+    Page page = pages.computeIfAbsent(effect.sequence / PAGE_SIZE, (long _) -> new Page());
+    page.effects[placeOf(effect.sequence)] = effect;
+    page.count++;
+  }
+
+  /** It must be here. */
+  void remove(OpenEffect effect) {
+    Page page = pages.get(effect.sequence / PAGE_SIZE);
+    page.effects[placeOf(effect.sequence)] = null;
+    if (--page.count == 0) {
+      pages.remove(effect.sequence / PAGE_SIZE);
+    }
+  }
+
+  /** In no order. */
+  LongArrayList sequences() {
+    LongArrayList sequences = new LongArrayList();
+    pages.forEach(
+        (number, page) -> {
+          for (int place = 0; place < PAGE_SIZE; place++) {
+            if (page.effects[place] != null) {
+              sequences.add(number * PAGE_SIZE + place);
+            }
+          }
+        });
+    return sequences;
+  }
+
+  private static int placeOf(long sequence) {
+    return (int) (sequence % PAGE_SIZE);
+  }
+}

@@ -1,0 +1,233 @@
+package dev.semel.engine.outbox.backlog;
+
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.outbox.effect.OutboxContext;
+import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.ViewContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * One lane's effects that wait: for their next attempt, or for an operator. Some stay in memory.
+ * The others go on the {@link OnDiskRetries}, and a sweep brings each back in turn. So any number
+ * can be stuck without holding up a new effect.
+ */
+public final class RetryQueue {
+  /** An effect that has failed less often will probably succeed soon, and is shelved last. */
+  private static final int STUBBORN_ATTEMPTS = 4;
+
+  private static final int SWEPT_PER_STEP = 1024;
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long SHORTEST_PASS_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final DestinationState destinationState;
+  private final ProgressLog progress;
+  private final Consumer<OpenEffect> onDue;
+  private final ViewContext view;
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final Backlog backlog;
+  private final OnDiskRetries onDiskRetries;
+  private final ReadyQueues ready;
+  private final int window;
+
+  private final PriorityQueue<OpenEffect> backingOff =
+      new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos - b.dueNanos));
+
+  /** Unknown effects that are not on the shelf. */
+  private int parked;
+
+  /** Shelved, but in memory until the store has their rows. Some may have come back since. */
+  private final List<OpenEffect> leaving = new ArrayList<>();
+
+  private long checkpointOp;
+  private int reads;
+  private long stepDueNanos;
+  private long passDueNanos;
+
+  public RetryQueue(
+      OutboxContext context,
+      DestinationState destinationState,
+      Backlog backlog,
+      ReadyQueues ready,
+      ProgressLog progress,
+      Consumer<OpenEffect> onDue) {
+    this.destinationState = destinationState;
+    this.progress = progress;
+    this.onDue = onDue;
+    this.view = context.view();
+    this.ports = view.ports();
+    this.log = context.log();
+    this.backlog = backlog;
+    this.onDiskRetries = backlog.onDiskRetries();
+    this.ready = ready;
+    this.window = view.limits().window();
+    this.stepDueNanos = ports.nanos();
+    this.passDueNanos = stepDueNanos;
+  }
+
+  public void backOff(OpenEffect effect, long nanos) {
+    effect.stage = Stage.BACKING_OFF;
+    if (retrying() >= (effect.attempts < STUBBORN_ATTEMPTS ? window : window / 2)) {
+      shelve(effect);
+    } else {
+      effect.dueNanos = ports.nanos() + nanos;
+      backingOff.add(effect);
+    }
+  }
+
+  /** Logs that an effect needs an operator, and parks it. */
+  public void makeUnknown(OpenEffect effect, String why) {
+    progress.amend(effect, new EffectProgress.Unknown(why));
+    effect.addDoubt(Doubt.UNANSWERED);
+    park(effect);
+    ports.warn(
+        "effect " + effect + " for " + destinationState.record().name() + " is unknown: " + why,
+        null);
+  }
+
+  public void park(OpenEffect effect) {
+    effect.stage = Stage.PARKED;
+    if (parked >= window / 2) {
+      shelve(effect);
+    } else {
+      parked++;
+    }
+  }
+
+  /** Gives up an effect that is backing off or parked, because an operator acts on it. */
+  public void release(OpenEffect effect) {
+    if (onDiskRetries.contains(effect.sequence)) {
+      onDiskRetries.remove(effect.sequence);
+    } else if (effect.stage == Stage.PARKED) {
+      parked--;
+    } else {
+      backingOff.remove(effect);
+    }
+  }
+
+  /** Runs {@code then} once the effect is in memory, if it was on the shelf. */
+  public void fetch(long sequence, Runnable then) {
+    if (onDiskRetries.contains(sequence)) {
+      bringToMemory(LongStream.of(sequence), _ -> then.run());
+    } else {
+      then.run();
+    }
+  }
+
+  public void onCheckpoint(long op) {
+    checkpointOp = op;
+  }
+
+  public void tick(long nowNanos) {
+    while (!backingOff.isEmpty() && nowNanos - backingOff.element().dueNanos >= 0) {
+      onDue.accept(backingOff.remove());
+    }
+    if (nowNanos - stepDueNanos >= 0 && reads == 0) {
+      stepDueNanos = nowNanos + STEP_NANOS;
+      trim();
+      if (!onDiskRetries.isEmpty() && retrying() < 2L * window) {
+        sweep(nowNanos);
+      }
+    }
+  }
+
+  /** Drops from memory the shelved effects that the store has. */
+  public void trim() {
+    // A read that is under way could otherwise bring back an older row.
+    if (reads == 0) {
+      leaving.removeIf(this::leave);
+    }
+  }
+
+  private int retrying() {
+    return backingOff.size() + ready.retryCount();
+  }
+
+  private void shelve(OpenEffect effect) {
+    onDiskRetries.add(effect);
+    leaving.add(effect);
+  }
+
+  /** Drops an effect from memory if it may be, and returns whether that is the end of leaving. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean leave(OpenEffect effect) {
+    if (!onDiskRetries.contains(effect.sequence) || backlog.get(effect.sequence) != effect) {
+      return true;
+    } else if (effect.op > checkpointOp || backlog.onDisk().awaitsCheckpoint(effect.sequence)) {
+      return false;
+    }
+    backlog.remove(effect);
+    onDiskRetries.onLeftMemory(effect);
+    view.counters().count(Event.EFFECT_SPILLED);
+    return true;
+  }
+
+  private void sweep(long nowNanos) {
+    if (onDiskRetries.isPassOver()) {
+      if (nowNanos - passDueNanos < 0) {
+        return;
+      }
+      passDueNanos = nowNanos + SHORTEST_PASS_NANOS;
+      onDiskRetries.startPass();
+    }
+    bringToMemory(
+        onDiskRetries.nextOfPass(Math.min(SWEPT_PER_STEP, 4 * window)),
+        effects -> effects.forEach(this::unshelve));
+  }
+
+  private void unshelve(OpenEffect effect) {
+    onDiskRetries.remove(effect.sequence);
+    if (effect.stage == Stage.PARKED) {
+      park(effect);
+    } else {
+      onDue.accept(effect);
+    }
+  }
+
+  /** Gives {@code then} those of the effects that are still on the shelf when they have come. */
+  private void bringToMemory(LongStream sequences, Consumer<List<OpenEffect>> then) {
+    long[] wanted = sequences.toArray();
+    reads++;
+    ports.background(
+        onDiskRetries.reader(
+            LongStream.of(wanted).filter(each -> backlog.get(each) == null).toArray()),
+        stored -> {
+          reads--;
+          if (!log.isStopped()) {
+            stored.forEach(this::restore);
+            then.accept(
+                LongStream.of(wanted)
+                    .filter(onDiskRetries::contains)
+                    .mapToObj(backlog::require)
+                    .toList());
+          }
+        });
+  }
+
+  private void restore(OnDiskRanges.Stored stored) {
+    if (onDiskRetries.contains(stored.sequence()) && backlog.get(stored.sequence()) == null) {
+      OpenEffect effect = new OpenEffect(destinationState, stored.sequence(), stored.row(), 0);
+      effect.stage =
+          stored.row().progress() instanceof EffectProgress.Unknown
+              ? Stage.PARKED
+              : Stage.BACKING_OFF;
+      effect.addDoubt(Doubt.ofStored(destinationState.record().kind(), stored.row()));
+      effect.attempts = STUBBORN_ATTEMPTS;
+      effect.detail = OnDiskRetries.WHY;
+      backlog.add(effect);
+      leaving.add(effect);
+    }
+  }
+}

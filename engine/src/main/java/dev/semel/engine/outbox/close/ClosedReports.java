@@ -1,0 +1,76 @@
+package dev.semel.engine.outbox.close;
+
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.state.DecisionLog;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Tells a fenced receiver which effects are closed, so that it can forget their outcomes. */
+public final class ClosedReports {
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int RANGES_PER_CALL = 10_000;
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final DestinationState destinationState;
+  private final Supplier<List<Range>> closedAtTip;
+  private int inFlight;
+  private long dueNanos;
+
+  /** Ranges that were closed at {@link #closedAtOp}, to be reported once that has committed. */
+  private List<Range> closed = List.of();
+
+  private long closedAtOp;
+
+  public ClosedReports(
+      PrimaryPorts ports,
+      DecisionLog log,
+      DestinationState destinationState,
+      Supplier<List<Range>> closedAtTip) {
+    this.ports = ports;
+    this.log = log;
+    this.destinationState = destinationState;
+    this.closedAtTip = closedAtTip;
+    this.dueNanos = ports.nanos();
+  }
+
+  /** Brings the next report forward. */
+  public void expedite() {
+    long soonNanos = ports.nanos() + SOON_NANOS;
+    if (soonNanos - dueNanos < 0) {
+      dueNanos = soonNanos;
+    }
+  }
+
+  /** Makes a report if one is due. Each call gets a new callback from {@code replies}. */
+  public void advance(Supplier<Consumer<Result.OfFence>> replies, long nowNanos) {
+    if (nowNanos - dueNanos >= 0 && inFlight == 0 && closed.isEmpty()) {
+      closed = closedAtTip.get();
+      // Every stuck effect leaves a gap, and a long report is made seldom.
+      dueNanos = nowNanos + PERIOD_NANOS * (1 + closed.size() / RANGES_PER_CALL);
+      closedAtOp = log.tipOp();
+    }
+    if (closed.isEmpty() || !log.isCommitted(closedAtOp)) {
+      return;
+    }
+    long acceptedAbove = destinationState.record().forgivenThrough();
+    for (int from = 0; from < closed.size(); from += RANGES_PER_CALL) {
+      List<Range> part = closed.subList(from, Math.min(from + RANGES_PER_CALL, closed.size()));
+      inFlight++;
+      ports
+          .sender()
+          .closed(
+              destinationState.channel(),
+              part,
+              acceptedAbove,
+              replies.get().andThen(_ -> inFlight--));
+    }
+    closed = List.of();
+  }
+}

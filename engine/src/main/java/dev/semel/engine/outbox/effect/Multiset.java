@@ -1,0 +1,30 @@
+package dev.semel.engine.outbox.effect;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
+/** Numbers, each held any number of times. */
+public final class Multiset {
+  private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
+
+  public void add(long value) {
+    counts.addTo(value, 1);
+  }
+
+  /** Returns whether that was the last of its value. */
+  public boolean remove(long value) {
+    if (counts.addTo(value, -1) > 1) {
+      return false;
+    }
+    counts.remove(value);
+    return true;
+  }
+
+  public boolean contains(long value) {
+    return counts.containsKey(value);
+  }
+
+  /** The most that a long holds, if there is none. */
+  public long least() {
+    return counts.keySet().longStream().min().orElse(Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.semel.engine.outbox.send;
+
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.ServiceAnswer;
+import org.jspecify.annotations.Nullable;
+
+/** The rules by which one lane calls its kind of destination, and believes the results. */
+public interface CallProtocol {
+  /** What the result of an attempt means for its effect. */
+  sealed interface Verdict {}
+
+  /** The service's own final word. */
+  record Final(ServiceAnswer answer) implements Verdict {}
+
+  /**
+   * The effect stays open, and may safely be sent again.
+   *
+   * @param failed whether the attempt says something about the service's health
+   */
+  record Again(String why, boolean failed, long retryAfterMillis) implements Verdict {}
+
+  /** The effect may have happened, and no further attempt is both safe and useful. */
+  record Unknown(String why) implements Verdict {}
+
+  /**
+   * Does the periodic work, and asks for whatever the next calls will need.
+   *
+   * @param busy whether effects wait for a call, or have one in flight
+   */
+  void advance(boolean busy, long nowNanos);
+
+  /** Whether calls of earlier views can no longer take effect. */
+  boolean hasFencedEarlierViews(long nowNanos);
+
+  /** Whether a call may start now. */
+  boolean maySend(long nowNanos);
+
+  /** Whether an effect that is not in doubt may be among those calls. */
+  boolean admitsNewEffects(long nowNanos);
+
+  /** An effect is next. Returns the mark that must commit before it is sent, if it needs one. */
+  EffectProgress.@Nullable Marked prepare(OpenEffect effect, long nowNanos);
+
+  /** Why sending the effect could now repeat its action, or null. */
+  @Nullable String hazard(OpenEffect effect);
+
+  EffectCall call(OpenEffect effect);
+
+  /** Judges a result with the effect's history, to which it adds any new doubt. */
+  Verdict judge(OpenEffect effect, Result.OfSend result);
+}

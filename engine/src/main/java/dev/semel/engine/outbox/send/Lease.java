@@ -1,0 +1,103 @@
+package dev.semel.engine.outbox.send;
+
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.port.ReceiverTime;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time for which a fenced receiver may take this view's effects.
+ *
+ * <p>The receiver tells its time, a majority then confirms the view, and only then does the primary
+ * grant a lease that runs from that time. The reading is thus older than any later view, so a new
+ * primary that cannot reach the receiver need only wait for the length that the log gives.
+ */
+final class Lease {
+  private static final long SHORTEST_MILLIS = 1_000;
+  private static final long LONGEST_MILLIS = 32_000;
+
+  /** A lease is renewed this often in its length, and is made longer until that is possible. */
+  private static final int RENEWALS = 4;
+
+  /** A receiver's time, when this node asked for it, and the round that must follow it. */
+  private record Reading(ReceiverTime time, long askedNanos, long round) {}
+
+  private final PrimaryLog primaryLog;
+  private final DestinationState destinationState;
+  private @Nullable Reading unconfirmed;
+  private @Nullable ReceiverTime until;
+  private long askedNanos;
+  private long grantedNanos;
+  private long wantedMillis = SHORTEST_MILLIS;
+
+  /** By then every lease of this view and of earlier ones has run out, on this node's clock. */
+  private long allEndNanos;
+
+  Lease(PrimaryLog primaryLog, DestinationState destinationState, long nowNanos) {
+    this.primaryLog = primaryLog;
+    this.destinationState = destinationState;
+    this.allEndNanos = nowNanos + outlastNanos(destinationState.record().leaseMillis());
+  }
+
+  /** How long it takes for a lease to run out on a clock that may be a tenth slower than ours. */
+  static long outlastNanos(long leaseMillis) {
+    return TimeUnit.MILLISECONDS.toNanos(leaseMillis + Math.ceilDiv(leaseMillis, 9));
+  }
+
+  @Nullable ReceiverTime until() {
+    return until;
+  }
+
+  boolean haveAllEnded(long nowNanos) {
+    return nowNanos - allEndNanos >= 0;
+  }
+
+  /** Whether a call that starts now is likely to arrive in time. */
+  boolean isUsable(long nowNanos) {
+    return until != null && nowNanos - askedNanos < grantedNanos - grantedNanos / RENEWALS;
+  }
+
+  boolean needsReading(long nowNanos) {
+    return unconfirmed == null
+        && (until == null || nowNanos - askedNanos >= grantedNanos / RENEWALS);
+  }
+
+  void onReading(ReceiverTime time, long askedAtNanos) {
+    if (unconfirmed == null) {
+      unconfirmed = new Reading(time, askedAtNanos, primaryLog.requestRound());
+    }
+  }
+
+  /**
+   * Grants a lease if a reading has been confirmed, and keeps the length in the log as short as is
+   * true. A receiver that cannot be reached gets none, so a later view need not wait for it.
+   */
+  void advance(boolean reachable, long nowNanos) {
+    if (unconfirmed != null
+        && primaryLog.confirmedRound() >= unconfirmed.round()
+        && destinationState.isSound()) {
+      grant(unconfirmed, nowNanos);
+      unconfirmed = null;
+    }
+    long millis = reachable ? wantedMillis : 0;
+    long loggedMillis = destinationState.record().leaseMillis();
+    if (millis > loggedMillis
+        || (millis < loggedMillis && allEndNanos - nowNanos <= outlastNanos(millis))) {
+      destinationState.update(destinationState.record().withLease(millis));
+    }
+  }
+
+  private void grant(Reading reading, long nowNanos) {
+    long tookMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - reading.askedNanos());
+    wantedMillis = SHORTEST_MILLIS;
+    while (wantedMillis < RENEWALS * tookMillis && wantedMillis < LONGEST_MILLIS) {
+      wantedMillis *= 2;
+    }
+    long millis = Math.min(wantedMillis, destinationState.record().leaseMillis());
+    until = reading.time().plusMillis(millis);
+    askedNanos = reading.askedNanos();
+    grantedNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+    allEndNanos = nowNanos + Math.max(allEndNanos - nowNanos, outlastNanos(millis));
+  }
+}

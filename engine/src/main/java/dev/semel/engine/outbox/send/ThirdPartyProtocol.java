@@ -1,0 +1,252 @@
+package dev.semel.engine.outbox.send;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.Intent;
+import dev.semel.engine.entry.Nonce;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OutboxContext;
+import dev.semel.engine.outbox.limit.Breaker;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.port.ReplyRules.Reading;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.state.GroupClock;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a service that knows no views and cannot be asked what it took.
+ *
+ * <p>An effect is <i>marked</i> in the log before it is sent, so whoever inherits a mark knows that
+ * the call may have been made. The mark is lifted only while every attempt has certainly done
+ * nothing. The service cannot reject a deposed primary either, so each call has a deadline that
+ * runs from the last time a majority confirmed the view.
+ */
+public final class ThirdPartyProtocol implements CallProtocol {
+  /**
+   * A call may be written for this long after the view was confirmed, so it has time to connect.
+   */
+  private static final long SEND_WINDOW_MILLIS = 2_000;
+
+  /** A refusal that cannot be believed may mean "still running" for this many timeouts. */
+  private static final int TIMEOUTS_OF_PATIENCE = 4;
+
+  private final PrimaryPorts ports;
+  private final PrimaryLog primaryLog;
+  private final GroupClock clock;
+  private final DestinationState destinationState;
+  private final Destination destination;
+  private final Breaker breaker;
+  private final long earlierCallsEndNanos;
+
+  /** A confirmation round, and the times at which it was asked for. */
+  private record Round(long number, long nanos, long wallMillis) {}
+
+  private @Nullable Round asked;
+  private @Nullable Round confirmed;
+
+  public ThirdPartyProtocol(
+      OutboxContext context, DestinationState destinationState, Breaker breaker) {
+    this.ports = context.view().ports();
+    this.primaryLog = context.view().primaryLog();
+    this.clock = context.clock();
+    this.destinationState = destinationState;
+    this.destination = destinationState.channel().destination();
+    this.breaker = breaker;
+    this.earlierCallsEndNanos =
+        ports.nanos() + Lease.outlastNanos(destinationState.record().leaseMillis());
+  }
+
+  @Override
+  public void advance(boolean busy, long nowNanos) {
+    long leaseMillis = SEND_WINDOW_MILLIS + destination.timeout().toMillis();
+    long loggedMillis = destinationState.record().leaseMillis();
+    if (leaseMillis > loggedMillis
+        || (leaseMillis < loggedMillis && hasFencedEarlierViews(nowNanos))) {
+      destinationState.update(destinationState.record().withLease(leaseMillis));
+    }
+    if (asked != null && primaryLog.confirmedRound() >= asked.number()) {
+      confirmed = asked;
+      asked = null;
+    }
+    if (busy && asked == null && !isConfirmedWithin(SEND_WINDOW_MILLIS / 4)) {
+      asked = new Round(primaryLog.requestRound(), nowNanos, ports.wallMillis());
+    }
+  }
+
+  @Override
+  public boolean hasFencedEarlierViews(long nowNanos) {
+    return nowNanos - earlierCallsEndNanos >= 0;
+  }
+
+  @Override
+  public boolean maySend(long nowNanos) {
+    return isConfirmedWithin(SEND_WINDOW_MILLIS / 2);
+  }
+
+  @Override
+  public boolean admitsNewEffects(long nowNanos) {
+    return breaker.admits(nowNanos);
+  }
+
+  @Override
+  public EffectProgress.@Nullable Marked prepare(OpenEffect effect, long nowNanos) {
+    if (effect.row.progress() instanceof EffectProgress.Marked) {
+      return null;
+    }
+    breaker.onAdmitted(nowNanos);
+    return new EffectProgress.Marked(
+        ports.wallMillis(), clock.millis(), destinationState.channel().address());
+  }
+
+  @Override
+  public @Nullable String hazard(OpenEffect effect) {
+    EffectProgress.Marked mark = markOf(effect);
+    if (!mark.address().isEmpty() && !mark.address().equals(destinationState.channel().address())) {
+      return "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
+    }
+    return keyMillisLeft(mark) > 0
+        ? null
+        : "the service may have forgotten the key before it gave an answer";
+  }
+
+  @Override
+  public EffectCall call(OpenEffect effect) {
+    Round round = requireNonNull(confirmed);
+    long windowMillis =
+        Math.min(SEND_WINDOW_MILLIS, millisSince(round) + keyMillisLeft(markOf(effect)));
+    Intent intent = effect.row.intent();
+    return new EffectCall.ThirdParty(
+        effect.sequence,
+        intent.path(),
+        intent.body(),
+        Nonce.idempotencyKey(
+            destinationState.channel().effectId(effect.sequence), effect.row.nonce()),
+        () -> millisSince(round) >= windowMillis);
+  }
+
+  @Override
+  public Verdict judge(OpenEffect effect, Result.OfSend result) {
+    return switch (result) {
+      case Result.Response response -> judgeResponse(effect, response);
+      case Result.Failed failed when failed.maybeTaken() ->
+          doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
+      case Result.Failed failed -> new Again(destinationState.onFailure(failed), true, 0);
+      default -> throw new IllegalStateException("a third party cannot cause " + result);
+    };
+  }
+
+  private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
+    Reading reading = destination.replies().read(response);
+    return switch (reading.meaning()) {
+      case DONE -> verdict(true, response);
+      case DUPLICATE ->
+          effect.doubt == Doubt.UNANSWERED
+              ? verdict(true, response)
+              : unknown(effect, response + " says that it was done before, but not by this effect");
+      case REFUSED -> judgeRefusal(effect, response, reading);
+      case RETRY -> new Again(failure(response), true, response.retryAfterMillis());
+      case DOUBT -> doubt(effect, response);
+      case UNKNOWN -> unknown(effect, failure(response));
+    };
+  }
+
+  /** A refusal speaks of its own attempt, and an earlier one may have acted all the same. */
+  private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
+    if (effect.isInDoubt() && !reading.replay()) {
+      destinationState.onReply();
+      String why = response + " came after an attempt that may have acted";
+      effect.firstRefusalMillis = Math.min(effect.firstRefusalMillis, clock.millis());
+      long patienceMillis = TIMEOUTS_OF_PATIENCE * destination.timeout().toMillis();
+      return clock.millis() - effect.firstRefusalMillis < patienceMillis
+          ? new Again(why, true, response.retryAfterMillis())
+          : new Unknown(why);
+    } else if (reading.fromService()) {
+      return verdict(false, response);
+    } else if (breaker.believes(response, ports.nanos())) {
+      destinationState.onReply();
+      return new Final(answer(false, response));
+    }
+    return doubt(effect, response);
+  }
+
+  private Verdict verdict(boolean succeeded, Result.Response response) {
+    destinationState.onReply();
+    breaker.onVerdict();
+    return new Final(answer(succeeded, response));
+  }
+
+  private Verdict doubt(OpenEffect effect, Result.Response response) {
+    int status = response.status();
+    // 408 and 409 can speak of a call that is still running.
+    boolean rejected = status / 100 == 4 && status != 408 && status != 409;
+    Doubt doubt = rejected ? Doubt.REJECTED : Doubt.UNANSWERED;
+    return doubt(effect, doubt, failure(response), response.retryAfterMillis());
+  }
+
+  private Verdict doubt(OpenEffect effect, Doubt doubt, String why, long retryAfterMillis) {
+    addDoubt(effect, doubt, why);
+    return destination.kind() == Kind.AT_MOST_ONCE
+        ? new Unknown(why)
+        : new Again(why, true, retryAfterMillis);
+  }
+
+  private Verdict unknown(OpenEffect effect, String why) {
+    addDoubt(effect, Doubt.UNANSWERED, why);
+    return new Unknown(why);
+  }
+
+  private void addDoubt(OpenEffect effect, Doubt doubt, String why) {
+    if (!effect.isInDoubt()) {
+      breaker.onDoubt(why, ports.nanos());
+    }
+    effect.addDoubt(doubt);
+  }
+
+  private String failure(Result.Response response) {
+    return destinationState.onFailure(new Result.Failed(response.toString(), true, 0));
+  }
+
+  private static ServiceAnswer answer(boolean succeeded, Result.Response response) {
+    return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated());
+  }
+
+  private static EffectProgress.Marked markOf(OpenEffect effect) {
+    return (EffectProgress.Marked) effect.row.progress();
+  }
+
+  /**
+   * For how much longer a repeat is sure to find the key, with a tenth of its lifetime to spare. It
+   * goes by the clock that has moved further, and distrusts a wall clock that has gone back.
+   */
+  private long keyMillisLeft(EffectProgress.Marked mark) {
+    if (destination.kind() != Kind.IDEMPOTENCY_KEY) {
+      return SEND_WINDOW_MILLIS;
+    }
+    long lifetime = destinationState.record().keyLifetimeMillis();
+    long byWall = ports.wallMillis() - mark.wallMillis();
+    long byGroup = clock.millis() - mark.clockMillis();
+    return byWall > byGroup - lifetime / 10
+        ? lifetime - lifetime / 10 - Math.max(byWall, byGroup)
+        : 0;
+  }
+
+  private boolean isConfirmedWithin(long millis) {
+    return confirmed != null && millisSince(confirmed) < millis;
+  }
+
+  /** The monotonic clock stands still while a machine is suspended, and the wall clock may not. */
+  private long millisSince(Round round) {
+    return Math.max(
+        TimeUnit.NANOSECONDS.toMillis(ports.nanos() - round.nanos()),
+        ports.wallMillis() - round.wallMillis());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.semel.engine.request;
+
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.report.EffectReport;
+import java.util.List;
+
+/** The one answer that each {@link GroupRequest} gets. */
+public sealed interface GroupReply {
+  /**
+   * What the application's handler decided, now committed.
+   *
+   * @param op the entry that holds the command, or the tip that a query read
+   * @param status 200, or the 4xx status of the application's refusal
+   * @param body JSON: the handler's result, or for a refusal {@code {"detail":…}}
+   * @param effects the effects that the command itself emitted
+   * @param repeated whether this is the stored answer to an earlier use of the idempotency key
+   * @param unsettled whether a wait for the effects ran out of time, or was cut short
+   */
+  record Done(
+      int group,
+      long view,
+      long op,
+      int status,
+      byte[] body,
+      List<EffectId> effects,
+      boolean repeated,
+      boolean unsettled)
+      implements GroupReply {}
+
+  /** The effects that an operation listed, showed or changed; none for a pause or resume. */
+  record Effects(int group, long view, long op, List<EffectReport> effects) implements GroupReply {}
+
+  /** This node does not lead the group, and did nothing. {@code node} may, unless it is unknown. */
+  record NotPrimary(int node) implements GroupReply {
+    public static final int UNKNOWN = -1;
+  }
+
+  /** No answer from the application. {@code maybeApplied} speaks of this attempt alone. */
+  record Failure(Problem problem, String detail, boolean maybeApplied) implements GroupReply {
+    /** A failure that certainly changed nothing. */
+    public Failure(Problem problem, String detail) {
+      this(problem, detail, false);
+    }
+  }
+
+  /** Why a request failed, with the HTTP status that says so. */
+  enum Problem {
+    MALFORMED(400),
+    NOT_FOUND(404),
+    /** An operation does not fit the effect's state. */
+    CONFLICT(409),
+    TOO_LARGE(413),
+    KEY_REUSED(422),
+    OVERLOADED(429),
+    HANDLER_FAILED(500),
+    NO_MAJORITY(503);
+
+    private final int status;
+
+    Problem(int status) {
+      this.status = status;
+    }
+
+    public int status() {
+      return status;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package dev.semel.engine.state;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The memory that a node's primaries share evenly for {@link RowCache}. Thread-safe. */
+public final class CacheBudget {
+  /** A larger table would hold up its loop each time that it grows. */
+  private static final int LEAST_SHARES = 8;
+
+  private final long bytes;
+  private final AtomicInteger primaries = new AtomicInteger();
+
+  public CacheBudget(long bytes) {
+    this.bytes = bytes;
+  }
+
+  public void join() {
+    primaries.incrementAndGet();
+  }
+
+  public void leave() {
+    primaries.decrementAndGet();
+  }
+
+  long shareBytes() {
+    return bytes / Math.max(LEAST_SHARES, primaries.get());
+  }
+}

@@ -1,0 +1,165 @@
+package dev.semel.engine.state;
+
+import dev.semel.base.Invariant;
+import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers decisions into entries, and holds each answer back until what it rests on is certain. */
+public final class DecisionLog {
+  private static final int FULL_ENTRY_BYTES = 256 << 10;
+  private static final long NO_ROUND = Long.MIN_VALUE;
+
+  /** Waiters for an entry of their own, or for the entry before them and a confirmation round. */
+  private record Sealed(long op, long round, List<Waiter> waiters) {}
+
+  private final ViewContext context;
+  private final PrimaryLog primaryLog;
+  private final GroupClock clock;
+  private final EntryWriter writer;
+  private final Dictionaries dictionaries;
+  private final ArrayDeque<Sealed> sealed = new ArrayDeque<>();
+
+  private List<Waiter> unsealed = new ArrayList<>();
+  private int waiting;
+  private boolean entryOpen;
+  private boolean flushRequested;
+  private boolean stopped;
+  private long lastEntryMillis;
+
+  public DecisionLog(ViewContext context, GroupClock clock, byte[] dictionary) {
+    this.context = context;
+    this.primaryLog = context.primaryLog();
+    this.clock = clock;
+    this.lastEntryMillis = clock.millis();
+    this.writer = new EntryWriter(dictionary);
+    this.dictionaries =
+        new Dictionaries(
+            context.ports(),
+            dictionary.length > 0,
+            trained -> {
+              if (!stopped) {
+                entry().dictionary(trained);
+              }
+            });
+  }
+
+  /** The open entry, to add to. */
+  public EntryWriter entry() {
+    Invariant.check(!stopped, "nothing is decided after a primary has stopped");
+    entryOpen = true;
+    requestFlush();
+    return writer;
+  }
+
+  /** The op that covers everything decided so far. */
+  public long tipOp() {
+    return primaryLog.lastOp() + (entryOpen ? 1 : 0);
+  }
+
+  public boolean isCommitted(long op) {
+    return op <= primaryLog.commit();
+  }
+
+  /** Once true, work that comes back from the disk or from a destination is dropped. */
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  public void await(Waiter waiter) {
+    Invariant.check(!stopped, "nothing is answered from the tip after a primary has stopped");
+    unsealed.add(waiter);
+    waiting++;
+    requestFlush();
+  }
+
+  public int waiting() {
+    return waiting;
+  }
+
+  public long uncommittedBytes() {
+    return primaryLog.uncommittedBytes() + writer.size();
+  }
+
+  public long millisSinceLastEntry() {
+    return clock.millis() - lastEntryMillis;
+  }
+
+  public void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      context.ports().requestFlush();
+    }
+  }
+
+  /** The flush that was asked for. */
+  public void flush() {
+    flushRequested = false;
+    seal();
+  }
+
+  /** Keeps entries small. Call it only between two decisions: each must commit whole. */
+  public void sealIfFull() {
+    if (writer.size() >= FULL_ENTRY_BYTES) {
+      seal();
+    }
+  }
+
+  private void seal() {
+    if (stopped || (!entryOpen && unsealed.isEmpty())) {
+      return;
+    }
+    List<Waiter> waiters = unsealed;
+    unsealed = new ArrayList<>();
+    long op = tipOp();
+    if (entryOpen) {
+      entryOpen = false;
+      lastEntryMillis = clock.millis();
+      dictionaries.sample(writer);
+      int plainBytes = writer.size();
+      byte[] body = writer.seal(lastEntryMillis, clock.advanceWatermark());
+      dictionaries.onSealed(plainBytes, body.length);
+      context.counters().add(Event.ENTRY_BYTES, body.length);
+      sealed.add(new Sealed(op, NO_ROUND, waiters));
+      Invariant.check(primaryLog.append(body) == op, "only the engine appends while it runs");
+    } else {
+      sealed.add(new Sealed(op, primaryLog.requestRound(), waiters));
+    }
+  }
+
+  /** Sends the answers that have become certain. */
+  public void release() {
+    while (!sealed.isEmpty() && isCertain(sealed.getFirst())) {
+      List<Waiter> waiters = sealed.removeFirst().waiters();
+      waiting -= waiters.size();
+      waiters.forEach(Waiter::release);
+    }
+  }
+
+  private boolean isCertain(Sealed batch) {
+    // A later entry was appended after these requests arrived, so it confirms the view as well.
+    long commit = primaryLog.commit();
+    return commit > batch.op()
+        || (commit == batch.op() && primaryLog.confirmedRound() >= batch.round());
+  }
+
+  /** Decides nothing more. An entry that is still open is thrown away. */
+  public void stop() {
+    stopped = true;
+    writer.close();
+  }
+
+  /** Gives every waiter up. Unless the log has stopped, their entries may still commit. */
+  public void abandonWaiters() {
+    List<Sealed> appended = List.copyOf(sealed);
+    List<Waiter> open = unsealed;
+    sealed.clear();
+    unsealed = new ArrayList<>();
+    waiting = 0;
+    appended.forEach(batch -> batch.waiters().forEach(waiter -> waiter.abandon(true)));
+    open.forEach(waiter -> waiter.abandon(!stopped));
+  }
+}

@@ -1,0 +1,93 @@
+package dev.semel.engine.state;
+
+import dev.semel.engine.entry.Compressor;
+import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.port.PrimaryPorts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a group's compression dictionary fit for its traffic. It trains one from recent entries
+ * when there is none, when entries compress differently than they did, and when the last has grown
+ * old.
+ */
+final class Dictionaries {
+  private static final int SAMPLES_BYTES = 128 << 10;
+  private static final int ONE_SAMPLE_BYTES = 4 << 10;
+  private static final int STRETCH_BYTES = 2 << 20;
+  private static final double DRIFT = 0.2;
+
+  /** Training takes tens of milliseconds, so a group does it seldom, and not when the others do. */
+  private static final long LEAST_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MOST_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final PrimaryPorts ports;
+  private final Consumer<byte[]> adopt;
+
+  /** Not null while samples are being gathered. */
+  private @Nullable List<byte[]> samples;
+
+  private int sampledBytes;
+  private long restUntilNanos;
+
+  /** Packed bytes over plain ones, in the first stretch under this dictionary; 0 before its end. */
+  private double firstRatio;
+
+  private long plainBytes;
+  private long packedBytes;
+
+  Dictionaries(PrimaryPorts ports, boolean inheritsOne, Consumer<byte[]> adopt) {
+    this.ports = ports;
+    this.adopt = adopt;
+    this.samples = inheritsOne ? null : new ArrayList<>();
+    this.restUntilNanos = ports.nanos();
+  }
+
+  /** Looks at the open entry just before it is sealed. */
+  void sample(EntryWriter entry) {
+    List<byte[]> gathered = samples;
+    if (gathered == null || entry.size() == 0) {
+      return;
+    }
+    byte[] sample = entry.firstBytes(ONE_SAMPLE_BYTES);
+    gathered.add(sample);
+    sampledBytes += sample.length;
+    if (sampledBytes >= SAMPLES_BYTES) {
+      samples = null;
+      sampledBytes = 0;
+      restUntilNanos =
+          ports.nanos() + ports.random().nextLong(LEAST_AGE_NANOS, 2 * LEAST_AGE_NANOS);
+      ports.background(() -> Compressor.train(gathered), this::onTrained);
+    }
+  }
+
+  void onSealed(int plain, int packed) {
+    plainBytes += plain;
+    packedBytes += packed;
+    if (plainBytes < STRETCH_BYTES) {
+      return;
+    }
+    double ratio = (double) packedBytes / plainBytes;
+    plainBytes = 0;
+    packedBytes = 0;
+    firstRatio = firstRatio == 0 ? ratio : firstRatio;
+    long rested = ports.nanos() - restUntilNanos;
+    boolean drifted = Math.abs(ratio - firstRatio) > DRIFT * firstRatio;
+    if (samples == null && rested > (drifted ? 0 : MOST_AGE_NANOS)) {
+      samples = new ArrayList<>();
+    }
+  }
+
+  private void onTrained(byte[] dictionary) {
+    firstRatio = 0;
+    plainBytes = 0;
+    packedBytes = 0;
+    if (dictionary.length > 0) {
+      adopt.accept(dictionary);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.semel.engine.state;
+
+import dev.semel.engine.port.GroupId;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.report.Counters;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.port.PrimaryLog;
+
+/** What the host gives a primary, and all its parts share. */
+public record ViewContext(
+    GroupId group,
+    PrimaryLog primaryLog,
+    Rows rows,
+    PrimaryPorts ports,
+    Limits limits,
+    Counters counters,
+    CacheBudget cacheBudget) {}

@@ -1,0 +1,22 @@
+package dev.semel.engine.state;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+
+/** The answers of a primary that has lost its majority or its view. */
+public final class ViewFailures {
+  public static final GroupReply NOT_PRIMARY =
+      new GroupReply.NotPrimary(GroupReply.NotPrimary.UNKNOWN);
+
+  public static final GroupReply NO_MAJORITY =
+      new GroupReply.Failure(
+          Problem.NO_MAJORITY, "the primary cannot reach a majority of its group");
+
+  public static final GroupReply IN_DOUBT =
+      new GroupReply.Failure(
+          Problem.NO_MAJORITY,
+          "the primary lost its majority or its view before the request committed",
+          true);
+
+  private ViewFailures() {}
+}

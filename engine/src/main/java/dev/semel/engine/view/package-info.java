@@ -1,8 +1,0 @@
-/**
- * A primary's state at the tip of its log, and the gate that holds answers back until that tip has
- * committed. Depends on {@code log}.
- */
-@NullMarked
-package dev.semel.engine.view;
-
-import org.jspecify.annotations.NullMarked;

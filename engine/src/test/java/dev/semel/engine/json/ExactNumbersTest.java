@@ -1,0 +1,167 @@
+package dev.semel.engine.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExactNumbersTest {
+  enum State {
+    PAID,
+    DECLINED
+  }
+
+  enum Code {
+    OK;
+
+    @JsonValue
+    int code() {
+      return 200;
+    }
+  }
+
+  record Fields(
+      @Nullable Long cents,
+      @Nullable Integer count,
+      @Nullable Byte small,
+      @Nullable BigInteger big,
+      @Nullable Double ratio,
+      @Nullable Float rough,
+      long @Nullable [] array,
+      @Nullable List<Long> list,
+      @Nullable Instant at,
+      @Nullable OffsetDateTime offset,
+      @Nullable Duration length,
+      @Nullable LocalDate day,
+      @Nullable LocalDateTime local,
+      @Nullable State state,
+      @Nullable Code code,
+      @JsonFormat(pattern = "yyyyMMdd") @Nullable LocalDate compact,
+      @JsonFormat(shape = JsonFormat.Shape.NUMBER) @Nullable Duration seconds,
+      @JsonFormat(without = JsonFormat.Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS)
+          @Nullable Instant millis) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      cents  | 19.99               | must be a whole number
+      cents  | "19.99"             | must be a whole number
+      cents  | 1e30                | must be a whole number
+      cents  | 1e-999999999        | must be a whole number
+      count  | 3000000000.0        | must be a whole number
+      small  | 200                 | is out of range
+      big    | 0.5                 | must be a whole number
+      ratio  | 1e400               | is out of range
+      rough  | 1e40                | is out of range
+      array  | [1.5]               | must be a whole number
+      list   | [1.5]               | must be a whole number
+      at     | 1799224906104       | ISO 8601
+      at     | "1799224906104"     | ISO 8601
+      offset | 1799224906104       | ISO 8601
+      length | 5000                | ISO 8601
+      day    | 20270106            | ISO 8601
+      state  | 1                   | must be one of
+      """)
+  void aNumberThatWouldChangeDoesNotBind(String field, String value, String message) {
+    assertThatThrownBy(() -> ValueJson.read(json(field, value), Fields.class))
+        .isInstanceOf(UncheckedIOException.class);
+    assertRefusedAsInput(field, value, message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      cents | 1999.00    | 1999                 | must be a whole number
+      count | 2e3        | 2000                 | must be a whole number
+      big   | 7.0        | 7                    | must be a whole number
+      cents | "1999"     | 1999                 | must be a whole number
+      ratio | "NaN"      | NaN                  | must be a number
+      at    | 1799224906 | 2027-01-06T08:41:46Z | ISO 8601
+      """)
+  void aProviderMayWriteWhatHasOneMeaningButAClientMayNot(
+      String field, String value, String bound, String message) {
+    assertThat(valueOf(field, ValueJson.read(json(field, value), Fields.class))).isEqualTo(bound);
+    assertRefusedAsInput(field, value, message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      cents   | 9007199254740993           | 9007199254740993
+      small   | -128                       | -128
+      ratio   | 0.1                        | 0.1
+      at      | "2027-01-06T08:41:46.104Z" | 2027-01-06T08:41:46.104Z
+      day     | "2027-01-06"               | 2027-01-06
+      local   | "2027-01-06T08:41:46"      | 2027-01-06T08:41:46
+      state   | "DECLINED"                 | DECLINED
+      compact | "20270106"                 | 20270106
+      seconds | 90                         | 90.000000000
+      millis  | 1799224906104              | 2027-01-06T08:41:46.104Z
+      """)
+  void exactValuesAndDeclaredFormatsBind(String field, String value, String bound) {
+    assertThat(valueOf(field, ValueJson.read(json(field, value), Fields.class))).isEqualTo(bound);
+    assertThat(valueOf(field, ValueJson.readInput(json(field, value), Fields.class)))
+        .isEqualTo(bound);
+  }
+
+  @Test
+  void aStoredEnumMayHaveItsOwnNumber() {
+    assertThat(ValueJson.read(json("code", "200"), Fields.class).code()).isEqualTo(Code.OK);
+  }
+
+  @Test
+  void aClientsZoneOrTimeOfDayIsNotDropped() {
+    assertRefusedAsInput("local", "\"2027-01-06T23:00:00Z\"", "ISO 8601");
+    assertRefusedAsInput("day", "\"2027-01-06T23:00:00Z\"", "ISO 8601");
+  }
+
+  @Test
+  void primitivesAndWholeDocumentsFollowTheSameRules() {
+    record Amount(long cents) {}
+    assertThat(ValueJson.read(json("cents", "20.0"), Amount.class).cents()).isEqualTo(20);
+    assertThat(ValueJson.read(json("cents", "null"), Amount.class).cents()).isZero();
+    assertThat(ValueJson.read(json("other", "1"), Amount.class).cents()).isZero();
+    assertThatThrownBy(() -> ValueJson.read(json("cents", "19.99"), Amount.class))
+        .hasMessageContaining("19.99 is not a whole number");
+    assertThatThrownBy(() -> ValueJson.read("1 299".getBytes(UTF_8), Long.class))
+        .isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> ValueJson.read("19.99".getBytes(UTF_8), Long.class))
+        .hasMessageContaining("19.99 is not a whole number");
+  }
+
+  private static void assertRefusedAsInput(String field, String value, String message) {
+    assertThatThrownBy(() -> ValueJson.readInput(json(field, value), Fields.class))
+        .isInstanceOf(MalformedInput.class)
+        .hasMessageStartingWith(field)
+        .hasMessageContaining(message);
+  }
+
+  private static byte[] json(String field, String value) {
+    return ("{\"" + field + "\":" + value + "}").getBytes(UTF_8);
+  }
+
+  private static String valueOf(String field, Fields fields) {
+    return String.valueOf(ValueJson.read(ValueJson.write(fields), Map.class).get(field));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.semel.host.disk;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Remembers how far each other disk has written, and keeps out the messages of a new boot until
+ * that disk has shown that it still holds as much. Thread-safe.
+ */
+public final class RollbackDetector {
+  private record Admitted(long boot, AtomicLong offset) {}
+
+  private final Map<Long, Admitted> disks = new ConcurrentSkipListMap<>();
+
+  private volatile long restoredMillis;
+
+  public RollbackDetector(Collection<DurablePosition> remembered, long restoredMillis) {
+    remembered.forEach(this::remember);
+    this.restoredMillis = restoredMillis;
+  }
+
+  /** The time of the latest restore that this node knows of, or 0. */
+  public long restoredMillis() {
+    return restoredMillis;
+  }
+
+  /** An operator has accepted older disks, so the marks from before prove nothing against them. */
+  public void forgetAtRestore(long wallMillis) {
+    restoredMillis = wallMillis;
+    disks.clear();
+  }
+
+  /** Notes a frame's mark, and returns whether the frame may be acted on. */
+  public boolean admits(DurablePosition position) {
+    Admitted admitted = disks.get(position.disk());
+    if (admitted == null || admitted.boot() != position.boot()) {
+      return false;
+    }
+    admitted.offset().accumulateAndGet(position.offset(), Math::max);
+    return true;
+  }
+
+  /**
+   * Like {@link #admits}, for a heartbeat, which may introduce a new boot. The old boot's mark is
+   * the evidence of a rollback, so it is replaced only once the disk has vouched for it.
+   */
+  public boolean admitsHeartbeat(DurablePosition position, DurablePosition vouched) {
+    DurablePosition remembered = markOf(position.disk());
+    if (remembered.boot() != position.boot()
+        && (remembered.equals(DurablePosition.NONE) || remembered.equals(vouched))) {
+      remember(position);
+    }
+    return admits(position);
+  }
+
+  public DurablePosition markOf(long disk) {
+    Admitted admitted = disks.get(disk);
+    return admitted == null
+        ? DurablePosition.NONE
+        : new DurablePosition(disk, admitted.boot(), admitted.offset().get());
+  }
+
+  public List<DurablePosition> marks() {
+    return disks.keySet().stream().map(this::markOf).toList();
+  }
+
+  private void remember(DurablePosition position) {
+    disks.put(position.disk(), new Admitted(position.boot(), new AtomicLong(position.offset())));
+  }
+}

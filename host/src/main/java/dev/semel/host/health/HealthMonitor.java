@@ -1,0 +1,205 @@
+package dev.semel.host.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.semel.base.Interval;
+import dev.semel.engine.port.QuotaGrant;
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.runtime.RunClock;
+import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.status.ClusterHealth.Exit;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.host.wire.NodeHealth;
+import dev.semel.host.wire.NodeHealth.Syncs;
+import dev.semel.host.wire.NodeLoad;
+import dev.semel.host.wire.TransferTarget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's judgement of itself: its disk, its room and its reach. Lives on the control loop. */
+public final class HealthMonitor {
+  private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * A tick that finds a slow sync adds five to the score, and any other takes one off. So a disk is
+   * slow after a second or two, and one hiccup moves no primary.
+   */
+  private static final int SLOW_SCORE = 750;
+
+  private static final int DOUBTFUL_SCORE = 100;
+
+  /** A sync and a read that have both taken this long are no hiccup to wait out: customers wait. */
+  private static final long STUCK_NANOS = MILLISECONDS.toNanos(80);
+
+  /** So that a node knows, by the time that it is stuck, whether its neighbours' disks are too. */
+  private static final long LATE_SYNC_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Connections come back one by one after an outage; that is no reason to move. */
+  private static final long WORSE_REACH_NANOS = SECONDS.toNanos(3);
+
+  private static final long COOL_DOWN_NANOS = SECONDS.toNanos(30);
+  private static final long WARM_UP_NANOS = SECONDS.toNanos(5);
+
+  private final HostContext context;
+  private final RunClock clock;
+  private final Interval spaceChecks = new Interval(MILLISECONDS.toNanos(200));
+  private final boolean founding;
+
+  private volatile long freeBytes = Long.MAX_VALUE;
+  private volatile boolean stopping;
+  private int slowScore;
+  private boolean slow;
+  private boolean booted;
+  private long syncNanos;
+  private boolean readsAreStuck;
+  private long reachedAsWellNanos;
+  private long restedNanos = WARM_UP_NANOS;
+
+  public HealthMonitor(HostContext context, RunClock clock, boolean founding) {
+    this.context = context;
+    this.clock = clock;
+    this.founding = founding;
+  }
+
+  public void stop() {
+    stopping = true;
+  }
+
+  /** A swamped loop takes few commands, so its load looks light. It must attract no primaries. */
+  public void onSwamped() {
+    restedNanos = Math.max(restedNanos, clock.nanos() + WARM_UP_NANOS);
+  }
+
+  public boolean readsAreStuck() {
+    return readsAreStuck;
+  }
+
+  /**
+   * @param strained whether this node is short of processor time. Everything is late then, so a
+   *     late read says little about the disk, and to flee would only overload the others.
+   */
+  public void tick(boolean strained) {
+    syncNanos = context.log.oldestUnsyncedNanos();
+    readsAreStuck =
+        !strained
+            && syncNanos > STUCK_NANOS
+            && context.primariesReads.oldestNanos() > STUCK_NANOS
+            && context.clusterHealth.noOtherSyncIsLate();
+    long change = readsAreStuck ? SLOW_SCORE : syncNanos > SLOW_SYNC_NANOS ? 5 : -1;
+    slowScore = Math.clamp(slowScore + change, 0, SLOW_SCORE);
+    slow = slowScore == SLOW_SCORE || (slow && slowScore > 0);
+    if (spaceChecks.take(clock.nanos())) {
+      context.readers.execute(this::measureSpace);
+    }
+  }
+
+  /**
+   * @param up the neighbours that are up; this node is added
+   * @param backlogBytes the log that no checkpoint covers yet
+   */
+  public ClusterHealth judge(
+      Map<Integer, ClusterHealth.Node> up,
+      List<GroupStatus> groups,
+      long backlogBytes,
+      NodeLoad load,
+      List<TransferTarget> heirs) {
+    long now = clock.nanos();
+    HostSettings settings = context.settings;
+    List<String> unreachable = context.ports.unreachable().get().stream().sorted().toList();
+    if (!reachesLessThanOneOf(up.values(), unreachable)) {
+      reachedAsWellNanos = now;
+    }
+    // Founders all start unready. Were that to count, chance would pick the first primaries.
+    boolean ready = couldLeadAll(groups) || (founding && now < WARM_UP_NANOS);
+    Exit exit = exit(now);
+    if (exit != null || !ready) {
+      restedNanos = Math.max(restedNanos, now + (exit != null ? COOL_DOWN_NANOS : WARM_UP_NANOS));
+    }
+    NodeHealth own =
+        new NodeHealth(
+            syncs(),
+            syncNanos > LATE_SYNC_NANOS,
+            exit == null && ready,
+            now >= restedNanos,
+            backlogBytes > 3 * settings.checkpointBytes() || freeBytes < settings.reserveBytes(),
+            load,
+            heirs,
+            unreachable,
+            exchangeRateNotes(up));
+    up.put(context.self.node(), new ClusterHealth.Node(context.self, own));
+    boolean hasRoom =
+        backlogBytes < 4 * settings.checkpointBytes() && freeBytes > settings.reserveBytes() / 4;
+    return new ClusterHealth(context.self, up, Math.max(1, groups.size()), hasRoom, exit);
+  }
+
+  private List<QuotaGrant> exchangeRateNotes(Map<Integer, ClusterHealth.Node> neighbours) {
+    Map<Integer, List<QuotaGrant>> notes = new TreeMap<>();
+    neighbours.forEach((node, neighbour) -> notes.put(node, neighbour.nodeHealth().rates()));
+    return context.engine.exchangeRateNotes(context.self.node(), notes, context.nanoTime());
+  }
+
+  /** Whether every replica could lead. */
+  private boolean couldLeadAll(List<GroupStatus> groups) {
+    boolean ready = true;
+    for (GroupStatus group : groups) {
+      ready &=
+          switch (group.state()) {
+            case PRIMARY, BACKUP, VIEW_CHANGE, WAITING, NON_VOTER, DIVERGED -> true;
+            case CATCHING_UP -> !group.members().contains(context.self);
+            // Later it is a newcomer's step into its seat, which says nothing about the node.
+            case RECOVERING -> booted;
+            case NO_MAJORITY, COPY -> false;
+          };
+    }
+    booted |= ready && !groups.isEmpty();
+    return ready;
+  }
+
+  private Syncs syncs() {
+    if (slow) {
+      return Syncs.SLOW;
+    }
+    return slowScore > DOUBTFUL_SCORE ? Syncs.DOUBTFUL : Syncs.QUICK;
+  }
+
+  private @Nullable Exit exit(long now) {
+    if (stopping) {
+      return new Exit("this node is stopping", true);
+    }
+    if (context.assignment.draining().contains(context.self.node())) {
+      return new Exit("this node is being drained", false);
+    }
+    // Only while it stays slow: when every disk recovers, none should flee to the first that does.
+    if (slow && slowScore > SLOW_SCORE - DOUBTFUL_SCORE) {
+      return new Exit("this node's disk is slow", false);
+    }
+    if (freeBytes < context.settings.reserveBytes()) {
+      return new Exit("this node's disk is nearly full", false);
+    }
+    return now - reachedAsWellNanos > WORSE_REACH_NANOS
+        ? new Exit("this node cannot reach a destination that others can", false)
+        : null;
+  }
+
+  private static boolean reachesLessThanOneOf(
+      Collection<ClusterHealth.Node> others, List<String> own) {
+    return others.stream()
+        .map(other -> other.nodeHealth().unreachable())
+        .anyMatch(theirs -> theirs.size() < own.size() && own.containsAll(theirs));
+  }
+
+  private void measureSpace() {
+    try {
+      freeBytes = context.ports.log().disk().freeBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,339 @@
+package dev.semel.host.loop;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.engine.Engine;
+import dev.semel.engine.StoreChanges;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.disk.LogRecord.Appended;
+import dev.semel.host.disk.LogRecord.Entered;
+import dev.semel.host.disk.LogRecord.Left;
+import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.host.port.Network;
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.host.wire.Envelope;
+import dev.semel.host.wire.SnapshotMessage;
+import dev.semel.storage.StateStore;
+import dev.semel.vsr.Replica;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.port.StoredReplica;
+import dev.semel.vsr.recovery.RestoreViews;
+import dev.semel.vsr.state.ReplicaLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One group's place on this node, and its data there: a replica arrives by snapshot, checkpoints
+ * while it is held, and is dropped when it has left.
+ */
+public final class Group {
+  private static final Logger LOG = LoggerFactory.getLogger(Group.class);
+
+  final GroupLoop groupLoop;
+  final int number;
+  private final StoreQueue storeQueue;
+  private final HostContext context;
+  private final SnapshotSource snapshotSource;
+
+  private @Nullable HostedReplica held;
+  private @Nullable SnapshotReceiver taker;
+
+  /** The members that this node left the group to, until it holds the group again. */
+  private @Nullable Members leftTo;
+
+  /** What the next replica here starts with. A replica that is held has the latest. */
+  private Provenance provenance = Provenance.ORIGINAL;
+
+  /** The first record of a replica whose snapshot is installed, until that record is durable. */
+  private @Nullable Entered arriving;
+
+  /** The store's copy is being dropped or replaced, so nothing else may begin on it. */
+  private boolean swappingStore;
+
+  /** The primary that lately tried to feed this node, while it holds no replica. */
+  private int inviter;
+
+  private long invitedUntilNanos;
+
+  Group(GroupLoop groupLoop, int number) {
+    this.groupLoop = groupLoop;
+    this.number = number;
+    context = groupLoop.context;
+    storeQueue = new StoreQueue(context.writers, groupLoop.loop);
+    snapshotSource = new SnapshotSource(this);
+  }
+
+  public void hold(StoredReplica stored) {
+    held = new HostedReplica(this, stored, provenance);
+  }
+
+  public void rememberProvenance(Provenance stored) {
+    provenance = stored;
+  }
+
+  public void acceptCopy(long wallMillis) {
+    if (held == null) {
+      // This disk may be swapped in later. It can have forgotten nothing of the restored group.
+      if (provenance.copy()) {
+        setProvenance(Provenance.ORIGINAL);
+      }
+      return;
+    }
+    Replica replica = held.replica;
+    Provenance now = replica.provenance();
+    if (now.copy() && now.divergence() == null && replica.primary() == null) {
+      LOG.warn("group {}: going on from a copy at op {}", number, replica.log().lastOp());
+      replica.restore(RestoreViews.after(replica.view(), wallMillis));
+    }
+  }
+
+  public void resolveDivergence(int keptNode, long wallMillis) {
+    if (held == null || held.replica.provenance().divergence() == null || swappingStore) {
+      return;
+    }
+    Replica replica = held.replica;
+    long restoreView = RestoreViews.after(replica.view(), wallMillis);
+    if (keptNode == context.self.node()) {
+      LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
+      replica.restore(restoreView);
+    } else {
+      LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
+      // The kept log may be of any epoch, so this disk must take a snapshot of any.
+      drop(new Members(0, replica.members().slots()), Provenance.ORIGINAL.restoredAt(restoreView));
+    }
+  }
+
+  private void setProvenance(Provenance next) {
+    provenance = next;
+    groupLoop.output.write(new Trust(number, next), _ -> {});
+  }
+
+  public void rememberLeaving(Members members) {
+    leftTo = members;
+  }
+
+  public void ifHeld(Consumer<HostedReplica> action) {
+    if (held != null) {
+      action.accept(held);
+    }
+  }
+
+  boolean serves(Member other) {
+    return held != null && held.replica.serves(other);
+  }
+
+  /** The op that the store has durably reached; 0 without a replica. */
+  long checkpointOp() {
+    return held == null ? 0 : held.replica.log().checkpoint().op();
+  }
+
+  void submit(GroupRequest request, Consumer<GroupReply> then) {
+    if (held != null) {
+      held.submit(request, then);
+    } else if (servingNode() != GroupReply.NotPrimary.UNKNOWN) {
+      then.accept(new GroupReply.NotPrimary(servingNode()));
+    } else {
+      List<Integer> nodes = context.assignment.groups().get(number);
+      int node = nodes.get(groupLoop.random.nextInt(nodes.size()));
+      then.accept(
+          new GroupReply.NotPrimary(
+              node == context.self.node() ? GroupReply.NotPrimary.UNKNOWN : node));
+    }
+  }
+
+  /** Clients ask the nodes that a group is assigned to, which may all be waiting for it still. */
+  private int servingNode() {
+    if (held != null) {
+      return held.servingNode();
+    }
+    return groupLoop.clock.nanos() < invitedUntilNanos ? inviter : GroupReply.NotPrimary.UNKNOWN;
+  }
+
+  public void onMessage(Member from, Message message) {
+    if (held != null) {
+      held.replica.onMessage(from, message);
+      return;
+    }
+    if (message instanceof Message.RecoveryResponse
+        || message instanceof Message.CommitPoint
+        || message instanceof Message.Diverged) {
+      return; // It is meant for the replica that was here.
+    }
+    if (leftTo != null && Members.epochOf(message.view()) < leftTo.epoch()) {
+      groupLoop.output.send(
+          from,
+          number,
+          new Message.RecoveryResponse(leftTo.firstView(), 0, leftTo, true, provenance.copy()));
+    } else {
+      // The sender counts on this disk. It refuses the snapshot if that is no longer so.
+      takeSnapshot(from, /* urgent= */ false);
+      if (message instanceof Message.Prepare) {
+        inviter = from.node();
+        invitedUntilNanos = groupLoop.clock.nanos() + context.settings.silenceNanos();
+      }
+    }
+  }
+
+  public void onSnapshotMessage(Member from, SnapshotMessage message) {
+    if (message instanceof SnapshotMessage.GetChunk request) {
+      snapshotSource.onRequest(from, request);
+    } else if (taker != null) {
+      taker.onAnswer(message);
+    }
+  }
+
+  void send(Member to, SnapshotMessage message) {
+    ByteWriter body = new ByteWriter().varint(number);
+    message.writeTo(body);
+    context.send(to, Network.SNAPSHOT_TRACK, Envelope.Kind.SNAPSHOT, body);
+  }
+
+  void takeSnapshot(Member source, boolean urgent) {
+    if (taker == null && !swappingStore && context.snapshotIntake.tryBegin(source, urgent)) {
+      taker = new SnapshotReceiver(this, source, urgent);
+    }
+  }
+
+  /** Whether a snapshot at this checkpoint would be both safe and of use. */
+  boolean wants(Checkpoint checkpoint) {
+    if (held == null) {
+      // The votes that this disk cast in earlier epochs were dropped with its copy.
+      return !swappingStore && (leftTo == null || checkpoint.members().epoch() >= leftTo.epoch());
+    }
+    return held.replica.primaryRole() == null
+        && held.replica.provenance().divergence() == null
+        && checkpoint.op() > held.replica.log().commit();
+  }
+
+  void install(StateStore.Install install, Checkpoint checkpoint) {
+    HostedReplica before = held;
+    swappingStore = true;
+    storeQueue.add(
+        () -> install.commit(checkpoint),
+        () -> {
+          if (before != null) {
+            swappingStore = false;
+            before.replica.onSnapshotInstalled(checkpoint);
+            return;
+          }
+          StoredReplica stored = StoredReplica.of(checkpoint);
+          leftTo = null;
+          arriving = new Entered(number, stored.view(), checkpoint.op(), checkpoint.view());
+          groupLoop.output.write(
+              arriving,
+              _ -> {
+                swappingStore = false;
+                arriving = null;
+                hold(stored);
+              });
+        });
+  }
+
+  /** Gives up this node's copy, which the group no longer needs. */
+  void leave(HostedReplica replica, Members members) {
+    if (swappingStore
+        || !replica.equals(held)
+        || replica.replica.members().epoch() > members.epoch()) {
+      return; // If it still has no seat, the replica will ask again.
+    }
+    boolean copy = replica.replica.provenance().copy();
+    drop(members, copy ? Provenance.ORIGINAL.asCopy() : Provenance.ORIGINAL);
+  }
+
+  private void drop(Members members, Provenance afterwards) {
+    close();
+    held = null;
+    context.retention.release(number);
+    leftTo = members;
+    swappingStore = true;
+    groupLoop.output.write(
+        new Left(number, members),
+        _ -> storeQueue.add(() -> context.ports.store().drop(number), () -> swappingStore = false));
+    setProvenance(afterwards);
+  }
+
+  /**
+   * Writes the committed entries to the store, and all else that this group needs of the log to the
+   * log again. The result is to be run on the loop once both are durable.
+   */
+  CompletableFuture<Runnable> checkpoint() {
+    HostedReplica replica = held;
+    Provenance latest = replica == null ? provenance : replica.replica.provenance();
+    if (!latest.equals(Provenance.ORIGINAL)) {
+      setProvenance(latest);
+    }
+    if (replica == null) {
+      if (leftTo != null) {
+        groupLoop.output.write(new Left(number, leftTo), _ -> {});
+      } else if (arriving != null) {
+        groupLoop.output.write(arriving, _ -> {});
+      }
+      return CompletableFuture.completedFuture(() -> {});
+    }
+    ReplicaLog log = replica.replica.log();
+    Checkpoint from = log.checkpoint();
+    long cut = swappingStore ? from.op() : Math.min(log.commit(), log.durableOp());
+    for (Entry entry : log.between(cut, log.lastOp())) {
+      groupLoop.output.write(new Appended(number, entry, cut), _ -> {});
+    }
+    groupLoop.output.write(
+        new Entered(number, replica.replica.view(), log.commit(), log.commitView()), _ -> {});
+    if (cut == from.op()) {
+      return CompletableFuture.completedFuture(() -> {});
+    }
+    List<Entry> entries = log.between(from.op(), cut);
+    Checkpoint reached = log.checkpointAt(cut);
+    CompletableFuture<Runnable> written = new CompletableFuture<>();
+    storeQueue.add(
+        () -> {
+          StateStore store = context.ports.store();
+          StoreChanges changes = Engine.fold(store.rows(number), entries);
+          store.write(number, reached, changes.changes(), changes.watermarkSeconds());
+        },
+        () -> written.complete(() -> onCheckpoint(replica, reached)));
+    return written;
+  }
+
+  private void onCheckpoint(HostedReplica replica, Checkpoint reached) {
+    if (replica.equals(held)) {
+      replica.onCheckpoint(reached);
+      long snapshotOp = snapshotSource.oldestOp(replica.replica.log().baseOp());
+      context.retention.trim(number, replica.replica, snapshotOp, context.clusterHealth);
+    }
+  }
+
+  void tick() {
+    if (held != null) {
+      held.tick();
+    }
+    context.primaries.lazySet(number, servingNode());
+    if (taker != null && !taker.tick()) {
+      context.snapshotIntake.end(taker.source);
+      taker = null;
+    }
+    snapshotSource.tick();
+  }
+
+  @Nullable GroupStatus status() {
+    boolean fetching = taker != null || arriving != null;
+    if (held != null) {
+      return held.status(fetching);
+    }
+    return fetching ? GroupStatus.arriving(number) : null;
+  }
+
+  void close() {
+    ifHeld(HostedReplica::close);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.semel.host.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.semel.base.Interval;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.port.Loop;
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.runtime.RunClock;
+import dev.semel.host.status.GroupStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The groups of one event loop. Their state is touched on that loop alone, so it has no locks. */
+public final class GroupLoop {
+
+  private static final long SWAMPED_NANOS = MILLISECONDS.toNanos(200);
+  private static final long PAUSE_NANOS_A_BYTE = 300;
+
+  private static final GroupReply BUSY =
+      new GroupReply.Failure(
+          GroupReply.Problem.OVERLOADED, "this group has more requests than its node can serve");
+
+  final HostContext context;
+  public final Loop loop;
+  final RunClock clock;
+  final LoopOutput output;
+  final RandomGenerator random;
+  final OutsideCalls calls;
+
+  /** The loop as the node gave it, for the tasks that must run even after the host has ended. */
+  private final Loop unboundLoop;
+
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private final ArrayDeque<HostedReplica> unsealed = new ArrayDeque<>();
+  private final Interval reports = new Interval(GroupStatus.PERIOD_NANOS);
+  private final Admission admission;
+  private long nextSealNanos;
+  private boolean sealQueued;
+  private volatile long tickedNanos;
+  private volatile List<GroupStatus> status = List.of();
+
+  GroupLoop(HostContext context, int index, RandomGenerator random) {
+    this.context = context;
+    this.random = random;
+    unboundLoop = context.ports.loops().get(index);
+    loop = context.lifecycle.bindLoop(unboundLoop);
+    calls = new OutsideCalls(context, index);
+    clock = new RunClock(context::nanoTime);
+    output = new LoopOutput(context, loop, index);
+    admission = new Admission(context.assignment.groups().size(), context.nanoTime());
+    nextSealNanos = context.nanoTime();
+    tickedNanos = context.nanoTime();
+  }
+
+  public void start() {
+    loop.execute(this::tick);
+  }
+
+  /** On the loop: a group's place here, whether or not this node holds it. */
+  public Group group(int number) {
+    return groups.computeIfAbsent(number, _ -> new Group(this, number));
+  }
+
+  public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
+    // Where it does not lead, "try that node" is as cheap as a 429, and of more use.
+    boolean counted =
+        !(request instanceof GroupRequest.Operation)
+            && context.primaries.get(group) == context.self.node();
+    if (counted && !admission.tryEnter(group)) {
+      context.engine.counters().count(Event.OVERLOAD_REFUSAL);
+      then.accept(BUSY);
+      return;
+    }
+    unboundLoop.execute(
+        () -> {
+          Consumer<GroupReply> answer = counted ? leaving(group, request, then) : then;
+          if (context.lifecycle.isOver()) {
+            answer.accept(new GroupReply.NotPrimary(GroupReply.NotPrimary.UNKNOWN));
+          } else {
+            context.lifecycle.run(() -> group(group).submit(request, answer));
+          }
+        });
+  }
+
+  /** An admitted request keeps its place until its answer, unless that may wait for a service. */
+  private Consumer<GroupReply> leaving(int group, GroupRequest request, Consumer<GroupReply> then) {
+    if (request instanceof GroupRequest.Command command && command.settleMillis() > 0) {
+      admission.leave(group);
+      return then;
+    }
+    return reply -> {
+      admission.leave(group);
+      then.accept(reply);
+    };
+  }
+
+  public void onLogDurable() {
+    loop.execute(output::onLogDurable);
+  }
+
+  /**
+   * Plays this loop's part in a checkpoint round. The result comes once the store has its changes
+   * and the log has its copies, and is to be run when the store has flushed.
+   */
+  public CompletableFuture<Runnable> checkpoint() {
+    CompletableFuture<Runnable> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          List<CompletableFuture<Runnable>> parts = new ArrayList<>();
+          groups.values().forEach(group -> parts.add(group.checkpoint()));
+          CompletableFuture<Runnable> copies = new CompletableFuture<>();
+          parts.add(copies);
+          output.afterWrites(_ -> copies.complete(output::shrink));
+          Runnable whenFlushed = () -> loop.execute(() -> parts.forEach(part -> part.join().run()));
+          CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+              .thenRun(() -> done.complete(whenFlushed));
+        });
+    return done;
+  }
+
+  List<GroupStatus> status() {
+    return status;
+  }
+
+  /** From any thread: whether the loop is far behind with its work. */
+  boolean isSwamped() {
+    return context.nanoTime() - tickedNanos > SWAMPED_NANOS;
+  }
+
+  /** Answers everyone who still waits. */
+  public void close() {
+    unboundLoop.execute(() -> groups.values().forEach(Group::close));
+  }
+
+  /**
+   * On the loop: has the replica seal and send its batch soon. Batches are paced, because an entry
+   * costs five nodes much the same work whether it holds one decision or twenty. The pause grows
+   * with the last batch, so a quiet loop hardly waits and a busy one waits the most allowed.
+   */
+  void sealSoon(HostedReplica replica) {
+    unsealed.add(replica);
+    if (!sealQueued) {
+      sealQueued = true;
+      long wait = nextSealNanos - context.nanoTime();
+      if (wait > 0) {
+        loop.schedule(wait, this::seal);
+      } else {
+        loop.execute(this::seal);
+      }
+    }
+  }
+
+  private void seal() {
+    sealQueued = false;
+    long sentBefore = output.bytesSent();
+    long startNanos = context.nanoTime();
+    for (int waiting = unsealed.size(); waiting > 0; waiting--) {
+      unsealed.remove().seal();
+    }
+    output.flush();
+    long pauseNanos = (output.bytesSent() - sentBefore) * PAUSE_NANOS_A_BYTE;
+    nextSealNanos = startNanos + Math.min(pauseNanos, context.settings.sealNanos());
+  }
+
+  private void tick() {
+    loop.schedule(HostContext.TICK_NANOS, this::tick);
+    tickedNanos = context.nanoTime();
+    admission.onTick(tickedNanos);
+    clock.tick();
+    groups.values().forEach(Group::tick);
+    if (reports.take(clock.nanos())) {
+      calls.review();
+      status = groups.values().stream().map(Group::status).filter(Objects::nonNull).toList();
+    }
+  }
+}

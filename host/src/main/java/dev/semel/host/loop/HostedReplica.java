@@ -1,0 +1,372 @@
+package dev.semel.host.loop;
+
+import dev.semel.base.Interval;
+import dev.semel.engine.GroupEngine;
+import dev.semel.engine.RecoveredState;
+import dev.semel.engine.port.GroupId;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.disk.LogRecord.Appended;
+import dev.semel.host.disk.LogRecord.Entered;
+import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.host.membership.ReconfigurationCooldown;
+import dev.semel.host.membership.ReconfigurationPlanner;
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.vsr.Replica;
+import dev.semel.vsr.commit.Primary;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.vsr.port.ReplicaHost;
+import dev.semel.vsr.port.StoredReplica;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica wired to its loop's log and network, and to an engine while it is primary. */
+public final class HostedReplica implements ReplicaHost {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
+
+  final Replica replica;
+  private final Group group;
+  private final GroupLoop groupLoop;
+  private final HostContext context;
+  private final LongConsumer whenDurable = this::onDurable;
+  private final Interval searches = new Interval(TimeUnit.SECONDS.toNanos(3));
+  private final Interval stewarding = new Interval(GroupStatus.PERIOD_NANOS);
+  private final Prewarmer prewarmer;
+  private final PendingRequests pendingRequests;
+  private final ReconfigurationCooldown cooldown;
+
+  private @Nullable GroupEngine engine;
+  private boolean awaitingSeal;
+  private boolean engineWantsFlush;
+  private boolean shortOfRoom;
+
+  /** Once the replica has left, events still on their way to it must write and send nothing. */
+  private boolean closed;
+
+  HostedReplica(Group group, StoredReplica stored, Provenance provenance) {
+    this.group = group;
+    groupLoop = group.groupLoop;
+    context = groupLoop.context;
+    prewarmer =
+        new Prewarmer(
+            () ->
+                new RecoveredState(
+                    context.ports.store().rows(group.number), new EnginePorts(group, this)),
+            groupLoop.clock);
+    pendingRequests = new PendingRequests(groupLoop.clock);
+    cooldown = new ReconfigurationCooldown(groupLoop.clock, groupLoop.random);
+    replica =
+        new Replica(
+            context.self,
+            stored,
+            provenance,
+            groupLoop.random.nextLong(),
+            context.settings.replica(),
+            this);
+  }
+
+  void submit(GroupRequest request, Consumer<GroupReply> then) {
+    if (pendingRequests.isOpen() && context.self.equals(comingPrimary())) {
+      pendingRequests.add(request, then);
+    } else if (engine != null) {
+      engine.submit(request, then);
+    } else {
+      then.accept(new GroupReply.NotPrimary(servingNode()));
+    }
+  }
+
+  /** The node that takes this group's requests, as far as this one knows. */
+  int servingNode() {
+    Member primary = pendingRequests.isOpen() ? comingPrimary() : replica.primary();
+    if (primary == null) {
+      return GroupReply.NotPrimary.UNKNOWN;
+    }
+    // A primary that is cut off never hears of its successor, whom a forwarded request may find.
+    boolean serving =
+        primary.equals(context.self)
+            ? (engine != null || pendingRequests.isOpen())
+                && context.clusterHealth.hasMajorityUp(replica.members())
+            : healthOf(primary) != Health.DOWN;
+    return serving ? primary.node() : GroupReply.NotPrimary.UNKNOWN;
+  }
+
+  /** Who leads this view, if it comes about. */
+  private @Nullable Member comingPrimary() {
+    Members members = replica.members();
+    return context.clusterHealth.hasMajorityUp(members) ? members.primaryOf(replica.view()) : null;
+  }
+
+  /** Unlike the replica, the engine may ask during a seal for the one after it. */
+  void requestEngineFlush() {
+    engineWantsFlush = true;
+    requestFlush();
+  }
+
+  void seal() {
+    engineWantsFlush = false;
+    if (engine != null) {
+      engine.flush();
+    }
+    awaitingSeal = false;
+    if (engineWantsFlush) {
+      requestFlush();
+    }
+    if (!closed) {
+      replica.flush();
+    }
+  }
+
+  void tick() {
+    replica.tick();
+    if (engine == null && context.clusterHealth.isHeir(group.number, replica.primary())) {
+      prewarmer.expect(replica.log());
+    }
+    prewarmer.tick(replica.log());
+    if (!pendingRequests.isOpen()) {
+      pendingRequests.release(this::submit);
+    }
+    if (searches.take(nowNanos())) {
+      searchIfStranded();
+    }
+    Primary primaryRole = replica.primaryRole();
+    if (engine != null && primaryRole != null) {
+      engine.tick();
+      if (stewarding.take(nowNanos()) && primaryRole.isServing()) {
+        shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
+        steer(primaryRole, engine);
+      }
+    }
+  }
+
+  /** Hands the group over, if this replica still serves it and {@code to} is still fit to. */
+  public void handOver(Member to, String reason) {
+    Primary primaryRole = replica.primaryRole();
+    if (engine != null
+        && primaryRole != null
+        && primaryRole.isServing()
+        && replica.members().contains(to)
+        && primaryRole.isCaughtUp(to)) {
+      LOG.info("group {}: handing over to node {}: {}", group.number, to.node(), reason);
+      context.handOvers.increment();
+      pendingRequests.open();
+      engine.quiesce();
+      primaryRole.handOverTo(to);
+      seal();
+    }
+  }
+
+  /** The store has flushed this checkpoint. */
+  void onCheckpoint(Checkpoint checkpoint) {
+    replica.onCheckpoint(checkpoint);
+    if (engine != null) {
+      engine.onCheckpoint(checkpoint.op());
+    }
+  }
+
+  void close() {
+    closed = true;
+    prewarmer.dismiss();
+    pendingRequests.close();
+    onLeadEnd();
+  }
+
+  boolean isShortOfRoom() {
+    return shortOfRoom;
+  }
+
+  GroupStatus status(boolean takingSnapshot) {
+    return GroupStatus.of(
+        group.number,
+        replica,
+        engine == null ? null : engine.report(),
+        takingSnapshot,
+        context.clusterHealth);
+  }
+
+  @Override
+  public long nowNanos() {
+    return groupLoop.clock.nanos();
+  }
+
+  @Override
+  public Health healthOf(Member member) {
+    return context.clusterHealth.healthOf(member);
+  }
+
+  @Override
+  public boolean isReplaced(Member member) {
+    ClusterHealth.Node node = context.clusterHealth.up().get(member.node());
+    return node != null && !node.member().equals(member);
+  }
+
+  @Override
+  public void send(Member to, Message message) {
+    groupLoop.output.send(to, group.number, message);
+  }
+
+  @Override
+  public long store(Entry entry, long commit) {
+    return groupLoop.output.write(new Appended(group.number, entry, commit), whenDurable);
+  }
+
+  @Override
+  public long storeView(long view, long commit, long commitView) {
+    return groupLoop.output.write(new Entered(group.number, view, commit, commitView), whenDurable);
+  }
+
+  @Override
+  public void storeProvenance(Provenance provenance) {
+    groupLoop.output.write(new Trust(group.number, provenance), whenDurable);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return context.clusterHealth.hasRoom();
+  }
+
+  @Override
+  public void requestFlush() {
+    if (!awaitingSeal) {
+      awaitingSeal = true;
+      if (engine != null) {
+        groupLoop.sealSoon(this);
+      } else {
+        groupLoop.loop.execute(this::seal); // A view's start has nothing to be batched with.
+      }
+    }
+  }
+
+  @Override
+  public void onCommit(Entry entry) {
+    context.ports.listener().onCommit(group.number, entry);
+  }
+
+  @Override
+  public void onViewChange(long view, String reason) {
+    context.viewChanges.increment();
+    Member primary = replica.members().primaryOf(view);
+    LOG.info(
+        "group {}: changing view, for node {} to lead: {}", group.number, primary.node(), reason);
+    pendingRequests.open();
+    if (primary.equals(context.self)) {
+      prewarmer.expect(replica.log());
+    }
+  }
+
+  @Override
+  public void onLeadStart(PrimaryLog primaryLog) {
+    engine =
+        context.engine.lead(
+            new GroupId(context.cluster, group.number, context.assignment.groups().size()),
+            primaryLog,
+            prewarmer.take(replica.log()),
+            new EnginePorts(group, this));
+    shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
+    cooldown.afterPause(pendingRequests.size());
+    pendingRequests.close();
+    pendingRequests.release(this::submit);
+  }
+
+  @Override
+  public void onLeadProgress() {
+    if (engine != null) {
+      engine.onProgress();
+    }
+  }
+
+  @Override
+  public void onLeadEnd() {
+    GroupEngine ending = engine;
+    engine = null;
+    if (ending != null) {
+      ending.close();
+    }
+    pendingRequests.release(this::submit);
+  }
+
+  @Override
+  public void onSnapshotNeeded(Member source, boolean urgent) {
+    group.takeSnapshot(source, urgent);
+  }
+
+  @Override
+  public void onRetired(Members members) {
+    // Not at once: the replica is in the middle of a step, which may still write.
+    groupLoop.loop.execute(() -> group.leave(this, members));
+  }
+
+  @Override
+  public void onDiverged(Divergence proof) {
+    LOG.error(
+        "group {}: stopping, because a commit was lost: by op {}, node {} has committed entries that"
+            + " node {} has replaced; see `semel status`",
+        group.number,
+        proof.op(),
+        proof.olderNode(),
+        proof.newerNode());
+    pendingRequests.close();
+    context.ports.listener().onDiverged(group.number, proof);
+  }
+
+  /** Every member that this replica knows of may be gone. Then only the assigned nodes can say. */
+  private void searchIfStranded() {
+    if (!context.clusterHealth.upAmong(replica.members()).stream().allMatch(context.self::equals)) {
+      return;
+    }
+    for (int assigned : context.assignment.groups().get(group.number)) {
+      ClusterHealth.Node node = context.clusterHealth.up().get(assigned);
+      if (node != null && assigned != context.self.node()) {
+        send(node.member(), new Message.RecoveryRequest(replica.view(), 0));
+      }
+    }
+  }
+
+  private void onDurable(long ticket) {
+    if (!closed) {
+      replica.onDurable(ticket);
+    }
+  }
+
+  private void steer(Primary primaryRole, GroupEngine engine) {
+    List<Integer> assigned = context.assignment.groups().get(group.number);
+    ReconfigurationPlanner planner =
+        new ReconfigurationPlanner(
+            group.number, primaryRole, replica.members(), assigned, context.clusterHealth);
+    ReconfigurationPlanner.Swap swap = planner.nextSwap();
+    if (swap == null) {
+      cooldown.whileInPlace();
+    } else if (primaryRole.isCaughtUp(swap.leaver())
+        && !cooldown.isOver(engine.report().commands())) {
+      return;
+    }
+    if (swap == null || !swap.learner().equals(primaryRole.learner())) {
+      primaryRole.setLearner(swap == null ? null : swap.learner());
+    } else if (planner.isReady(swap) && prewarmer.expect(replica.log())) {
+      carryOut(swap, primaryRole);
+    }
+  }
+
+  private void carryOut(ReconfigurationPlanner.Swap swap, Primary primaryRole) {
+    if (engine != null) {
+      LOG.info("group {}: swapping {} in for {}", group.number, swap.learner(), swap.leaver());
+      engine.quiesce();
+      primaryRole.swap(swap.leaver(), swap.learner());
+      pendingRequests.open();
+      seal();
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package dev.semel.host.loop;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.host.disk.LogRecord;
+import dev.semel.host.port.Loop;
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.wire.Envelope;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.message.MessageCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/**
+ * Gathers what one loop's groups write and send during a turn of the loop, into one chunk of the
+ * log and one frame for each peer.
+ */
+final class LoopOutput {
+  /** A chunk or frame this large goes out at once. */
+  private static final int FULL_BYTES = 512 << 10;
+
+  private record Written(long ticket, long position, List<LongConsumer> waiters) {}
+
+  private final HostContext context;
+  private final Loop loop;
+  private final int track;
+  private final Map<Member, ByteWriter> frames = new LinkedHashMap<>();
+  private final ArrayDeque<Written> unsynced = new ArrayDeque<>();
+  private final ByteWriter chunk = new ByteWriter();
+  private List<LongConsumer> waiters = new ArrayList<>();
+
+  /** The number of the chunk that is being filled. */
+  private long ticket;
+
+  private long bytesSent;
+  private boolean flushQueued;
+
+  LoopOutput(HostContext context, Loop loop, int track) {
+    this.context = context;
+    this.loop = loop;
+    this.track = track;
+  }
+
+  /** Returns the record's ticket, with which {@code whenDurable} is called later. */
+  long write(LogRecord record, LongConsumer whenDurable) {
+    long written = ticket;
+    record.writeTo(chunk);
+    afterWrites(whenDurable);
+    if (chunk.size() >= FULL_BYTES) {
+      flushChunk();
+    }
+    return written;
+  }
+
+  /** Calls back once all that this node has written so far is durable. */
+  @SuppressWarnings("ReferenceEquality") // Only saves calls: a group's writes come in runs.
+  void afterWrites(LongConsumer whenDurable) {
+    if (waiters.isEmpty() || waiters.getLast() != whenDurable) {
+      waiters.add(whenDurable);
+    }
+    queueFlush();
+  }
+
+  void send(Member to, int group, Message message) {
+    ByteWriter frame = frames.computeIfAbsent(to, _ -> new ByteWriter());
+    MessageCodec.write(message, frame.varint(group));
+    if (frame.size() >= FULL_BYTES) {
+      flushFrame(to, frame);
+    }
+    queueFlush();
+  }
+
+  void flush() {
+    flushChunk();
+    frames.forEach(this::flushFrame);
+  }
+
+  long bytesSent() {
+    return bytesSent;
+  }
+
+  void onLogDurable() {
+    long durable = context.log.durable();
+    while (!unsynced.isEmpty() && unsynced.element().position() <= durable) {
+      Written written = unsynced.remove();
+      for (LongConsumer waiter : written.waiters()) {
+        waiter.accept(written.ticket());
+      }
+    }
+  }
+
+  /** Lets go of the buffers, and with them of peers that are gone. */
+  void shrink() {
+    flush();
+    frames.clear();
+  }
+
+  private void queueFlush() {
+    if (!flushQueued) {
+      flushQueued = true;
+      loop.execute(
+          () -> {
+            flushQueued = false;
+            flush();
+          });
+    }
+  }
+
+  private void flushChunk() {
+    if (waiters.isEmpty()) {
+      return;
+    }
+    long position =
+        chunk.size() > 0 ? context.log.append(chunk.array(), chunk.size()) : context.log.appended();
+    if (chunk.size() == 0) {
+      loop.execute(this::onLogDurable); // It may be durable already, and then no sync will say so.
+    }
+    unsynced.add(new Written(ticket++, position, waiters));
+    waiters = new ArrayList<>();
+    chunk.truncate(0);
+  }
+
+  private void flushFrame(Member to, ByteWriter frame) {
+    if (frame.size() > 0) {
+      context.send(to, track, Envelope.Kind.REPLICATION, frame);
+      bytesSent += frame.size();
+      frame.truncate(0);
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.semel.host.loop;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.semel.engine.RecoveredState;
+import dev.semel.host.runtime.RunClock;
+import dev.semel.vsr.state.ReplicaLog;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica's {@link RecoveredState} up to date for as long as it expects to start a term.
+ */
+final class Prewarmer {
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
+
+  private final Supplier<RecoveredState> fresh;
+  private final RunClock clock;
+  private @Nullable RecoveredState recovered;
+
+  /** The last entry that the inheritance was given. */
+  private long op;
+
+  private long expectedUntilNanos;
+
+  Prewarmer(Supplier<RecoveredState> fresh, RunClock clock) {
+    this.fresh = fresh;
+    this.clock = clock;
+  }
+
+  /** A term is likely to start soon. Returns whether the log has been folded up to lately. */
+  boolean expect(ReplicaLog log) {
+    expectedUntilNanos = clock.nanos() + PATIENCE_NANOS;
+    return follow(log, log.commit()).isNearlyFolded();
+  }
+
+  void tick(ReplicaLog log) {
+    if (recovered != null && clock.nanos() < expectedUntilNanos) {
+      follow(log, log.commit());
+    } else {
+      dismiss();
+    }
+  }
+
+  /** For a term that starts now, and so has committed the whole log. */
+  RecoveredState take(ReplicaLog log) {
+    RecoveredState whole = follow(log, log.lastOp());
+    recovered = null;
+    return whole;
+  }
+
+  void dismiss() {
+    if (recovered != null) {
+      recovered.abandon();
+      recovered = null;
+    }
+  }
+
+  private RecoveredState follow(ReplicaLog log, long throughOp) {
+    if (recovered == null || op < log.checkpoint().op()) {
+      dismiss(); // A snapshot or a checkpoint may have overtaken it.
+      recovered = fresh.get();
+      op = log.checkpoint().op();
+    }
+    recovered.add(log.between(op, throughOp));
+    op = throughOp;
+    return recovered;
+  }
+}

@@ -1,0 +1,149 @@
+package dev.semel.host.loop;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.semel.host.runtime.HostContext;
+import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.wire.SnapshotMessage.Chunk;
+import dev.semel.host.wire.SnapshotMessage.GetChunk;
+import dev.semel.host.wire.SnapshotMessage.Refused;
+import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Member;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one group's snapshots. */
+final class SnapshotSource {
+  /**
+   * A transfer keeps files and entries alive, so one that nobody asks for is closed. By then a
+   * taker that has the last chunk has installed it, and is being fed the entries.
+   */
+  private static final long IDLE_NANOS = SECONDS.toNanos(10);
+
+  private final Group group;
+  private final HostContext context;
+  private final Map<Member, Transfer> transfers = new LinkedHashMap<>();
+
+  SnapshotSource(Group group) {
+    this.group = group;
+    context = group.groupLoop.context;
+  }
+
+  void onRequest(Member from, GetChunk request) {
+    Transfer transfer = transfers.get(from);
+    boolean known = transfer != null && transfer.id == request.transfer();
+    if (!group.serves(from) || (!known && request.index() > 0)) {
+      group.send(from, new Refused(request.transfer()));
+      return;
+    }
+    if (transfer == null || !known) {
+      if (transfer != null) {
+        transfer.close();
+      }
+      transfer = new Transfer(from, request);
+      transfers.put(from, transfer);
+      transfer.read(0);
+    }
+    transfer.onRequest(request.index());
+  }
+
+  /** The takers will need the entries after this op. Those already gone are not asked for. */
+  long oldestOp(long baseOp) {
+    return transfers.values().stream()
+        .mapToLong(transfer -> transfer.op)
+        .filter(op -> op >= baseOp)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void tick() {
+    if (!transfers.isEmpty()) {
+      long idleSince = group.groupLoop.clock.nanos() - IDLE_NANOS;
+      transfers.values().stream().filter(t -> t.askedNanos < idleSince).forEach(Transfer::close);
+      transfers.values().removeIf(t -> t.askedNanos < idleSince);
+    }
+  }
+
+  /** One snapshot on its way to one taker. It is read a chunk ahead of the requests. */
+  private final class Transfer {
+    final long id;
+    private final Member taker;
+    private final StoreQueue queue;
+
+    /** The snapshot's op; until it is open, a lower bound. */
+    long op = group.checkpointOp();
+
+    long askedNanos;
+    private int askedIndex;
+
+    /** Belongs to the queue's tasks. */
+    private StateStore.@Nullable Snapshot snapshot;
+
+    /** Kept in case it is asked for again. */
+    private @Nullable Chunk sent;
+
+    private @Nullable Chunk ahead;
+    private boolean closed;
+
+    Transfer(Member taker, GetChunk first) {
+      this.taker = taker;
+      id = first.transfer();
+      queue = new StoreQueue(context.copiers(first.urgent()), group.groupLoop.loop);
+    }
+
+    void onRequest(int index) {
+      askedNanos = group.groupLoop.clock.nanos();
+      askedIndex = Math.max(askedIndex, index);
+      if (sent != null && sent.index() == index) {
+        group.send(taker, sent);
+      }
+      sendIfAsked();
+    }
+
+    void read(int index) {
+      queue.add(() -> readChunk(index), () -> {});
+    }
+
+    void close() {
+      closed = true;
+      queue.add(
+          () -> {
+            if (snapshot != null) {
+              snapshot.close();
+            }
+          },
+          () -> {});
+    }
+
+    private void readChunk(int index) {
+      if (index == 0) {
+        snapshot = context.ports.store().openSnapshot(group.number);
+      }
+      // The group may have left since it was asked. It refuses the taker's next request.
+      if (snapshot != null) {
+        int bytes = context.settings.snapshotChunkBytes();
+        Chunk chunk = Chunk.of(id, index, snapshot.checkpoint(), snapshot.next(bytes));
+        group.groupLoop.loop.execute(() -> onRead(chunk));
+      }
+    }
+
+    private void onRead(Chunk chunk) {
+      op = chunk.checkpoint().op();
+      ahead = chunk;
+      sendIfAsked();
+    }
+
+    private void sendIfAsked() {
+      if (closed || ahead == null || ahead.index() != askedIndex) {
+        return;
+      }
+      sent = ahead;
+      ahead = null;
+      group.send(taker, sent);
+      if (!sent.isLast()) {
+        read(askedIndex + 1);
+      }
+    }
+  }
+}

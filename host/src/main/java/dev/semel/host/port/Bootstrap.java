@@ -1,0 +1,13 @@
+package dev.semel.host.port;
+
+import dev.semel.vsr.log.Members;
+import java.util.List;
+
+/**
+ * What a host becomes if its disk is blank.
+ *
+ * @param disk a random identity that no disk has had before
+ * @param founders every group's first members if the cluster is being founded; otherwise empty, and
+ *     the host waits to be swapped in
+ */
+public record Bootstrap(long disk, List<Members> founders) {}

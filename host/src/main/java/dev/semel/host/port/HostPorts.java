@@ -1,0 +1,38 @@
+package dev.semel.host.port;
+
+import dev.semel.engine.port.Sender;
+import dev.semel.storage.StateStore;
+import dev.semel.storage.wal.SharedLog;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The world that a host runs in. The host closes none of it.
+ *
+ * @param loops each replica lives on one of them
+ * @param senders one for each loop, in the same order
+ * @param control a loop of its own for heartbeats, so that busy replicas never look dead
+ * @param readers for short reads of the store, which requests wait for
+ * @param writers for checkpoints, which take long and yield to the loops
+ * @param hurried for checkpoints that have fallen behind, and snapshots that a group waits for
+ * @param copiers for reading and storing snapshots, so that no chunk waits for a checkpoint
+ * @param log its clock and its randomness serve the whole host
+ * @param unreachable the destinations to which this node has no connection
+ */
+public record HostPorts(
+    List<Loop> loops,
+    List<Sender> senders,
+    Loop control,
+    Executor readers,
+    Executor writers,
+    Executor hurried,
+    Executor copiers,
+    Network network,
+    SharedLog.Ports log,
+    StateStore store,
+    LongSupplier wallMillis,
+    Supplier<Set<String>> unreachable,
+    HostListener listener) {}

@@ -1,0 +1,45 @@
+package dev.semel.host.runtime;
+
+import java.util.function.LongSupplier;
+
+/**
+ * A loop's time, without its pauses. A node that was frozen has heard nothing meanwhile through no
+ * fault of its peers, so that time must not count against them.
+ */
+public final class RunClock {
+  /** A longer gap between two ticks was a pause. */
+  private static final long LONGEST_STEP_NANOS = 4 * HostContext.TICK_NANOS;
+
+  /** How far back the lag looks. */
+  private static final long LAG_MEMORY_NANOS = 200 * HostContext.TICK_NANOS;
+
+  private final LongSupplier nanoTime;
+  private long tickedNanos;
+  private long nowNanos;
+  private volatile long lagNanos;
+
+  public RunClock(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+    tickedNanos = nanoTime.getAsLong();
+  }
+
+  public void tick() {
+    long nanos = nanoTime.getAsLong();
+    long stepNanos = Math.min(nanos - tickedNanos, LONGEST_STEP_NANOS);
+    long lagBefore = lagNanos;
+    lagNanos =
+        lagBefore + (stepNanos - HostContext.TICK_NANOS - lagBefore) * stepNanos / LAG_MEMORY_NANOS;
+    nowNanos += stepNanos;
+    tickedNanos = nanos;
+  }
+
+  /** From any thread: how late the ticks of the last few seconds were, on average. */
+  public long lagNanos() {
+    return lagNanos;
+  }
+
+  /** The time of the last tick, counted from 0. */
+  public long nanos() {
+    return nowNanos;
+  }
+}

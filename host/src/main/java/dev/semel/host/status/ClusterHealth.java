@@ -1,0 +1,131 @@
+package dev.semel.host.status;
+
+import dev.semel.host.wire.NodeHealth;
+import dev.semel.host.wire.NodeLoad;
+import dev.semel.host.wire.TransferTarget;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.port.ReplicaHost.Health;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control loop's latest judgement of this node and its neighbours, for the replicas to act on.
+ *
+ * @param up this node, and the neighbours that it hears and that hear it, by node
+ * @param heldGroups how many replicas share this node; at least 1
+ * @param hasRoom whether backups may take more entries
+ * @param exit why this node should give up its primaries, if it should
+ */
+public record ClusterHealth(
+    Member self, Map<Integer, Node> up, int heldGroups, boolean hasRoom, @Nullable Exit exit) {
+  /** A node that is up, with the disk that it has now. */
+  public record Node(Member member, NodeHealth nodeHealth) {
+    Health health() {
+      if (nodeHealth.syncs() == NodeHealth.Syncs.SLOW) {
+        return Health.SLOW_DISK;
+      }
+      return nodeHealth.fit() ? Health.SOUND : Health.UNFIT;
+    }
+
+    /** Whether a primary would be better off there than on a node in trouble. */
+    public boolean isRefuge() {
+      return nodeHealth.fit() && nodeHealth.syncs() == NodeHealth.Syncs.QUICK;
+    }
+
+    /** Whether it would carry this load without a stumble. */
+    public boolean isReadyFor(double load) {
+      NodeLoad limits = nodeHealth.load();
+      return nodeHealth.rested() && load <= Math.min(limits.accustomed(), limits.ceiling());
+    }
+  }
+
+  /** A reason to hand over. If it is {@code urgent}, any member that has caught up will do. */
+  public record Exit(String reason, boolean urgent) {}
+
+  public static ClusterHealth initial(Member self) {
+    return new ClusterHealth(
+        self,
+        Map.of(self.node(), new Node(self, NodeHealth.UNKNOWN)),
+        Integer.MAX_VALUE,
+        true,
+        null);
+  }
+
+  public boolean disksAreQuick() {
+    return up.values().stream()
+        .allMatch(node -> node.nodeHealth().syncs() == NodeHealth.Syncs.QUICK);
+  }
+
+  public boolean noOtherSyncIsLate() {
+    return up.values().stream()
+        .noneMatch(node -> node.nodeHealth().syncIsLate() && !node.member().equals(self));
+  }
+
+  /** Whether this node is not rested, and is not the only one. */
+  public boolean sharesItsTrouble() {
+    return !own().rested()
+        && up.values().stream().filter(node -> !node.nodeHealth().rested()).count() > 1;
+  }
+
+  public NodeHealth own() {
+    Node node = of(self);
+    return node == null ? NodeHealth.UNKNOWN : node.nodeHealth();
+  }
+
+  public List<Member> upAmong(Members members) {
+    return members.slots().stream().filter(member -> of(member) != null).toList();
+  }
+
+  public boolean hasMajorityUp(Members members) {
+    return upAmong(members).size() >= members.majority();
+  }
+
+  /** Whether this node is short of room, or so many members are that the rest cannot commit. */
+  public boolean lacksRoomFor(Members members) {
+    List<Node> nodes = members.slots().stream().map(this::of).filter(Objects::nonNull).toList();
+    long tight = nodes.stream().filter(node -> node.nodeHealth().shortOfRoom()).count();
+    return own().shortOfRoom() || (tight > 0 && nodes.size() - tight < members.majority());
+  }
+
+  /** Null if the member's node is down, or is back with another disk. */
+  public @Nullable Node of(Member member) {
+    Node node = up.get(member.node());
+    return node != null && node.member().disk() == member.disk() ? node : null;
+  }
+
+  /** Every hand-over of which notice has been given. */
+  public Stream<TransferTarget> heirs() {
+    return up.values().stream().flatMap(giver -> giver.nodeHealth().heirs().stream());
+  }
+
+  /** A node's load once the hand-overs to it, of which notice has been given, are made. */
+  public long comingLoad(Node node) {
+    return node.nodeHealth().load().current()
+        + heirs()
+            .filter(target -> target.node() == node.member().node())
+            .mapToLong(TransferTarget::weight)
+            .sum();
+  }
+
+  /** Whether a node has had time to get used to its load, and so may be given a group more. */
+  public boolean isAccustomed(Node node) {
+    return comingLoad(node) < node.nodeHealth().load().accustomed();
+  }
+
+  /** Whether the group's primary has given notice that it will hand over to this node. */
+  public boolean isHeir(int group, @Nullable Member primary) {
+    Node node = primary == null ? null : of(primary);
+    return node != null
+        && node.nodeHealth().heirs().stream()
+            .anyMatch(target -> target.group() == group && target.node() == self.node());
+  }
+
+  public Health healthOf(Member member) {
+    Node node = of(member);
+    return node == null ? Health.DOWN : node.health();
+  }
+}

@@ -1,0 +1,20 @@
+package dev.semel.host.status;
+
+import dev.semel.host.wire.NodeHealth;
+import java.util.List;
+
+/**
+ * A host a moment ago.
+ *
+ * @param groups those that it holds or is fetching, by number
+ * @param viewChanges views that its replicas have entered since it opened
+ * @param handOvers those of them that it began on purpose
+ */
+public record HostStatus(
+    long disk,
+    NodeHealth nodeHealth,
+    List<GroupStatus> groups,
+    long logBytes,
+    long storeBytes,
+    long viewChanges,
+    long handOvers) {}

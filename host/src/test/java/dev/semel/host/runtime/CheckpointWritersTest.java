@@ -1,0 +1,41 @@
+package dev.semel.host.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.host.port.HostSettings;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CheckpointWritersTest {
+  private static final long ROUND_BYTES = HostSettings.DEFAULTS.checkpointBytes();
+
+  private final List<String> pools = new ArrayList<>();
+  private final CheckpointWriters writers =
+      new CheckpointWriters(
+          _ -> pools.add("yielding"), _ -> pools.add("hurried"), HostSettings.DEFAULTS);
+
+  @Test
+  void checkpointsStopYieldingForAWhileAfterAStarvedRound() {
+    writeAt(10, 3, 0);
+    writeAt(20, 9, 0);
+    writeAt(40, 0, 0);
+    writeAt(60, 0, 0);
+
+    assertThat(pools).containsExactly("yielding", "hurried", "hurried", "yielding");
+  }
+
+  @Test
+  void checkpointsStopYieldingBeforeTheirBacklogRefusesCommands() {
+    writeAt(10, 1, 2 * ROUND_BYTES);
+    writeAt(11, 2, 3 * ROUND_BYTES);
+
+    assertThat(pools).containsExactly("yielding", "hurried");
+  }
+
+  private void writeAt(int second, int roundSeconds, long backlogBytes) {
+    writers.review(SECONDS.toNanos(second), SECONDS.toNanos(roundSeconds), backlogBytes);
+    writers.execute(() -> {});
+  }
+}

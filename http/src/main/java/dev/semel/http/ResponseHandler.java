@@ -1,8 +1,0 @@
-package dev.semel.http;
-
-/** Hears how a request ended: exactly one call, on the client's loop, never from within send. */
-public interface ResponseHandler {
-  void onResponse(HttpResponse response);
-
-  void onFailure(HttpFailure failure);
-}

@@ -1,0 +1,24 @@
+package dev.semel.http.client;
+
+/** One connection of a client, of either protocol. It reports its own life to its {@link Pool}. */
+interface ClientConnection {
+  /** Whether it can take another request now. */
+  boolean hasRoom();
+
+  void send(PendingRequest pending);
+
+  /** Stops waiting for a request that was sent here and has timed out. */
+  void abandon(PendingRequest pending);
+
+  /** Closes at once, and fails the open requests for the given reason. */
+  void close(HttpFailure.Kind kind, String why);
+
+  /** What a connection tells its client. */
+  interface Pool {
+    /** It has become usable, or was full and no longer is. */
+    void onRoom(ClientConnection connection);
+
+    /** It has closed, or never opened. Comes before its requests fail. */
+    void onClosed(ClientConnection connection, String why);
+  }
+}

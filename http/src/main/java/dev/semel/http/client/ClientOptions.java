@@ -1,0 +1,90 @@
+package dev.semel.http.client;
+
+import dev.semel.http.Tls;
+import java.time.Duration;
+
+/** Settings of an {@link HttpClient}. Do not change them once a client has them. */
+public final class ClientOptions {
+  boolean http2 = true;
+  Tls tls = new Tls(null, null, null);
+  int maxConnections = 256;
+  int maxQueued = 100_000;
+  int maxBodyBytes = 4 << 20;
+  boolean truncateBodies;
+  Duration deliveryTimeout = Duration.ZERO;
+  Duration connectTimeout = Duration.ofSeconds(3);
+  Duration silenceTimeout = Duration.ofSeconds(10);
+  Duration linger = Duration.ZERO;
+
+  /** Raised by the test that runs a connection out of stream IDs. */
+  public int firstStreamId = 1;
+
+  /** HTTP/2 (the default; by prior knowledge without TLS), or a pool of HTTP/1.1 connections. */
+  public ClientOptions http2(boolean http2) {
+    this.http2 = http2;
+    return this;
+  }
+
+  /** Certificates for an https origin. By default the JDK's authorities are trusted. */
+  public ClientOptions tls(Tls tls) {
+    this.tls = tls;
+    return this;
+  }
+
+  /** A further connection is opened only when those that exist are full. Default 256. */
+  public ClientOptions maxConnections(int maxConnections) {
+    this.maxConnections = maxConnections;
+    return this;
+  }
+
+  /** How many requests may wait for room on a connection. Default 100,000. */
+  public ClientOptions maxQueued(int maxQueued) {
+    this.maxQueued = maxQueued;
+    return this;
+  }
+
+  /** The largest response body. Default 4 MiB. */
+  public ClientOptions maxBodyBytes(int maxBodyBytes) {
+    this.maxBodyBytes = maxBodyBytes;
+    return this;
+  }
+
+  /** Whether a longer response is cut and flagged as truncated. By default its request fails. */
+  public ClientOptions truncateBodies(boolean truncateBodies) {
+    this.truncateBodies = truncateBodies;
+    return this;
+  }
+
+  /**
+   * How long Linux may go on trying to deliver what was written, even if this process is paused or
+   * dead. The connection then breaks. By default it tries for about a quarter of an hour.
+   */
+  public ClientOptions deliveryTimeout(Duration deliveryTimeout) {
+    this.deliveryTimeout = deliveryTimeout;
+    return this;
+  }
+
+  /** The time allowed for connecting, handshakes included. Default 3 s. */
+  public ClientOptions connectTimeout(Duration connectTimeout) {
+    this.connectTimeout = connectTimeout;
+    return this;
+  }
+
+  /**
+   * An HTTP/2 connection with requests open that says nothing for this long, although pinged, is
+   * dropped and its requests fail. Default 10 s.
+   */
+  public ClientOptions silenceTimeout(Duration silenceTimeout) {
+    this.silenceTimeout = silenceTimeout;
+    return this;
+  }
+
+  /**
+   * The least time between two writes to an HTTP/2 connection, so that a busy one makes fewer
+   * system calls. A quiet connection is not delayed. Default none.
+   */
+  public ClientOptions linger(Duration linger) {
+    this.linger = linger;
+    return this;
+  }
+}

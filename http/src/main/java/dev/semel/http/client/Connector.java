@@ -1,0 +1,104 @@
+package dev.semel.http.client;
+
+import dev.semel.http.Transport;
+import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.h1.Http1;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to one origin. */
+final class Connector {
+  /** The JDK's name look-up blocks, so it stays off the loops. */
+  private static final Executor LOOKUPS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("http-lookup", true));
+
+  private final EventLoop loop;
+  private final Origin origin;
+  private final ClientOptions options;
+  private final @Nullable SslContext tls;
+  private final Bootstrap bootstrap;
+
+  Connector(EventLoop loop, Origin origin, ClientOptions options) {
+    this.loop = loop;
+    this.origin = origin;
+    this.options = options;
+    String protocol =
+        options.http2 ? ApplicationProtocolNames.HTTP_2 : ApplicationProtocolNames.HTTP_1_1;
+    this.tls = origin.secure() ? options.tls.clientContext(protocol) : null;
+    this.bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(Transport.socketChannel())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0);
+    Transport.limitDelivery(bootstrap, options.deliveryTimeout);
+  }
+
+  /**
+   * Starts a connection, which tells the pool later whether it opened.
+   *
+   * @throws IOException if there is no socket to be had
+   */
+  ClientConnection connect(ClientConnection.Pool pool) throws IOException {
+    ChannelFuture registered = bootstrap.handler(new ChannelInboundHandlerAdapter()).register();
+    if (registered.cause() != null) {
+      throw new IOException(registered.cause());
+    }
+    Channel channel = registered.channel();
+    ClientConnection connection = setUp(channel.pipeline(), pool);
+    CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(origin.host(), origin.port()),
+            origin.isLiteral() ? Runnable::run : LOOKUPS)
+        .thenAcceptAsync(address -> connect(channel, address, connection), loop);
+    return connection;
+  }
+
+  private void connect(Channel channel, InetSocketAddress address, ClientConnection connection) {
+    if (address.isUnresolved()) {
+      connection.close(Kind.UNREACHABLE, "unknown host");
+      return;
+    }
+    channel
+        .connect(address)
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                connection.close(Kind.UNREACHABLE, HttpClient.describe(result.cause()));
+              }
+            });
+  }
+
+  private ClientConnection setUp(ChannelPipeline pipeline, ClientConnection.Pool pool) {
+    Channel channel = pipeline.channel();
+    if (tls != null) {
+      pipeline.addFirst(tls.newHandler(channel.alloc(), origin.host(), origin.port()));
+    }
+    if (options.http2) {
+      // The bootstrap's empty handler is last so far: frames are written from there.
+      var connection = new Http2ClientConnection(pipeline.lastContext(), origin, options, pool);
+      pipeline.addLast(connection);
+      return connection;
+    }
+    var connection = new Http1ClientConnection(channel, origin, options, pool);
+    pipeline.addLast(
+        new IdleStateHandler(0, 0, Http1ClientConnection.IDLE_SECONDS),
+        new HttpClientCodec(Http1.limits(), false, false),
+        connection);
+    return connection;
+  }
+}

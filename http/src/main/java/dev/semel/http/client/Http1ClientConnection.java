@@ -1,0 +1,260 @@
+package dev.semel.http.client;
+
+import dev.semel.http.Body;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.Transport;
+import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.h1.Http1;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.IdleStateEvent;
+import org.jspecify.annotations.Nullable;
+
+/** The client's end of an HTTP/1.1 connection: one request at a time, kept alive between them. */
+final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements ClientConnection {
+  /**
+   * A request that crosses with the server's closing of an idle connection ends in doubt, so the
+   * client closes first. The shortest common server default is five seconds.
+   */
+  static final int IDLE_SECONDS = 3;
+
+  /** An idle socket's buffer takes a request with a body of this size in one write. */
+  private static final int SURE_TO_FIT_BYTES = 4096;
+
+  private final Channel channel;
+  private final Origin origin;
+  private final ClientOptions options;
+  private final Pool pool;
+  private final Body body = new Body();
+
+  private boolean ready;
+  private boolean closed;
+
+  /** Some of the latest request has not gone to the socket. */
+  private boolean writing;
+
+  private @Nullable PendingRequest current;
+  private io.netty.handler.codec.http.@Nullable HttpResponse head;
+
+  /** The current request's whole response, until the read that brought it has ended. */
+  private @Nullable HttpResponse answer;
+
+  private boolean reusable;
+
+  Http1ClientConnection(Channel channel, Origin origin, ClientOptions options, Pool pool) {
+    this.channel = channel;
+    this.origin = origin;
+    this.options = options;
+    this.pool = pool;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (!origin.secure()) {
+      becomeReady();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (handshake.isSuccess()) {
+        becomeReady();
+      } else {
+        close(Kind.UNREACHABLE, HttpClient.describe(handshake.cause()));
+      }
+    } else if (event instanceof IdleStateEvent && hasRoom()) {
+      close(Kind.CLOSED, "idle");
+    }
+  }
+
+  private void becomeReady() {
+    ready = true;
+    pool.onRoom(this);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return ready && !closed && current == null;
+  }
+
+  @Override
+  public void send(PendingRequest pending) {
+    HttpRequest request = pending.takeRequest();
+    DefaultHttpRequest start;
+    try {
+      start = encode(request);
+    } catch (IllegalArgumentException e) {
+      // Netty's message could quote a header's value, which may be a secret.
+      pending.failUnsent(
+          channel.eventLoop(), Kind.INVALID, "the target or a header has a forbidden character");
+      return;
+    }
+    if (!pending.mayBegin(channel.eventLoop())) {
+      return;
+    }
+    current = pending;
+    writing = true;
+    channel.write(start); // If this fails, so does the write that follows it.
+    byte[] bytes = request.body();
+    if (pending.limits == null || bytes.length <= SURE_TO_FIT_BYTES) {
+      finishWriting(bytes, 0);
+      return;
+    }
+    // Netty would write the rest whenever the socket has room, however late. A server cannot act
+    // without the last byte, so that byte waits for one more look at the clocks.
+    int last = bytes.length - 1;
+    channel
+        .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes, 0, last)))
+        .addListener(
+            written -> {
+              if (!written.isSuccess()) {
+                closeSoon(written.cause());
+              } else if (!closed && pending.mayContinue()) {
+                finishWriting(bytes, last);
+              }
+            });
+  }
+
+  private void finishWriting(byte[] bytes, int from) {
+    ByteBuf rest = Unpooled.wrappedBuffer(bytes, from, bytes.length - from);
+    channel
+        .writeAndFlush(new DefaultLastHttpContent(rest))
+        .addListener(
+            written -> {
+              writing = false;
+              if (!written.isSuccess()) {
+                closeSoon(written.cause());
+              }
+            });
+  }
+
+  /** A write can fail at once, and a handler never runs within a call of send. */
+  private void closeSoon(Throwable cause) {
+    channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
+  }
+
+  private DefaultHttpRequest encode(HttpRequest request) {
+    HttpMethod method = HttpMethod.valueOf(request.method());
+    DefaultHttpRequest out = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, request.target());
+    out.headers().add(HttpHeaderNames.HOST, origin.authority());
+    Http1.write(request.headers(), out.headers());
+    if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
+      HttpUtil.setContentLength(out, request.body().length);
+    }
+    return out;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (current == null || answer != null) {
+      close(Kind.INVALID, "the server spoke unasked");
+    } else if (part.decoderResult().isFailure()) {
+      Throwable cause = part.decoderResult().cause();
+      boolean cut = cause instanceof PrematureChannelClosureException;
+      close(cut ? Kind.BROKEN : Kind.INVALID, "bad response: " + HttpClient.describe(cause));
+    } else if (part instanceof io.netty.handler.codec.http.HttpResponse response) {
+      head = response.status().code() >= 200 ? response : null;
+    } else if (head != null && part instanceof HttpContent content) {
+      if (!body.append(content.content(), options.maxBodyBytes)) {
+        body.fill(content.content(), options.maxBodyBytes);
+        cutShort(current, head);
+      } else if (content instanceof LastHttpContent) {
+        complete(head);
+      }
+    }
+  }
+
+  private void cutShort(PendingRequest pending, io.netty.handler.codec.http.HttpResponse last) {
+    Headers headers = Http1.read(last.headers());
+    HttpResponse start = new HttpResponse(last.status().code(), headers, body.take(), true);
+    current = null;
+    close(Kind.INVALID, "the response was too large");
+    HttpClient.onTooLarge(pending, start, options);
+  }
+
+  private void complete(io.netty.handler.codec.http.HttpResponse last) {
+    head = null;
+    answer = new HttpResponse(last.status().code(), Http1.read(last.headers()), body.take());
+    // After an early response, the next request would wait in a buffer behind the rest of this one.
+    reusable = HttpUtil.isKeepAlive(last) && !writing;
+  }
+
+  /**
+   * The connection is used again only after all that has arrived is read. Otherwise a server that
+   * answers one request twice would have its second answer taken for the next request's.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    PendingRequest pending = current;
+    HttpResponse response = answer;
+    if (pending == null || response == null) {
+      return;
+    }
+    if (reusable && channel.isActive()) {
+      current = null;
+      answer = null;
+      pool.onRoom(this);
+      pending.succeed(response);
+    } else {
+      close(Kind.CLOSED, "the connection cannot be used again");
+    }
+  }
+
+  /** HTTP/1.1 has no other way to withdraw a request. */
+  @Override
+  public void abandon(PendingRequest pending) {
+    if (pending.equals(current)) {
+      close(Kind.TIMEOUT, "a request timed out");
+    }
+  }
+
+  @Override
+  public void close(Kind kind, String why) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    PendingRequest open = current;
+    current = null;
+    if ((open == null || answer != null) && !writing) {
+      channel.close();
+    } else {
+      Transport.abort(channel);
+    }
+    pool.onClosed(this, why);
+    if (open != null && answer != null) {
+      open.succeed(answer);
+    } else if (open != null) {
+      open.fail(new HttpFailure(kind, true, why));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close(Kind.BROKEN, "the server closed the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(Kind.BROKEN, HttpClient.describe(cause));
+  }
+}

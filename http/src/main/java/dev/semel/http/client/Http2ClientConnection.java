@@ -1,0 +1,371 @@
+package dev.semel.http.client;
+
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.Transport;
+import dev.semel.http.client.HttpFailure.Kind;
+import dev.semel.http.h2.Http2Connection;
+import dev.semel.http.h2.Http2Stream;
+import dev.semel.http.h2.ReceivedHeaders;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpScheme;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.util.AsciiString;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's end of an HTTP/2 connection. It takes no request before the server's settings have
+ * come, so none is ever in doubt on a connection that never worked.
+ */
+final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.Stream>
+    implements ClientConnection {
+  /** The silence timeout is counted in checks, so that a pause of this process is only one. */
+  private static final int SILENT_CHECKS = 4;
+
+  /** How long a server has to show that it has read a request that has timed out. */
+  private static final long DELIVERY_PROOF_MILLIS = 750;
+
+  private final Channel channel;
+  private final Origin origin;
+  private final ClientOptions options;
+  private final Pool pool;
+
+  private boolean greeted;
+  private long maxStreams = Long.MAX_VALUE;
+
+  /** Wider than an ID, so that running out of them is not an overflow. */
+  private long nextId;
+
+  /** It takes no more requests, and closes when the open ones end. */
+  private boolean retiring;
+
+  private boolean closed;
+  private boolean flushing;
+
+  /** Nothing has been read since a request was sent. */
+  private boolean awaitingSign;
+
+  private int silentChecks;
+
+  /** Set while the socket is full, when a new request would wait in a buffer past its deadline. */
+  private @Nullable ChannelFuture unfinishedWrite;
+
+  /** Pings are numbered. An answer shows that the server has read all that came before its ping. */
+  private long lastPing;
+
+  private long lastPingAnswered;
+
+  Http2ClientConnection(
+      ChannelHandlerContext context, Origin origin, ClientOptions options, Pool pool) {
+    super(context, options.linger);
+    this.channel = context.channel();
+    this.origin = origin;
+    this.options = options;
+    this.pool = pool;
+    this.nextId = options.firstStreamId;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    writer.clientPreface();
+    open(new Http2Settings().pushEnabled(false));
+    scheduleSilenceCheck();
+  }
+
+  @Override
+  public void onSettings(Http2Settings settings) {
+    greeted = true;
+    Long limit = settings.maxConcurrentStreams();
+    if (limit != null) {
+      maxStreams = limit;
+    }
+    pool.onRoom(this);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return greeted && !retiring && unfinishedWrite == null && streams.size() < maxStreams;
+  }
+
+  @Override
+  public void send(PendingRequest pending) {
+    if (!pending.mayBegin(channel.eventLoop())) {
+      return;
+    }
+    Stream stream = new Stream((int) nextId, pending);
+    nextId += 2;
+    retiring = nextId > Integer.MAX_VALUE;
+    awaitingSign = true;
+    pending.streamId = stream.id;
+    streams.put(stream.id, stream);
+    HttpRequest request = pending.takeRequest();
+    HttpScheme scheme = origin.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP;
+    writer.field(PseudoHeaderName.METHOD.value(), HttpMethod.valueOf(request.method()).asciiName());
+    writer.field(PseudoHeaderName.SCHEME.value(), scheme.name());
+    writer.field(PseudoHeaderName.AUTHORITY.value(), origin.authority());
+    writer.field(PseudoHeaderName.PATH.value(), request.target());
+    if (request.body().length > 0) {
+      writer.field(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(request.body().length));
+    }
+    send(stream, request.headers(), request.body());
+    flushIfLimited(pending);
+  }
+
+  @Override
+  public void resume(Stream stream) {
+    if (stream.pending.mayContinue()) {
+      super.resume(stream);
+      flushIfLimited(stream.pending);
+    }
+  }
+
+  /** The clocks have just been read for a request with a deadline, so it must not linger. */
+  private void flushIfLimited(PendingRequest pending) {
+    if (pending.limits == null) {
+      return;
+    }
+    flushing = true;
+    ChannelFuture written = writer.flushNow();
+    flushing = false;
+    if (!written.isDone()) {
+      unfinishedWrite = written;
+      written.addListener(done -> channel.eventLoop().execute(() -> onWritten(written)));
+    }
+  }
+
+  private void onWritten(ChannelFuture written) {
+    if (written.equals(unfinishedWrite)) {
+      unfinishedWrite = null;
+      if (hasRoom()) {
+        pool.onRoom(this);
+      }
+    }
+  }
+
+  @Override
+  public void onSent(Stream stream) {
+    // The stream lives on until its response ends.
+  }
+
+  @Override
+  public void onHeaders(int id, ReceivedHeaders headers, boolean endStream) throws Http2Exception {
+    Stream stream = streams.get(id);
+    if (stream == null) {
+      return;
+    }
+    if (stream.headers == null) {
+      stream.status = status(id, headers.status);
+      if (stream.status >= 200) {
+        stream.headers = headers.fields;
+      }
+    }
+    if (endStream) {
+      complete(stream);
+    }
+  }
+
+  private static int status(int id, @Nullable AsciiString status) throws Http2Exception {
+    try {
+      return status == null ? 0 : status.parseInt();
+    } catch (NumberFormatException e) {
+      throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, e, "bad status");
+    }
+  }
+
+  @Override
+  public void onData(Stream stream, ByteBuf data, boolean endStream) {
+    if (!stream.received.append(data, options.maxBodyBytes)) {
+      stream.received.fill(data, options.maxBodyBytes);
+      cancel(stream);
+      finish(stream, true);
+    } else if (endStream) {
+      complete(stream);
+    }
+  }
+
+  private void complete(Stream stream) {
+    if (stream.allSent()) {
+      end(stream);
+    } else {
+      cancel(stream);
+    }
+    finish(stream, false);
+  }
+
+  private void finish(Stream stream, boolean truncated) {
+    if (stream.headers == null) {
+      stream.pending.fail(new HttpFailure(Kind.INVALID, true, "the response has no status"));
+      return;
+    }
+    HttpResponse response =
+        new HttpResponse(stream.status, stream.headers, stream.received.take(), truncated);
+    if (truncated) {
+      HttpClient.onTooLarge(stream.pending, response, options);
+    } else {
+      stream.pending.succeed(response);
+    }
+  }
+
+  @Override
+  public void abandon(PendingRequest pending) {
+    Stream stream = streams.get(pending.streamId);
+    if (stream != null) {
+      if (pending.limits != null) {
+        demandProofOfDelivery();
+      }
+      cancel(stream);
+    }
+  }
+
+  /**
+   * A stream's reset travels behind its request, and so cannot withdraw one that is stuck in a
+   * buffer. Only the connection's reset can, but that leaves every other request here in doubt.
+   */
+  private void demandProofOfDelivery() {
+    long ping = ++lastPing;
+    writer.ping(false, ping);
+    Runnable check =
+        () -> {
+          if (lastPingAnswered < ping) {
+            close(Kind.BROKEN, "a request timed out, and the server did not answer a ping");
+          }
+        };
+    channel.eventLoop().schedule(check, DELIVERY_PROOF_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void onPingAnswered(long payload) {
+    lastPingAnswered = Math.max(lastPingAnswered, payload);
+  }
+
+  @Override
+  public void onAborted(Stream stream, boolean refused, String why) {
+    end(stream);
+    stream.pending.fail(new HttpFailure(Kind.BROKEN, !refused, why));
+  }
+
+  @Override
+  public void onGoAway(int lastStream) {
+    retiring = true;
+    // All are taken out first: the handler of one might close the client, and so fail the rest.
+    var untaken = openStreams().stream().filter(stream -> stream.id > lastStream).toList();
+    untaken.forEach(this::forget);
+    closeIfRetired();
+    HttpFailure failure = new HttpFailure(Kind.BROKEN, false, "the server is going away");
+    untaken.forEach(stream -> stream.pending.fail(failure));
+  }
+
+  private void cancel(Stream stream) {
+    writer.reset(stream.id, Http2Error.CANCEL);
+    end(stream);
+  }
+
+  private void end(Stream stream) {
+    boolean wasFull = !hasRoom();
+    forget(stream);
+    if (wasFull && hasRoom()) {
+      pool.onRoom(this);
+    }
+    closeIfRetired();
+  }
+
+  private void closeIfRetired() {
+    if (retiring && streams.isEmpty()) {
+      close(Kind.BROKEN, "the server is going away");
+    }
+  }
+
+  @Override
+  public void onBroken(Http2Exception cause) {
+    String what = greeted ? "the server broke HTTP/2: " : "the server does not speak HTTP/2: ";
+    close(Kind.INVALID, what + cause.getMessage());
+  }
+
+  @Override
+  public void close(Kind kind, String why) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    retiring = true;
+    var open = openStreams();
+    open.forEach(this::forget);
+    if (open.isEmpty() && lastPingAnswered >= lastPing) {
+      channel.close();
+    } else {
+      Transport.abort(channel);
+    }
+    pool.onClosed(this, why);
+    HttpFailure failure = new HttpFailure(kind, true, why);
+    open.forEach(stream -> stream.pending.fail(failure));
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    awaitingSign = false;
+    silentChecks = 0;
+    super.channelReadComplete(context);
+  }
+
+  private void scheduleSilenceCheck() {
+    long nanos = options.silenceTimeout.toNanos() / SILENT_CHECKS;
+    channel.eventLoop().schedule(this::checkSilence, nanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void checkSilence() {
+    if (closed) {
+      return;
+    }
+    if (awaitingSign || !streams.isEmpty()) {
+      silentChecks++;
+      if (silentChecks == 2) {
+        awaitingSign = true;
+        writer.ping(false, 0);
+      } else if (silentChecks > SILENT_CHECKS) {
+        close(Kind.BROKEN, "silent for " + options.silenceTimeout.toMillis() + " ms");
+      }
+    }
+    scheduleSilenceCheck();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    close(Kind.BROKEN, "the server closed the connection");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (flushing) {
+      // The write has failed at once, and a handler never runs within a call of send.
+      retiring = true;
+      channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
+    } else {
+      close(Kind.BROKEN, HttpClient.describe(cause));
+    }
+  }
+
+  /** One request that awaits its response. */
+  static final class Stream extends Http2Stream {
+    final PendingRequest pending;
+    int status;
+
+    /** Null until the final response, as against a 1xx, has begun. */
+    @Nullable Headers headers;
+
+    Stream(int id, PendingRequest pending) {
+      super(id);
+      this.pending = pending;
+    }
+  }
+}

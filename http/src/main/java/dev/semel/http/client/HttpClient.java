@@ -1,0 +1,264 @@
+package dev.semel.http.client;
+
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.HttpFailure.Kind;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.NotSslRecordException;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Sends requests to one origin from one event loop, which owns all of its state. It never retries
+ * and never follows a redirect, so a request reaches the server at most once.
+ */
+public final class HttpClient implements AutoCloseable {
+  /** The pause after a failed attempt to connect, so that a dead server costs little. */
+  private static final long RECONNECT_MILLIS = 20;
+
+  private final EventLoop loop;
+  private final Origin origin;
+  private final ClientOptions options;
+  private final Connector connector;
+  private final TimingWheel timeouts;
+  private final ClientConnection.Pool pool = new Events();
+
+  /** Requests that wait for room, oldest first. Some may have timed out. */
+  private final ArrayDeque<PendingRequest> queue = new ArrayDeque<>();
+
+  private final Set<ClientConnection> connecting = new HashSet<>();
+  private final Set<ClientConnection> connected = new HashSet<>();
+
+  /** Includes every connection with room. The latest is used first, so that spare ones go idle. */
+  private final ArrayDeque<ClientConnection> candidates = new ArrayDeque<>();
+
+  private boolean pausing;
+  private boolean closed;
+
+  /** Connects on first use. Only the origin's scheme, host and port matter. */
+  public HttpClient(EventLoop loop, URI origin, ClientOptions options) {
+    this.loop = loop;
+    this.origin = Origin.of(origin);
+    this.options = options;
+    this.connector = new Connector(loop, this.origin, options);
+    this.timeouts = new TimingWheel(loop, this::expire);
+  }
+
+  /** Throws the {@link IllegalArgumentException} that the constructor would for this URL. */
+  public static void checkOrigin(URI origin) {
+    var unused = Origin.of(origin);
+  }
+
+  /** Sends a request, from any thread; the client's own loop is cheapest. */
+  public void send(HttpRequest request, long timeoutMillis, ResponseHandler handler) {
+    submit(new PendingRequest(request, timeoutMillis, null, handler, timeouts));
+  }
+
+  /**
+   * Sends a request that must not arrive late. The deadline is asked about just before the first
+   * byte goes to the socket, and a request that has missed it fails as certainly not sent. Whatever
+   * has not been delivered at the timeout is dropped, with the connection if need be.
+   */
+  public void send(
+      HttpRequest request,
+      long timeoutMillis,
+      BooleanSupplier deadlinePassed,
+      ResponseHandler handler) {
+    SendLimits limits = new SendLimits(deadlinePassed, timeoutMillis);
+    submit(new PendingRequest(request, timeoutMillis, limits, handler, timeouts));
+  }
+
+  /** Sends a request. The future fails with an {@link HttpFailure}. */
+  public CompletableFuture<HttpResponse> send(HttpRequest request, long timeoutMillis) {
+    CompletableFuture<HttpResponse> future = new CompletableFuture<>();
+    send(request, timeoutMillis, completing(future));
+    return future;
+  }
+
+  public static ResponseHandler completing(CompletableFuture<HttpResponse> future) {
+    return new ResponseHandler() {
+      @Override
+      public void onResponse(HttpResponse response) {
+        future.complete(response);
+      }
+
+      @Override
+      public void onFailure(HttpFailure failure) {
+        future.completeExceptionally(failure);
+      }
+    };
+  }
+
+  /** Closes every connection and fails every request, soon. Safe from any thread. */
+  @Override
+  public void close() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(this::shutDown);
+    }
+  }
+
+  private void shutDown() {
+    closed = true;
+    String why = "the client was closed";
+    failQueue(new HttpFailure(Kind.CLOSED, false, why));
+    List.copyOf(connecting).forEach(connection -> connection.close(Kind.CLOSED, why));
+    List.copyOf(connected).forEach(connection -> connection.close(Kind.CLOSED, why));
+  }
+
+  private void submit(PendingRequest pending) {
+    if (loop.inEventLoop()) {
+      accept(pending);
+    } else {
+      loop.execute(() -> accept(pending));
+    }
+  }
+
+  private void accept(PendingRequest pending) {
+    timeouts.add(pending);
+    if (closed) {
+      pending.failUnsent(loop, Kind.CLOSED, "the client was closed");
+      return;
+    }
+    queue.add(pending);
+    dispatch();
+    if (queue.size() > options.maxQueued) {
+      queue
+          .removeLast()
+          .failUnsent(loop, Kind.QUEUE_FULL, "too many requests wait for a connection");
+    }
+  }
+
+  private void dispatch() {
+    while (!queue.isEmpty()) {
+      ClientConnection connection = candidates.peekLast();
+      if (queue.getFirst().ended) {
+        queue.remove();
+      } else if (connection == null) {
+        connectMore();
+        return;
+      } else {
+        if (connection.hasRoom()) {
+          PendingRequest pending = queue.remove();
+          pending.connection = connection;
+          connection.send(pending);
+        }
+        if (!connection.hasRoom()) {
+          candidates.removeLastOccurrence(connection);
+        }
+      }
+    }
+  }
+
+  private void connectMore() {
+    int wanted = options.http2 ? 1 : queue.size();
+    while (!pausing
+        && connecting.size() < wanted
+        && connecting.size() + connected.size() < options.maxConnections) {
+      try {
+        ClientConnection connection = connector.connect(pool);
+        connecting.add(connection);
+        long millis = options.connectTimeout.toMillis();
+        loop.schedule(() -> giveUpOn(connection), millis, TimeUnit.MILLISECONDS);
+      } catch (IOException e) {
+        pause();
+        loop.execute(() -> onUnreachable(describe(e)));
+      }
+    }
+  }
+
+  private void giveUpOn(ClientConnection connection) {
+    if (connecting.contains(connection)) {
+      connection.close(Kind.UNREACHABLE, "silent for " + options.connectTimeout.toMillis() + " ms");
+    }
+  }
+
+  private void onUnreachable(String why) {
+    pause();
+    if (connected.isEmpty()) {
+      String message = "cannot connect to " + origin.authority() + ": " + why;
+      failQueue(new HttpFailure(Kind.UNREACHABLE, false, message));
+    }
+  }
+
+  private void pause() {
+    if (!pausing) {
+      pausing = true;
+      Runnable resume =
+          () -> {
+            pausing = false;
+            dispatch();
+          };
+      loop.schedule(resume, RECONNECT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void failQueue(HttpFailure failure) {
+    List<PendingRequest> waiting = List.copyOf(queue);
+    queue.clear();
+    waiting.forEach(pending -> pending.fail(failure));
+  }
+
+  private void expire(PendingRequest pending) {
+    if (pending.ended) {
+      return;
+    }
+    ClientConnection connection = pending.connection;
+    String what = connection == null ? "no connection to " : "no response from ";
+    String message = what + origin.authority() + " within " + pending.timeoutMillis + " ms";
+    pending.fail(new HttpFailure(Kind.TIMEOUT, connection != null, message));
+    if (connection != null) {
+      connection.abandon(pending);
+    }
+    dispatch();
+  }
+
+  /** Ends a request whose response is over the limit, and has been read up to it. */
+  static void onTooLarge(PendingRequest pending, HttpResponse start, ClientOptions options) {
+    if (options.truncateBodies) {
+      pending.succeed(start);
+    } else {
+      String why = "the response is over the limit of " + options.maxBodyBytes + " bytes";
+      pending.fail(new HttpFailure(Kind.INVALID, true, why));
+    }
+  }
+
+  /** The innermost cause's words, since Netty wraps the ones that say what happened. */
+  static String describe(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null) {
+      return describe(cause);
+    }
+    if (failure instanceof NotSslRecordException) {
+      return "the server does not speak TLS"; // Its own message is the whole reply, in hex.
+    }
+    return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
+  }
+
+  private final class Events implements ClientConnection.Pool {
+    @Override
+    public void onRoom(ClientConnection connection) {
+      if (connecting.remove(connection)) {
+        connected.add(connection);
+      }
+      candidates.add(connection);
+      dispatch();
+    }
+
+    @Override
+    public void onClosed(ClientConnection connection, String why) {
+      candidates.removeIf(connection::equals);
+      connected.remove(connection);
+      if (connecting.remove(connection)) {
+        onUnreachable(why);
+      }
+      dispatch();
+    }
+  }
+}

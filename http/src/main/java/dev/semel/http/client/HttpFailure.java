@@ -1,0 +1,48 @@
+package dev.semel.http.client;
+
+import java.io.IOException;
+
+/** Why a request got no response. Carries no stack trace, since one outage makes very many. */
+public final class HttpFailure extends IOException {
+  private static final long serialVersionUID = 1;
+
+  /** What went wrong. */
+  public enum Kind {
+    /** No connection could be made, or its TLS handshake failed. */
+    UNREACHABLE,
+    /** The connection broke or fell silent, or the server gave up on the request. */
+    BROKEN,
+    TIMEOUT,
+    /** The request's deadline passed before it could be written. */
+    LATE,
+    /** Too many requests already wait in this client. */
+    QUEUE_FULL,
+    /** The request cannot be written as HTTP, or the response is malformed or too large. */
+    INVALID,
+    /** This client was closed. */
+    CLOSED
+  }
+
+  private final Kind kind;
+  private final boolean maybeSent;
+
+  public HttpFailure(Kind kind, boolean maybeSent, String message) {
+    super(message);
+    this.kind = kind;
+    this.maybeSent = maybeSent;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  /** False only when the server certainly did not and will not act on the request. */
+  public boolean maybeSent() {
+    return maybeSent;
+  }
+
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+}

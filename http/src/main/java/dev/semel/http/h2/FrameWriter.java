@@ -1,0 +1,161 @@
+package dev.semel.http.h2;
+
+import dev.semel.http.Headers;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.netty.handler.codec.http2.Http2Settings;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers a connection's outgoing HTTP/2 frames in one buffer, which goes to the socket once a loop
+ * turn. Netty's own writer would spend several buffers and promises on each frame.
+ */
+public final class FrameWriter {
+  /** The size that every peer must accept. */
+  private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
+
+  private static final int BUFFER_BYTES = 32 * 1024;
+
+  private final ChannelHandlerContext context;
+  private final long lingerNanos;
+  private final Runnable flush = this::flush;
+
+  private final HeaderEncoder hpack = new HeaderEncoder();
+
+  private @Nullable ByteBuf buffer;
+  private boolean flushScheduled;
+  private long nextFlushNanos = System.nanoTime();
+
+  FrameWriter(ChannelHandlerContext context, Duration linger) {
+    this.context = context;
+    this.lingerNanos = linger.toNanos();
+  }
+
+  public void clientPreface() {
+    ByteBuf preface = Http2CodecUtil.connectionPrefaceBuf();
+    room(preface.readableBytes()).writeBytes(preface);
+  }
+
+  void settings(Http2Settings settings) {
+    ByteBuf out = frame(6 * settings.size(), Http2FrameTypes.SETTINGS, 0, 0);
+    settings.forEach((key, value) -> out.writeChar(key).writeInt(value.intValue()));
+  }
+
+  void acknowledgeSettings(Http2Settings theirs) {
+    Long tableSize = theirs.headerTableSize();
+    if (tableSize != null) {
+      hpack.limitTable(tableSize);
+    }
+    frame(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0);
+  }
+
+  /** Adds a field to the block that the next call of {@link #headers} completes. */
+  public void field(CharSequence name, CharSequence value) {
+    hpack.add(name, value);
+  }
+
+  void headers(int stream, Headers headers, boolean endStream) {
+    for (int i = 0; i < headers.size(); i++) {
+      hpack.add(headers.name(i), headers.value(i));
+    }
+    byte type = Http2FrameTypes.HEADERS;
+    int flags = endStream ? Http2Flags.END_STREAM : 0;
+    for (int at = 0; at < hpack.length(); at += MAX_FRAME_BYTES) {
+      int length = Math.min(hpack.length() - at, MAX_FRAME_BYTES);
+      flags |= at + length == hpack.length() ? Http2Flags.END_HEADERS : 0;
+      frame(length, type, flags, stream).writeBytes(hpack.block(), at, length);
+      type = Http2FrameTypes.CONTINUATION;
+      flags = 0;
+    }
+    hpack.startNextBlock();
+  }
+
+  /** Writes part of a body; the part that reaches its end also ends the stream. */
+  void data(int stream, byte[] body, int from, int to) {
+    for (int at = from; at < to; at += MAX_FRAME_BYTES) {
+      int length = Math.min(to - at, MAX_FRAME_BYTES);
+      int flags = at + length == body.length ? Http2Flags.END_STREAM : 0;
+      frame(length, Http2FrameTypes.DATA, flags, stream).writeBytes(body, at, length);
+    }
+  }
+
+  public void reset(int stream, Http2Error error) {
+    frame(4, Http2FrameTypes.RST_STREAM, 0, stream).writeInt((int) error.code());
+  }
+
+  public void ping(boolean ack, long payload) {
+    frame(8, Http2FrameTypes.PING, ack ? Http2Flags.ACK : 0, 0).writeLong(payload);
+  }
+
+  void growConnectionWindow(int bytes) {
+    frame(4, Http2FrameTypes.WINDOW_UPDATE, 0, 0).writeInt(bytes);
+  }
+
+  public void goAway(int lastStream, Http2Error error) {
+    frame(8, Http2FrameTypes.GO_AWAY, 0, 0).writeInt(lastStream).writeInt((int) error.code());
+  }
+
+  /** Writes everything so far without lingering. The future is done once the socket has it all. */
+  public ChannelFuture flushNow() {
+    handOver();
+    return context.writeAndFlush(Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Closes the connection once everything written so far has left. */
+  public void close() {
+    flushNow().addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private ByteBuf frame(int length, byte type, int flags, int stream) {
+    return room(Http2CodecUtil.FRAME_HEADER_LENGTH + length)
+        .writeInt(length << 8 | type)
+        .writeByte(flags)
+        .writeInt(stream);
+  }
+
+  private ByteBuf room(int bytes) {
+    if (buffer == null || buffer.writableBytes() < bytes) {
+      handOver();
+      buffer = context.alloc().ioBuffer(BUFFER_BYTES);
+      scheduleFlush();
+    }
+    return buffer;
+  }
+
+  private void scheduleFlush() {
+    if (flushScheduled) {
+      return;
+    }
+    flushScheduled = true;
+    long waitNanos = nextFlushNanos - System.nanoTime();
+    if (waitNanos > 0) {
+      context.executor().schedule(flush, waitNanos, TimeUnit.NANOSECONDS);
+    } else {
+      context.executor().execute(flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    nextFlushNanos = System.nanoTime() + lingerNanos;
+    handOver();
+    context.flush();
+  }
+
+  private void handOver() {
+    ByteBuf full = buffer;
+    if (full != null) {
+      buffer = null;
+      context.write(full, context.voidPromise());
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.semel.http.h2;
+
+import dev.semel.http.Headers;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.util.AsciiString;
+import java.util.Arrays;
+
+/**
+ * Writes HPACK (RFC 7541) for a connection whose messages all look alike. Its table is filled once
+ * and never evicts, which needs no hashing, and IDs cannot push out what is worth keeping.
+ */
+final class HeaderEncoder {
+  private static final int FIRST_DYNAMIC_INDEX = 62;
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
+
+  /** The table is searched from end to end for each field, so it stays short. */
+  private static final int MAX_ENTRIES = 40;
+
+  private final CharSequence[] names = new CharSequence[MAX_ENTRIES];
+  private final CharSequence[] values = new CharSequence[MAX_ENTRIES];
+  private int entries;
+  private int freeTableBytes = Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
+
+  private byte[] block = new byte[256];
+  private int length;
+
+  static int entryBytes(CharSequence name, CharSequence value) {
+    return name.length() + value.length() + ENTRY_OVERHEAD_BYTES;
+  }
+
+  /** Between two blocks: a peer that wants a smaller table than the usual gets none at all. */
+  void limitTable(long bytes) {
+    if (bytes < Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE) {
+      entries = 0;
+      freeTableBytes = 0;
+      block[0] = 0x20;
+      length = 1;
+    }
+  }
+
+  void add(CharSequence name, CharSequence value) {
+    int nameIndex = 0;
+    for (int i = 0; i < entries; i++) {
+      if (Headers.same(names[i], name)) {
+        nameIndex = FIRST_DYNAMIC_INDEX + entries - 1 - i;
+        if (Headers.same(values[i], value)) {
+          reserve(2);
+          integer(0x80, 7, nameIndex);
+          return;
+        }
+      }
+    }
+    int entryBytes = entryBytes(name, value);
+    reserve(entryBytes);
+    // The first value under a name goes in whatever it is, so that the name has an index.
+    boolean worthKeeping = nameIndex == 0 || value instanceof AsciiString;
+    if (worthKeeping && entries < MAX_ENTRIES && entryBytes <= freeTableBytes) {
+      names[entries] = AsciiString.of(name);
+      values[entries++] = AsciiString.of(value);
+      freeTableBytes -= entryBytes;
+      integer(0x40, 6, nameIndex);
+    } else {
+      integer(0x00, 4, nameIndex);
+    }
+    if (nameIndex == 0) {
+      string(name);
+    }
+    string(value);
+  }
+
+  /** The block so far is the first {@link #length} of these bytes. */
+  byte[] block() {
+    return block;
+  }
+
+  int length() {
+    return length;
+  }
+
+  void startNextBlock() {
+    length = 0;
+  }
+
+  private void string(CharSequence text) {
+    int size = text.length();
+    integer(0x00, 7, size);
+    for (int i = 0; i < size; i++) {
+      block[length + i] = AsciiString.c2b(text.charAt(i));
+    }
+    length += size;
+  }
+
+  private void integer(int pattern, int prefixBits, int value) {
+    int most = (1 << prefixBits) - 1;
+    block[length++] = (byte) (pattern | Math.min(value, most));
+    if (value >= most) {
+      int rest = value - most;
+      for (; rest >= 0x80; rest >>>= 7) {
+        block[length++] = (byte) (0x80 | rest);
+      }
+      block[length++] = (byte) rest;
+    }
+  }
+
+  private void reserve(int bytes) {
+    if (length + bytes > block.length) {
+      block = Arrays.copyOf(block, 2 * (length + bytes));
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.semel.http.server;
+
+import dev.semel.http.Body;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.h1.Http1;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.util.ArrayDeque;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The server's end of an HTTP/1.1 connection. Pipelined requests run one after another. */
+final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final int MAX_PIPELINED = 16;
+  private static final Pattern UP_TO_THE_PATH = Pattern.compile("(?i)^https?://[^/?]*/?");
+
+  private final ChannelHandlerContext context;
+  private final ServerOptions options;
+  private final HttpHandler handler;
+  private final Body body = new Body();
+
+  /** Requests not yet answered, in order. Only the first has been started. */
+  private final ArrayDeque<Exchange> pipeline = new ArrayDeque<>();
+
+  /** The head of the request being read; null between requests and while one is skipped. */
+  private io.netty.handler.codec.http.@Nullable HttpRequest head;
+
+  private boolean draining;
+
+  Http1ServerConnection(ChannelHandlerContext context, ServerOptions options, HttpHandler handler) {
+    this.context = context;
+    this.options = options;
+    this.handler = handler;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext unused, HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      onMalformed(part.decoderResult().cause());
+    } else if (part instanceof io.netty.handler.codec.http.HttpRequest request) {
+      onHead(request);
+    } else if (head != null && part instanceof HttpContent content) {
+      onContent(head, content);
+    }
+  }
+
+  private void onHead(io.netty.handler.codec.http.HttpRequest request) {
+    head = request;
+    boolean asksFirst = HttpUtil.is100ContinueExpected(request);
+    if (HttpUtil.getContentLength(request, 0L) > options.maxBodyBytes) {
+      // A body already on its way is read and dropped: closing now could destroy the response.
+      refuse(HttpServer.tooLarge(handler, options), !asksFirst && HttpUtil.isKeepAlive(request));
+    } else if (asksFirst && pipeline.isEmpty()) {
+      context.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void onContent(io.netty.handler.codec.http.HttpRequest current, HttpContent content) {
+    boolean keepAlive = HttpUtil.isKeepAlive(current);
+    if (!body.append(content.content(), options.maxBodyBytes)) {
+      refuse(HttpServer.tooLarge(handler, options), keepAlive);
+    } else if (content instanceof LastHttpContent) {
+      head = null;
+      Headers headers = Http1.read(current.headers());
+      HttpRequest request =
+          new HttpRequest(current.method().name(), originForm(current.uri()), headers, body.take());
+      enqueue(new Exchange(request, null, keepAlive, current.protocolVersion()));
+    }
+  }
+
+  /** A server must accept a whole URL as the target (RFC 9112, section 3.2.2). */
+  private static String originForm(String target) {
+    return target.startsWith("/") ? target : UP_TO_THE_PATH.matcher(target).replaceFirst("/");
+  }
+
+  private void onMalformed(Throwable cause) {
+    int tooLong = cause instanceof TooLongHttpLineException ? 414 : 431;
+    int status = cause instanceof TooLongFrameException ? tooLong : 400;
+    refuse(handler.error(status, "not a valid HTTP request: " + cause.getMessage()), false);
+  }
+
+  private void refuse(HttpResponse refusal, boolean keepAlive) {
+    head = null;
+    body.take();
+    enqueue(new Exchange(null, refusal, keepAlive, HttpVersion.HTTP_1_1));
+  }
+
+  private void enqueue(Exchange exchange) {
+    pipeline.add(exchange);
+    if (pipeline.size() == 1) {
+      exchange.start();
+    } else {
+      throttle();
+    }
+  }
+
+  private void write(Exchange exchange, HttpResponse response) {
+    boolean headOnly = exchange.request != null && exchange.request.method().equals("HEAD");
+    ByteBuf content = headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body());
+    FullHttpResponse out =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), content);
+    Http1.write(response.headers(), out.headers());
+    HttpUtil.setContentLength(out, response.body().length);
+    boolean keepAlive = exchange.keepAlive && !draining;
+    HttpUtil.setKeepAlive(out.headers(), exchange.version, keepAlive);
+    if (!keepAlive) {
+      // The exchange stays first in the pipeline, so that nothing behind it starts.
+      context.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    context.writeAndFlush(out, context.voidPromise());
+    pipeline.remove();
+    Exchange next = pipeline.peek();
+    if (next != null) {
+      context.executor().execute(next::start);
+      throttle();
+    }
+  }
+
+  private void throttle() {
+    boolean room = pipeline.size() < MAX_PIPELINED && context.channel().isWritable();
+    context.channel().config().setAutoRead(room);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext unused) {
+    throttle();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext unused, Object event) {
+    if (event == HttpServer.Event.DRAIN) {
+      draining = true;
+      if (pipeline.isEmpty()) {
+        context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      }
+    }
+  }
+
+  /** A request for the handler, or a refusal that only waits for its turn. */
+  private final class Exchange implements Responder {
+    final @Nullable HttpRequest request;
+    final @Nullable HttpResponse refusal;
+    final boolean keepAlive;
+    final HttpVersion version;
+    boolean answered;
+
+    Exchange(
+        @Nullable HttpRequest request,
+        @Nullable HttpResponse refusal,
+        boolean keepAlive,
+        HttpVersion version) {
+      this.request = request;
+      this.refusal = refusal;
+      this.keepAlive = keepAlive;
+      this.version = version;
+    }
+
+    void start() {
+      if (request != null) {
+        HttpServer.dispatch(handler, request, this);
+      } else if (refusal != null) {
+        respond(refusal);
+      }
+    }
+
+    @Override
+    public void respond(HttpResponse response) {
+      if (!loop().inEventLoop()) {
+        HttpServer.respondOnLoop(this, response);
+      } else if (!answered) {
+        write(this, response);
+        answered = true;
+      }
+    }
+
+    @Override
+    public EventLoop loop() {
+      return context.channel().eventLoop();
+    }
+  }
+}

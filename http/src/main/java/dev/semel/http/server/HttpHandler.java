@@ -1,0 +1,16 @@
+package dev.semel.http.server;
+
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+
+/** What a server does with requests. Runs on the connection's event loop, so it must not block. */
+@FunctionalInterface
+public interface HttpHandler {
+  /** Answers now or later through the responder. A handler that throws gives a 500. */
+  void handle(HttpRequest request, Responder responder);
+
+  /** Words an error that the server raises by itself, such as 413 for a body over the limit. */
+  default HttpResponse error(int status, String detail) {
+    return HttpResponse.text(status, detail + "\n");
+  }
+}

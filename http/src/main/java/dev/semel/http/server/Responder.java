@@ -1,0 +1,13 @@
+package dev.semel.http.server;
+
+import dev.semel.http.HttpResponse;
+import io.netty.channel.EventLoop;
+
+/** The way back to whoever sent one request. */
+public interface Responder {
+  /** Answers, from any thread. A second answer, or one to a caller who has left, is dropped. */
+  void respond(HttpResponse response);
+
+  /** The loop on which the request arrived. */
+  EventLoop loop();
+}

@@ -1,0 +1,56 @@
+package dev.semel.http.h2;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
+import io.netty.util.AsciiString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Netty's own decoder, with all its checks on, must read back whatever is written. */
+class HeaderEncoderTest {
+  @Test
+  void randomBlocksComeBackWholeThroughFullAndShrunkTables() throws Exception {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      HeaderEncoder encoder = new HeaderEncoder();
+      DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder(true, 1 << 20);
+      for (int block = 0; block < 40; block++) {
+        if (random.nextInt(60) == 0) {
+          int tableBytes = random.nextInt(8192);
+          decoder.maxHeaderTableSize(tableBytes);
+          encoder.limitTable(tableBytes);
+        }
+        List<String> written = new ArrayList<>();
+        for (int field = random.nextInt(10); field >= 0; field--) {
+          String name = "n" + random.nextInt(1 + seed % 50);
+          int size = random.nextInt(20) == 0 ? random.nextInt(20_000) : random.nextInt(3) * 127;
+          String value = "v".repeat(random.nextBoolean() ? size : random.nextInt(4));
+          encoder.add(name, random.nextBoolean() ? AsciiString.of(value) : value);
+          written.add(name + "=" + value);
+        }
+
+        List<String> read = new ArrayList<>();
+        decoder
+            .decodeHeaders(1, Unpooled.wrappedBuffer(encoder.block(), 0, encoder.length()))
+            .forEach(field -> read.add(field.getKey() + "=" + field.getValue()));
+        encoder.startNextBlock();
+        assertThat(read).as("seed %d", seed).isEqualTo(written);
+      }
+    }
+  }
+
+  @Test
+  void aRepeatedFieldTakesOneByte() {
+    HeaderEncoder encoder = new HeaderEncoder();
+    encoder.add("content-type", "application/json");
+    encoder.startNextBlock();
+
+    encoder.add("content-type", "application/json");
+
+    assertThat(encoder.length()).isOne();
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * Status, founding and changes to the cluster map: what a node serves, and how other nodes and the
- * commands ask for it.
- */
-@NullMarked
-package dev.semel.node.admin;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * {@code semel check-receiver}: tests any implementation of the fenced protocol from outside. It
- * shares no code with the {@code receiver} library or with the sender.
- */
-@NullMarked
-package dev.semel.node.check;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The {@code semel} command. Only test launchers depend on this package. */
-@NullMarked
-package dev.semel.node.cli;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * How a node is watched: Prometheus metrics and the status page. Reads the node's status and
- * counters, and changes nothing.
- */
-@NullMarked
-package dev.semel.node.monitor;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,0 @@
-package dev.semel.node.peer;
-
-/** Hears what other nodes send. Called on event loops, so it must not block. */
-public interface Inbox {
-  void receive(byte[] frame);
-
-  /** The connection that carried a node's heartbeats has closed, after its last frame. */
-  void onDisconnected(int node);
-}

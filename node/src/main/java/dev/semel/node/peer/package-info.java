@@ -1,5 +1,0 @@
-/** The TCP connections between nodes. Knows frames, and nothing of what is in them. */
-@NullMarked
-package dev.semel.node.peer;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A cluster's certificates and tokens: making them, and reading them. */
-@NullMarked
-package dev.semel.node.security;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** How commands take text and print their results. Depends on picocli, and on no command. */
-@NullMarked
-package dev.semel.node.terminal;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,260 @@
+package dev.semel.server;
+
+import dev.semel.engine.Warmup;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.Host;
+import dev.semel.http.server.HttpServer;
+import dev.semel.server.admin.AdminRoutes;
+import dev.semel.server.admin.MapAuthority;
+import dev.semel.server.admin.MapKeeper;
+import dev.semel.server.admin.NodeCalls;
+import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.admin.RecoveryRoutes;
+import dev.semel.server.api.Api;
+import dev.semel.server.api.ClusterAccess;
+import dev.semel.server.api.Router;
+import dev.semel.server.api.Tokens;
+import dev.semel.server.data.DataFolder;
+import dev.semel.server.data.MapFile;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.monitor.Monitor;
+import dev.semel.server.peer.Inbox;
+import dev.semel.server.peer.PeerNetwork;
+import dev.semel.server.peer.PeerTls;
+import dev.semel.server.security.Credentials;
+import dev.semel.server.settings.BadSetting;
+import dev.semel.storage.DamagedDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node, for the life of its process. It listens at once, and opens its host when it has a map:
+ * from its own disk, from {@code semel init}, or from another node. It is never shut down tidily,
+ * because it must survive a crash anyway.
+ */
+public final class Node {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
+
+  /** For forwarded requests to be answered, and for clients to hear of the new primaries. */
+  private static final Duration LINGER = Duration.ofMillis(300);
+
+  private final NodeEntry self;
+  private final DataFolder folder;
+  private final boolean startedBlank;
+  private final Threads threads;
+  private final PeerNetwork network;
+  private final HostSupervisor supervisor;
+  private final MapKeeper maps;
+  private final StatusReporter reporter;
+  private final Monitor monitor;
+  private final Gate gate = new Gate();
+  private volatile boolean stopping;
+
+  private Node(NodeOptions options, Ports ports) throws IOException {
+    self = options.self();
+    Credentials credentials = options.file().credentials();
+    PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
+    threads = Threads.start(options.file().loops());
+    EngineFactory engineFactory = EngineFactory.open(options, threads, ports);
+    folder = DataFolder.open(options.data());
+    startedBlank = folder.isBlank();
+    network = new PeerNetwork(self.id(), threads.channels(), tls, gate);
+    NodeCalls calls = new NodeCalls(threads.bulk(), credentials);
+    maps = new MapKeeper(self, options.file().nodes(), calls, threads.keeper(), gate);
+    supervisor =
+        new HostSupervisor(
+            new HostSupervisor.Parts(
+                self.id(),
+                folder,
+                options.file().replicaSettings(),
+                threads,
+                engineFactory,
+                ports.network(network),
+                ports,
+                maps::fetchFrom));
+    Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
+    reporter = new StatusReporter(self, expiry, supervisor, network);
+    monitor = new Monitor(this::status, engineFactory.engine().counters(), threads.bulk());
+  }
+
+  /** Returns once the node listens. If this throws, the process must exit. */
+  public static Node start(NodeOptions options, Ports ports) throws IOException {
+    InetSocketAddress peer = options.listenFor(options.self().peer());
+    InetSocketAddress http = options.listenFor(options.self().http());
+    Thread.ofPlatform().name("rehearsal").daemon().start(() -> Halt.unlessSucceeds(Warmup::run));
+    Node node = new Node(options, ports);
+    ClusterMap stored = node.storedMap();
+    node.network.listen(peer);
+    node.serve(http, options.file().credentials());
+    LOG.info(
+        "node {} listens for clients at {} and for nodes at {}, {}",
+        options.id(),
+        options.self().http(),
+        options.self().peer(),
+        options.file().credentials() == null ? "without TLS or tokens" : "with TLS and tokens");
+    if (node.startedBlank) {
+      LOG.info("{} is blank; waiting for `semel init`, or for another node's map", node.folder);
+    }
+    node.threads.keeper().execute(() -> node.maps.start(stored));
+    return node;
+  }
+
+  /** Hands every primary over, or tries to for a few seconds. The process should then exit. */
+  public void stop() {
+    stopping = true;
+    Host host = supervisor.host();
+    if (host == null) {
+      return;
+    }
+    LOG.info("stopping: handing over {} primaries", primaries(host));
+    host.handOverAll();
+    long deadline = System.nanoTime() + HAND_OVER_LIMIT.toNanos();
+    while (primaries(host) > 0 && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+    LockSupport.parkNanos(LINGER.toNanos());
+    LOG.info("stopped, with {} primaries not handed over", primaries(host));
+  }
+
+  /** Those that have a member to go to. */
+  private static long primaries(Host host) {
+    return host.status().groups().stream()
+        .filter(group -> group.report() != null && group.soundMembers().size() > 1)
+        .count();
+  }
+
+  private @Nullable ClusterMap storedMap() throws IOException {
+    try {
+      Optional<MapFile> file = folder.readMap();
+      if (file.isPresent() && file.get().node() != self.id()) {
+        throw new BadSetting(
+            "the data folder %s belongs to node %d, not to node %d"
+                .formatted(folder, file.get().node(), self.id()));
+      }
+      return file.map(MapFile::map).orElse(null);
+    } catch (DamagedDisk damage) {
+      LOG.warn("{}; fetching the map from another node", damage.getMessage());
+      return null;
+    }
+  }
+
+  private void serve(InetSocketAddress address, @Nullable Credentials credentials)
+      throws IOException {
+    Router router =
+        new Router(
+            credentials == null
+                ? new Tokens(null, null)
+                : new Tokens(
+                    credentials.clientToken(),
+                    credentials.operatorToken(),
+                    credentials.monitorToken()));
+    new Api(gate, credentials == null ? null : credentials.clientTls()).addTo(router);
+    new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
+    new RecoveryRoutes(supervisor::host, maps::map, System::currentTimeMillis).addTo(router);
+    HttpServer.start(
+        threads.workers(),
+        address,
+        Api.serverOptions().tls(credentials == null ? null : credentials.serverTls(self.id())),
+        monitor.watch(router));
+  }
+
+  private NodeStatus status() {
+    ClusterMap map = maps.map();
+    NodeStatus.State state;
+    if (stopping) {
+      state = NodeStatus.State.STOPPING;
+    } else if (map == null) {
+      state = startedBlank ? NodeStatus.State.BLANK : NodeStatus.State.STARTING;
+    } else {
+      state = supervisor.host() == null ? NodeStatus.State.STARTING : NodeStatus.State.SERVING;
+    }
+    return reporter.status(state, map);
+  }
+
+  /** The way in for clients, peers and maps, whether or not there is a host at the moment. */
+  private final class Gate implements ClusterAccess, Inbox, MapKeeper.Owner {
+    @Override
+    public int self() {
+      return self.id();
+    }
+
+    @Override
+    public @Nullable ClusterMap map() {
+      return maps.map();
+    }
+
+    @Override
+    public int primary(int group) {
+      Host host = supervisor.host();
+      return host == null ? GroupReply.NotPrimary.UNKNOWN : host.primary(group);
+    }
+
+    @Override
+    public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
+      if (MapAuthority.isFor(request)) {
+        then.accept(
+            new GroupReply.Failure(
+                GroupReply.Problem.NOT_FOUND, "that application's name is reserved"));
+      } else {
+        submitOwn(group, request, then);
+      }
+    }
+
+    @Override
+    public void submitOwn(int group, GroupRequest request, Consumer<GroupReply> then) {
+      Host host = supervisor.host();
+      if (host == null) {
+        then.accept(new GroupReply.NotPrimary(GroupReply.NotPrimary.UNKNOWN));
+      } else {
+        host.submit(group, request, then);
+      }
+    }
+
+    @Override
+    public void receive(byte[] frame) {
+      Host host = supervisor.host();
+      if (host != null) {
+        Halt.unlessSucceeds(() -> host.receive(frame));
+      }
+    }
+
+    @Override
+    public void onDisconnected(int node) {
+      Host host = supervisor.host();
+      if (host != null) {
+        host.onDisconnected(node);
+      }
+    }
+
+    @Override
+    public void store(ClusterMap map) {
+      try {
+        folder.writeMap(self.id(), map);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void follow(ClusterMap map) {
+      network.follow(map);
+      try {
+        supervisor.follow(map);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

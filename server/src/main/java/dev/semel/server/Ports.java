@@ -1,0 +1,45 @@
+package dev.semel.server;
+
+import dev.semel.engine.port.Sender;
+import dev.semel.host.port.Network;
+import dev.semel.storage.Disk;
+import dev.semel.storage.StateStore;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * The seam between a node and the world. Each method is given the real thing, and returns what the
+ * node will use. Semel itself only ever uses {@link #REAL}; a test's own main class can wrap them
+ * to inject faults.
+ */
+public interface Ports {
+  Ports REAL = new Ports() {};
+
+  /** The shared log's files. Called again for a new disk identity. */
+  default Disk disk(Disk real) {
+    return real;
+  }
+
+  /** The state store. Called again for a new disk identity. */
+  default StateStore store(StateStore real) {
+    return real;
+  }
+
+  /** What this node sends to other nodes' hosts. */
+  default Network network(Network real) {
+    return real;
+  }
+
+  /** Calls to outside services. Called once for each event loop. */
+  default Sender sender(Sender real, ScheduledExecutorService loop) {
+    return real;
+  }
+
+  /** Whether probes of a destination count as answered. */
+  default boolean reaches(String destination, boolean really) {
+    return really;
+  }
+
+  default long wallMillis() {
+    return System.currentTimeMillis();
+  }
+}

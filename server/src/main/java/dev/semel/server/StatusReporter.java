@@ -1,0 +1,136 @@
+package dev.semel.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.semel.engine.report.PrimaryReport;
+import dev.semel.host.Host;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.host.status.HostStatus;
+import dev.semel.host.wire.NodeHealth;
+import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.peer.PeerNetwork;
+import dev.semel.vsr.log.Member;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a node's status together from its parts. */
+final class StatusReporter {
+  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+
+  private final NodeEntry self;
+  private final Instant certificateExpiry;
+  private final HostSupervisor supervisor;
+  private final PeerNetwork network;
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+  StatusReporter(
+      NodeEntry self, Instant certificateExpiry, HostSupervisor supervisor, PeerNetwork network) {
+    this.self = self;
+    this.certificateExpiry = certificateExpiry;
+    this.supervisor = supervisor;
+    this.network = network;
+  }
+
+  NodeStatus status(NodeStatus.State state, @Nullable ClusterMap map) {
+    Host host = supervisor.host();
+    HostStatus now =
+        host == null
+            ? new HostStatus(supervisor.disk(), NodeHealth.UNKNOWN, List.of(), 0, 0, 0, 0)
+            : host.status();
+    return new NodeStatus(
+        self.id(),
+        state,
+        map == null ? null : map.cluster(),
+        HexFormat.of().toHexDigits(now.disk()),
+        map == null ? 0 : map.version(),
+        map == null ? 0 : map.groups(),
+        map == null ? 0 : map.nodes().size(),
+        map == null ? List.of() : map.nodesAround(self.id()),
+        now.groups().stream().map(StatusReporter::group).toList(),
+        now.nodeHealth(),
+        new NodeStatus.Counters(
+            system.getProcessCpuTime() / 1000,
+            residentBytes(),
+            network.sentBytes(),
+            network.droppedFrames(),
+            now.logBytes(),
+            now.logBytes() + now.storeBytes(),
+            now.viewChanges(),
+            now.handOvers()),
+        warnings(now, map));
+  }
+
+  private static NodeStatus.Group group(GroupStatus replica) {
+    PrimaryReport report = replica.report();
+    boolean cutOff = replica.state() == GroupStatus.State.NO_MAJORITY;
+    PrimaryReport opened = report != null && report.opened() ? report : null;
+    return new NodeStatus.Group(
+        replica.group(),
+        replica.state().name().toLowerCase(Locale.ROOT).replace('_', '-'),
+        opened == null || cutOff ? null : opened.view(),
+        replica.primary() < 0 || cutOff ? null : replica.primary(),
+        replica.members().stream().map(Member::node).toList(),
+        replica.soundMembers().stream().map(Member::node).toList(),
+        replica.op(),
+        replica.commit(),
+        opened,
+        replica.divergence());
+  }
+
+  private List<String> warnings(HostStatus now, @Nullable ClusterMap map) {
+    List<String> warnings = new ArrayList<>();
+    if (now.nodeHealth().syncs() == NodeHealth.Syncs.SLOW) {
+      warnings.add("its disk is slow");
+    }
+    if (now.nodeHealth().shortOfRoom()) {
+      warnings.add("it is short of memory or disk space");
+    }
+    if (!now.nodeHealth().unreachable().isEmpty()) {
+      warnings.add("it cannot reach " + String.join(", ", now.nodeHealth().unreachable()));
+    }
+    if (Instant.now().plus(EXPIRY_NOTICE).isAfter(certificateExpiry)) {
+      warnings.add("its certificate is valid only until " + certificateExpiry);
+    }
+    if (now.groups().stream().anyMatch(group -> group.state() == GroupStatus.State.COPY)) {
+      warnings.add("its data folder is a copy, with no vote until a primary catches it up");
+    }
+    if (now.groups().stream().anyMatch(group -> group.divergence() != null)) {
+      warnings.add("it has stopped a group, because a commit was lost");
+    }
+    if (supervisor.keepsOldFiles()) {
+      warnings.add("its disk was old or damaged; it keeps those files until its groups are whole");
+    }
+    NodeEntry listed = map == null ? self : map.node(self.id()).orElse(null);
+    if (listed == null) {
+      warnings.add("it has been removed from the cluster, and can be stopped");
+    } else if (!listed.in(self.state()).equals(self)) {
+      warnings.add(
+          "its addresses or zone differ from the map's; run `semel nodes add " + self.id() + "`");
+    }
+    return warnings;
+  }
+
+  private static long residentBytes() {
+    try {
+      for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+        if (line.startsWith("VmRSS:")) {
+          return Long.parseLong(line.replaceAll("[^0-9]", "")) << 10;
+        }
+      }
+      return 0;
+    } catch (IOException notLinux) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.semel.server;
+
+import dev.semel.host.port.Loop;
+import dev.semel.http.Transport;
+import dev.semel.server.peer.PeerChannels;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.StreamSupport;
+
+/**
+ * The threads that last as long as the process.
+ *
+ * @param workers each runs its replicas, their clients' and peers' sockets, and their outside calls
+ * @param control heartbeats alone
+ * @param bulk snapshots, and other traffic that nobody waits for
+ * @param keeper opens and closes the host and stores the map, so it may wait for the disk
+ */
+record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop keeper) {
+  static Threads start(int workers) {
+    return new Threads(
+        Transport.loops("loop", workers),
+        Transport.loops("control", 1).next(),
+        Transport.loops("bulk", 1).next(),
+        asLoop(new DefaultEventExecutor(new DefaultThreadFactory("keeper", true))));
+  }
+
+  /** Netty logs a task's failure and carries on, where a node must halt. */
+  static Loop asLoop(EventExecutor executor) {
+    return new Loop() {
+      @Override
+      public void execute(Runnable task) {
+        executor.execute(() -> Halt.unlessSucceeds(task));
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        executor.schedule(() -> Halt.unlessSucceeds(task), delayNanos, TimeUnit.NANOSECONDS);
+      }
+    };
+  }
+
+  List<EventLoop> loops() {
+    return StreamSupport.stream(workers.spliterator(), false).map(EventLoop.class::cast).toList();
+  }
+
+  PeerChannels channels() {
+    return new PeerChannels(loops(), control, bulk);
+  }
+}

@@ -1,0 +1,126 @@
+package dev.semel.server.admin;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.server.Responder;
+import dev.semel.server.api.Access;
+import dev.semel.server.api.Problem;
+import dev.semel.server.api.RouteRequest;
+import dev.semel.server.api.Router;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.StatusJson;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** The HTTP routes for a node's status and for the cluster map. */
+public final class AdminRoutes {
+  static final String STATUS = "/v1/status";
+  static final String MAP = "/v1/cluster";
+  static final String REFRESH = MAP + "/refresh";
+
+  private final MapKeeper maps;
+  private final Supplier<NodeStatus> status;
+  private final Executor aside;
+
+  /** Documents are written on {@code aside}, so that a large one delays no order. */
+  public AdminRoutes(MapKeeper maps, Supplier<NodeStatus> status, Executor aside) {
+    this.maps = maps;
+    this.status = status;
+    this.aside = aside;
+  }
+
+  public void addTo(Router router) {
+    router.add("GET", "/healthz", Access.OPEN, (_, out) -> later(out, this::health));
+    router.add("GET", STATUS, Access.MONITOR, (_, out) -> later(out, () -> ok(status.get())));
+    router.add("GET", MAP, Access.CLIENT, this::read);
+    router.add("POST", MAP, Access.OPERATOR, this::propose);
+    router.add("POST", REFRESH, Access.OPERATOR, this::refresh);
+  }
+
+  /**
+   * Says whether to send clients here. One group being down does not count against a node, or a
+   * load balancer would turn that into an outage of all.
+   */
+  private HttpResponse health() {
+    NodeStatus now = status.get();
+    if (now.state() != NodeStatus.State.SERVING) {
+      return Problem.NOT_READY.response("the node is " + now.state());
+    }
+    if (now.nodes().stream().noneMatch(node -> node.id() == now.node())) {
+      return Problem.NOT_READY.response("the node has been removed from the cluster");
+    }
+    if (now.groups().stream().noneMatch(group -> group.primary() != null)) {
+      return Problem.NOT_READY.response("the node knows of no group with a primary");
+    }
+    return ok(Map.of("state", now.state()));
+  }
+
+  private void read(RouteRequest request, Responder out) {
+    String after = request.parametersAmong(List.of("after")).getOrDefault("after", "0");
+    int version = RouteRequest.number("after", after, 0, Integer.MAX_VALUE);
+    ClusterMap map = maps.map();
+    if (map == null || map.version() <= version) {
+      out.respond(HttpResponse.text(204, ""));
+    } else {
+      later(out, () -> ok(map));
+    }
+  }
+
+  private void propose(RouteRequest request, Responder out) {
+    ClusterMap next;
+    try {
+      next = StatusJson.read(request.body(), ClusterMap.class);
+    } catch (IllegalArgumentException e) {
+      throw Problem.MALFORMED.raise(String.valueOf(e.getMessage()));
+    }
+    if (next.version() == 1) {
+      found(next, out);
+      return;
+    }
+    ClusterMap current = maps.map();
+    if (current == null || !current.canBecome(next)) {
+      throw Problem.CONFLICT.raise("this is not a later map of this node's cluster");
+    }
+    maps.propose(next, reply -> out.respond(verdict(reply)));
+  }
+
+  private void found(ClusterMap first, Responder out) {
+    maps.found(first)
+        .thenAccept(
+            held ->
+                out.respond(
+                    held.filter(map -> map.cluster().equals(first.cluster())).isPresent()
+                        ? ok(Map.of("cluster", first.cluster()))
+                        : Problem.CONFLICT.response(
+                            "this node is in another cluster, or listens at another address")));
+  }
+
+  private static HttpResponse verdict(GroupReply reply) {
+    return switch (reply) {
+      case GroupReply.Done done when done.status() == 200 -> HttpResponse.json(200, done.body());
+      case GroupReply.Done _ ->
+          Problem.CONFLICT.response("the map has changed meanwhile; try again");
+      case GroupReply.Failure failure ->
+          Problem.NO_MAJORITY.response(failure.detail() + "; try again", failure.maybeApplied());
+      case GroupReply.NotPrimary _, GroupReply.Effects _ ->
+          Problem.NOT_PRIMARY.response("this node does not lead the map's group; try again");
+    };
+  }
+
+  private void refresh(RouteRequest request, Responder out) {
+    String from = request.parametersAmong(List.of("from")).getOrDefault("from", "");
+    maps.fetchFrom(RouteRequest.number("from", from, 1, NodeEntry.MAX_ID));
+    out.respond(HttpResponse.text(204, ""));
+  }
+
+  private void later(Responder out, Supplier<HttpResponse> response) {
+    aside.execute(() -> out.respond(response.get()));
+  }
+
+  private static HttpResponse ok(Object document) {
+    return HttpResponse.json(200, StatusJson.write(document));
+  }
+}

@@ -1,0 +1,261 @@
+package dev.semel.server.admin;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.semel.http.Transport;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.Placement;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** Looks at a cluster and changes it, from outside. Every method blocks. */
+public final class ClusterAdmin implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** How often to look before a change of primary is taken for an outage. */
+  private static final int LOOKS = 5;
+
+  private final ClusterFile file;
+  private final EventLoopGroup loops = Transport.loops("operator", 1);
+  private final NodeCalls calls;
+
+  /** Who answered, and why the others did not. */
+  private record Roll(Map<Integer, NodeStatus> answers, Map<Integer, String> silences) {
+    /** Should the file list a node of another cluster by mistake, the larger party counts. */
+    Optional<NodeStatus> newestMap() {
+      return answers.values().stream()
+          .filter(node -> node.cluster() != null)
+          .collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.cluster())))
+          .values()
+          .stream()
+          .max(comparingLong(List::size))
+          .flatMap(party -> party.stream().max(comparingLong(NodeStatus::mapVersion)));
+    }
+
+    String firstSilence() {
+      Map.Entry<Integer, String> first = silences.entrySet().iterator().next();
+      String more = silences.size() > 1 ? " (nor do " + (silences.size() - 1) + " more)" : "";
+      return "node " + first.getKey() + " does not answer" + more + ": " + first.getValue();
+    }
+  }
+
+  public ClusterAdmin(ClusterFile file) throws IOException {
+    this.file = file;
+    this.calls = new NodeCalls(loops.next(), file.credentials());
+  }
+
+  /**
+   * Founds the cluster, unless it has been, and says whether this call did. It founds only once
+   * every node in the file has answered that it is blank, so no mix of outages and emptied disks
+   * can make it found a second time.
+   */
+  public boolean found(Duration patience)
+      throws IOException, InterruptedException, TimeoutException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (true) {
+      Roll roll = call(file.nodes());
+      if (roll.newestMap().isPresent()) {
+        return false;
+      }
+      if (roll.silences().isEmpty()) {
+        foundOn(roll.answers());
+        return true;
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new TimeoutException("founding needs every node, and " + roll.firstSilence());
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  /** Asks every node in the map. The nodes of the cluster file serve to find it. */
+  public ClusterStatus clusterStatus() throws IOException {
+    Roll seeds = call(file.nodes());
+    NodeStatus source =
+        seeds
+            .newestMap()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        seeds.silences().isEmpty()
+                            ? "the cluster has not been founded; run `semel init`"
+                            : "found no cluster map: " + seeds.firstSilence()));
+    ClusterMap map = result(calls.mapAfter(file.node(source.node()), 0)).orElseThrow();
+    List<NodeEntry> unasked = new ArrayList<>(map.nodes());
+    unasked.removeIf(node -> file.nodes().stream().anyMatch(it -> it.id() == node.id()));
+    Roll rest = call(unasked);
+    Map<Integer, NodeStatus> answers = new TreeMap<>(seeds.answers());
+    Map<Integer, String> silences = new TreeMap<>(seeds.silences());
+    answers.putAll(rest.answers());
+    silences.putAll(rest.silences());
+    for (NodeStatus node : List.copyOf(answers.values())) {
+      if (node.cluster() != null && !node.cluster().equals(map.cluster())) {
+        answers.remove(node.node());
+        silences.put(node.node(), "it belongs to another cluster, " + node.cluster());
+      }
+    }
+    return new ClusterStatus(map, answers, silences);
+  }
+
+  /** Surveys until the condition holds. A survey that fails counts as not yet. */
+  public ClusterStatus await(Predicate<ClusterStatus> condition, Duration patience)
+      throws InterruptedException, TimeoutException {
+    long start = System.nanoTime();
+    while (true) {
+      long roundStart = System.nanoTime();
+      String seen;
+      try {
+        ClusterStatus clusterStatus = clusterStatus();
+        if (condition.test(clusterStatus)) {
+          return clusterStatus;
+        }
+        seen = (clusterStatus.summary() + "\n" + String.join("\n", clusterStatus.advice())).strip();
+      } catch (IOException e) {
+        seen = e.getMessage();
+      }
+      if (System.nanoTime() - start > patience.toNanos()) {
+        throw new TimeoutException("gave up after " + patience.toSeconds() + " s: " + seen);
+      }
+      // A large cluster is asked less often.
+      Thread.sleep(POLL.plusNanos(System.nanoTime() - roundStart));
+    }
+  }
+
+  /** A survey that looks again if a group has no primary, since a hand-over takes a moment. */
+  public ClusterStatus settledSurvey() throws IOException, InterruptedException {
+    ClusterStatus clusterStatus = clusterStatus();
+    for (int look = 1; look < LOOKS && !clusterStatus.serving(); look++) {
+      Thread.sleep(POLL);
+      clusterStatus = clusterStatus();
+    }
+    return clusterStatus;
+  }
+
+  /**
+   * Commits a change to the map, if it is safe, and returns the map as it then is. The change must
+   * leave alone a map that has it already, because an attempt in doubt is repeated.
+   */
+  public ClusterMap change(UnaryOperator<ClusterMap> change)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return attempt(change);
+      } catch (IOException e) {
+        if (attempt == LOOKS) {
+          throw e;
+        }
+        Thread.sleep(POLL.multipliedBy(attempt));
+      }
+    }
+  }
+
+  private ClusterMap attempt(UnaryOperator<ClusterMap> change) throws IOException {
+    ClusterStatus clusterStatus = clusterStatus();
+    ClusterMap next = change.apply(clusterStatus.map());
+    if (next.version() == clusterStatus.map().version()) {
+      return next;
+    }
+    clusterStatus.checkSafe(next);
+    ClusterStatus.Group authority = clusterStatus.groups().get(MapAuthority.groupIn(next));
+    Integer primary = authority.primary();
+    if (primary == null) {
+      throw new IOException(
+          "the map cannot change now: group %d holds it, and %s"
+              .formatted(authority.group(), authority.trouble()));
+    }
+    result(calls.propose(clusterStatus.map().node(primary).orElseThrow(), next));
+    // Nodes would find the map by themselves within seconds, so failures here do not matter.
+    next.nodes().stream()
+        .filter(node -> clusterStatus.answers().containsKey(node.id()))
+        .map(node -> calls.refresh(node, primary).exceptionally(_ -> null))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return next;
+  }
+
+  /** Gives a decision to each of these nodes, in this order. */
+  void tell(ClusterMap map, Collection<Integer> nodes, RecoveryRoutes.Decision decision)
+      throws IOException {
+    for (int node : nodes) {
+      // The file knows better where a node is, if the map is as old as the copy that it is from.
+      NodeEntry address =
+          file.nodes().stream()
+              .filter(it -> it.id() == node)
+              .findAny()
+              .or(() -> map.node(node))
+              .orElseThrow();
+      result(calls.recover(address, decision));
+    }
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private void foundOn(Map<Integer, NodeStatus> nodes) throws IOException {
+    for (NodeStatus node : nodes.values()) {
+      if (node.state() != NodeStatus.State.BLANK) {
+        throw new IOException(
+            "node " + node.node() + " has data but no cluster map, so it cannot found a cluster");
+      }
+    }
+    Placement.checkRoom(file.nodes(), Math.min(Placement.REPLICAS, file.nodes().size()));
+    ClusterMap map =
+        ClusterMap.found(
+            file.nodes(),
+            file.groups(),
+            nodes.values().stream().collect(Collectors.toMap(NodeStatus::node, NodeStatus::disk)));
+    // If this process dies half-way, the other nodes fetch the map from those that have it.
+    for (var sent : file.nodes().stream().map(node -> calls.propose(node, map)).toList()) {
+      result(sent);
+    }
+  }
+
+  private Roll call(List<NodeEntry> nodes) {
+    Map<NodeEntry, CompletableFuture<NodeStatus>> asked = new LinkedHashMap<>();
+    nodes.forEach(node -> asked.put(node, calls.status(node)));
+    Roll roll = new Roll(new TreeMap<>(), new TreeMap<>());
+    asked.forEach(
+        (node, answer) -> {
+          try {
+            NodeStatus status = result(answer);
+            if (status.node() == node.id()) {
+              roll.answers().put(node.id(), status);
+            } else {
+              roll.silences().put(node.id(), node.http() + " is node " + status.node());
+            }
+          } catch (IOException e) {
+            roll.silences().put(node.id(), Objects.toString(e.getMessage()));
+          }
+        });
+    return roll;
+  }
+
+  private static <T> T result(CompletableFuture<T> call) throws IOException {
+    try {
+      return call.join();
+    } catch (CompletionException e) {
+      throw new IOException(NodeCalls.reason(e), e);
+    }
+  }
+}

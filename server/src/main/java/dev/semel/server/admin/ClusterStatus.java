@@ -1,0 +1,207 @@
+package dev.semel.server.admin;
+
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.vsr.log.Divergence;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole cluster at about one moment, put together from what each node says of itself.
+ *
+ * @param map the newest that any node has
+ * @param answers by node number
+ * @param silences for each node that gave no usable answer, the reason
+ */
+public record ClusterStatus(
+    ClusterMap map, Map<Integer, NodeStatus> answers, Map<Integer, String> silences) {
+
+  /**
+   * One group.
+   *
+   * @param primary the node that has opened the highest view, if any has
+   * @param sound the members that answer, have their data and have caught up
+   * @param moves how many of the nodes that the map wants in the group are not members yet
+   * @param copies the members that answer, but run on copied files and have no vote yet
+   * @param stall what it waits for, if that is more than a view change or a majority
+   * @param trouble why it has no primary
+   */
+  public record Group(
+      int group,
+      @Nullable Integer primary,
+      @Nullable Long view,
+      List<Integer> members,
+      List<Integer> sound,
+      int moves,
+      List<Integer> copies,
+      @Nullable StalledGroup stall,
+      @Nullable String trouble) {
+
+    /** Whether it serves with every member that it should have. */
+    public boolean whole() {
+      return primary != null && moves == 0 && sound.size() == members.size();
+    }
+  }
+
+  public List<Group> groups() {
+    List<SortedMap<Integer, NodeStatus.Group>> replicas =
+        IntStream.range(0, map.groups())
+            .<SortedMap<Integer, NodeStatus.Group>>mapToObj(_ -> new TreeMap<>())
+            .toList();
+    for (NodeStatus node : answers.values()) {
+      node.groups().forEach(replica -> replicas.get(replica.group()).put(node.node(), replica));
+    }
+    return IntStream.range(0, map.groups()).mapToObj(it -> judge(it, replicas.get(it))).toList();
+  }
+
+  /** The groups that are held up for this reason. */
+  public List<Group> stalledBy(StalledGroup stall) {
+    return groups().stream().filter(group -> group.stall() == stall).toList();
+  }
+
+  /** What an operator should do about each kind of stall that there is. */
+  public List<String> advice() {
+    return groups().stream()
+        .map(Group::stall)
+        .filter(Objects::nonNull)
+        .distinct()
+        .map(StalledGroup::advice)
+        .toList();
+  }
+
+  /** How many groups the node leads in an opened view. */
+  public long ledBy(int node) {
+    NodeStatus status = answers.get(node);
+    return status == null ? 0 : status.groups().stream().filter(it -> it.view() != null).count();
+  }
+
+  /** Whether every group is whole, and every node that is to stay answers. */
+  public boolean healthy() {
+    return map.nodes().stream()
+            .allMatch(it -> it.state() == NodeEntry.State.LEAVING || answers.containsKey(it.id()))
+        && groups().stream().allMatch(Group::whole);
+  }
+
+  /** Whether every group has a primary. */
+  public boolean serving() {
+    return groups().stream().allMatch(group -> group.primary() != null);
+  }
+
+  /** How many replicas have yet to move to where the map wants them. */
+  public int moves() {
+    return groups().stream().mapToInt(Group::moves).sum();
+  }
+
+  /** One line for a person. */
+  public String summary() {
+    List<Group> groups = groups();
+    return "%d of %d nodes answer; of %d groups, %d serve and %d are whole; %d replicas have to move"
+        .formatted(
+            map.nodes().stream().filter(node -> answers.containsKey(node.id())).count(),
+            map.nodes().size(),
+            groups.size(),
+            groups.stream().filter(group -> group.primary() != null).count(),
+            groups.stream().filter(Group::whole).count(),
+            moves());
+  }
+
+  /**
+   * Refuses a change unless each group that moves has a majority now, and gains only nodes that
+   * answer. Members are swapped one for one, so such a group keeps its majority throughout.
+   */
+  public void checkSafe(ClusterMap next) {
+    for (Group group : groups()) {
+      List<Integer> wanted = next.placement().get(group.group());
+      if (Set.copyOf(wanted).equals(Set.copyOf(map.placement().get(group.group())))) {
+        continue;
+      }
+      if (group.sound().size() <= group.members().size() / 2) {
+        throw new IllegalArgumentException(
+            "group %d would have to move, but only %d of its %d members are up with their data"
+                .formatted(group.group(), group.sound().size(), group.members().size()));
+      }
+      for (int node : wanted) {
+        if (!answers.containsKey(node) && !group.members().contains(node)) {
+          throw new IllegalArgumentException(
+              "node %d would take on replicas, but does not answer: %s"
+                  .formatted(node, silences.get(node)));
+        }
+      }
+    }
+  }
+
+  private Group judge(int group, SortedMap<Integer, NodeStatus.Group> replicas) {
+    List<Integer> wanted = map.placement().get(group);
+    NodeStatus.Group best = null;
+    for (NodeStatus.Group replica : replicas.values()) {
+      if (best == null || isBetterWitness(replica, best)) {
+        best = replica;
+      }
+    }
+    if (best == null || best.members().isEmpty()) {
+      return new Group(
+          group, null, null, wanted, List.of(), 0, List.of(), null, "none of its replicas answers");
+    }
+    List<Integer> members = best.members();
+    List<Integer> up = best.sound().stream().filter(this::isServing).toList();
+    List<Integer> copies =
+        up.stream()
+            .filter(node -> replicas.containsKey(node) && replicas.get(node).copied())
+            .toList();
+    List<Integer> sound = up.stream().filter(node -> !copies.contains(node)).toList();
+    int moves = (int) wanted.stream().filter(node -> !members.contains(node)).count();
+    Divergence lost =
+        replicas.values().stream()
+            .map(NodeStatus.Group::divergence)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (best.view() != null && lost == null) {
+      return new Group(
+          group, best.primary(), best.view(), members, sound, moves, copies, null, null);
+    }
+    int half = members.size() / 2;
+    StalledGroup stall = null;
+    String trouble = "it is choosing a primary";
+    if (lost != null) {
+      stall = StalledGroup.LOST_COMMIT;
+      trouble =
+          "a commit was lost: by op %d, node %d has committed entries that node %d has replaced"
+              .formatted(lost.op(), lost.olderNode(), lost.newerNode());
+    } else if (up.size() <= half) {
+      trouble =
+          "only %d of its %d members are up with their data".formatted(up.size(), members.size());
+    } else if (sound.size() <= half) {
+      stall = StalledGroup.COPIES;
+      trouble =
+          "the data folders of nodes %s are copies, which may be out of date".formatted(copies);
+    } else if (sound.size() == half + 1
+        && replicas.values().stream().filter(it -> it.state().equals("waiting")).count() > half) {
+      stall = StalledGroup.RESTARTED;
+      trouble =
+          "its members have all restarted, and wait for one of nodes %s"
+              .formatted(members.stream().filter(node -> !up.contains(node)).toList());
+    }
+    return new Group(group, null, null, members, sound, moves, copies, stall, trouble);
+  }
+
+  private boolean isServing(int node) {
+    NodeStatus status = answers.get(node);
+    return status != null && status.state() == NodeStatus.State.SERVING;
+  }
+
+  /**
+   * The primary of the latest view knows the members best; failing that, who has committed most.
+   */
+  private static boolean isBetterWitness(NodeStatus.Group one, NodeStatus.Group other) {
+    long view = Objects.requireNonNullElse(one.view(), -1L);
+    long otherView = Objects.requireNonNullElse(other.view(), -1L);
+    return view != otherView ? view > otherView : one.commit() > other.commit();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.semel.server.admin;
+
+import dev.semel.api.Application;
+import dev.semel.api.Records;
+import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.client.Keys;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.StatusJson;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * The application that decides which map comes next, so that no version ever has two meanings. It
+ * keeps one key in one ordinary group. Nodes serve from their own copies, so only changes need that
+ * group to be up.
+ */
+public final class MapAuthority implements Application {
+  /** Reserved: clients cannot call it, and no other application can have this name. */
+  private static final String APP = "semel";
+
+  private static final String KEY = "cluster";
+  private static final String MAP = "map";
+  private static final String VERSION = "version";
+
+  /** The group that holds the map. */
+  public static int groupIn(ClusterMap map) {
+    return Keys.groupOf(KEY, map.groups());
+  }
+
+  public static boolean isFor(GroupRequest request) {
+    return switch (request) {
+      case GroupRequest.Command command -> command.app().equals(APP);
+      case GroupRequest.Query query -> query.app().equals(APP);
+      case GroupRequest.Operation _ -> false;
+    };
+  }
+
+  /** Refused with 409 unless the map's version is the next one. */
+  static GroupRequest proposal(ClusterMap next) {
+    byte[] body = StatusJson.write(next);
+    return new GroupRequest.Command(APP, KEY, "change", UUID.randomUUID().toString(), body, 0);
+  }
+
+  /** Answered with the map, or with 404 if it is no newer than the given version. */
+  static GroupRequest newerThan(long version) {
+    return new GroupRequest.Query(APP, KEY, MAP, Map.of("after", Long.toString(version)));
+  }
+
+  @Override
+  public String name() {
+    return APP;
+  }
+
+  @Override
+  public void register(Registry registry, Settings settings) {
+    registry.command("change", byte[].class, Set.of(), MapAuthority::change);
+    registry.query(MAP, MapAuthority::read);
+  }
+
+  private static Object change(Transaction transaction, byte[] json) {
+    long proposed = StatusJson.read(json, ClusterMap.class).version();
+    long current = version(transaction);
+    if (proposed != current + 1) {
+      throw Refusal.conflict("the map has changed meanwhile, and is now at version " + current);
+    }
+    transaction.put(MAP, json);
+    transaction.put(VERSION, proposed);
+    return Map.of(VERSION, proposed);
+  }
+
+  private static Object read(Records records, Map<String, String> parameters) {
+    if (version(records) <= Long.parseLong(parameters.getOrDefault("after", "1"))) {
+      throw Refusal.notFound("there is no newer map");
+    }
+    return records.get(MAP, byte[].class).orElseThrow();
+  }
+
+  /** The first map is never stored here: it founded this group. */
+  private static long version(Records records) {
+    return records.get(VERSION, Long.class).orElse(1L);
+  }
+}

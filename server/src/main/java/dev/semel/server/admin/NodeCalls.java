@@ -1,0 +1,125 @@
+package dev.semel.server.admin;
+
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.StatusJson;
+import dev.semel.server.security.Credentials;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The calling side of {@link AdminRoutes}, with the operator's token. Thread-safe. */
+public final class NodeCalls implements AutoCloseable {
+  private static final long READ_MILLIS = 3_000;
+  private static final long CHANGE_MILLIS = 30_000;
+
+  private final EventLoop loop;
+  private final @Nullable Credentials credentials;
+  private final ClientOptions options = new ClientOptions();
+  private final Headers headers = Headers.of("content-type", "application/json");
+  private final Map<Address, HttpClient> clients = new ConcurrentHashMap<>();
+
+  private record ProblemDocument(@Nullable String detail) {}
+
+  public NodeCalls(EventLoop loop, @Nullable Credentials credentials) throws IOException {
+    this.loop = loop;
+    this.credentials = credentials;
+    if (credentials != null) {
+      options.tls(credentials.clientTls());
+      headers.add("authorization", "Bearer " + credentials.operatorToken());
+    }
+  }
+
+  /** Where a node's HTTP server is. */
+  public static URI origin(NodeEntry node, @Nullable Credentials credentials) {
+    return URI.create((credentials == null ? "http://" : "https://") + node.http());
+  }
+
+  /** The reason that one of these futures failed. */
+  public static String reason(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause == null || cause.getMessage() == null ? failure.toString() : cause.getMessage();
+  }
+
+  public CompletableFuture<NodeStatus> status(NodeEntry node) {
+    return call(node, HttpRequest.get(AdminRoutes.STATUS, headers), READ_MILLIS)
+        .thenApply(response -> StatusJson.read(response.body(), NodeStatus.class));
+  }
+
+  /** The node's map, if it has one with a version above {@code version}. */
+  public CompletableFuture<Optional<ClusterMap>> mapAfter(NodeEntry node, long version) {
+    return call(node, HttpRequest.get(AdminRoutes.MAP + "?after=" + version, headers), READ_MILLIS)
+        .thenApply(
+            response ->
+                response.status() == 204
+                    ? Optional.empty()
+                    : Optional.of(StatusJson.read(response.body(), ClusterMap.class)));
+  }
+
+  /**
+   * Gives a first map to a blank node, or proposes a later one to the primary of the map's group.
+   */
+  public CompletableFuture<?> propose(NodeEntry node, ClusterMap map) {
+    return call(
+        node, HttpRequest.post(AdminRoutes.MAP, headers, StatusJson.write(map)), CHANGE_MILLIS);
+  }
+
+  /** Tells a node that another has a newer map. */
+  CompletableFuture<?> refresh(NodeEntry node, int from) {
+    String target = AdminRoutes.REFRESH + "?from=" + from;
+    return call(node, HttpRequest.post(target, headers, new byte[0]), READ_MILLIS);
+  }
+
+  CompletableFuture<?> recover(NodeEntry node, RecoveryRoutes.Decision decision) {
+    return call(
+        node,
+        HttpRequest.post(RecoveryRoutes.RECOVER, headers, StatusJson.write(decision)),
+        CHANGE_MILLIS);
+  }
+
+  /** Closes every connection. A later call makes a new one. */
+  public void hangUp() {
+    for (Address address : List.copyOf(clients.keySet())) {
+      Optional.ofNullable(clients.remove(address)).ifPresent(HttpClient::close);
+    }
+  }
+
+  @Override
+  public void close() {
+    hangUp();
+  }
+
+  private CompletableFuture<HttpResponse> call(NodeEntry node, HttpRequest request, long millis) {
+    // Making a client reads the authority's file, which may be in the middle of being replaced.
+    return CompletableFuture.completedFuture(origin(node, credentials))
+        .thenApply(
+            origin ->
+                clients.computeIfAbsent(node.http(), _ -> new HttpClient(loop, origin, options)))
+        .thenCompose(client -> client.send(request, millis))
+        .thenApply(NodeCalls::succeeded);
+  }
+
+  private static HttpResponse succeeded(HttpResponse response) {
+    if (response.status() / 100 == 2) {
+      return response;
+    }
+    String detail =
+        "application/problem+json".equals(response.headers().get("content-type"))
+            ? StatusJson.read(response.body(), ProblemDocument.class).detail()
+            : "is this a Semel node?";
+    throw new CompletionException(new IOException("HTTP " + response.status() + ": " + detail));
+  }
+}

@@ -1,0 +1,97 @@
+package dev.semel.server.admin;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.engine.report.PrimaryReport;
+import dev.semel.host.wire.NodeHealth;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.vsr.log.Divergence;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node says of itself at {@code GET /v1/status}.
+ *
+ * @param cluster absent until the node has a map
+ * @param disk its disk identity in hex; for a blank node, the one that it offers to be founded with
+ * @param nodes this node, unless it has been removed, and those that the map puts in its groups
+ * @param groups those of which it holds a replica
+ * @param warnings what an operator should know about the node as a whole
+ */
+public record NodeStatus(
+    int node,
+    State state,
+    @Nullable String cluster,
+    String disk,
+    long mapVersion,
+    int groupCount,
+    int nodeCount,
+    List<NodeEntry> nodes,
+    List<Group> groups,
+    NodeHealth condition,
+    Counters counters,
+    List<String> warnings) {
+
+  /** Where a node is in its life. */
+  public enum State {
+    /** Has never been in a cluster, and waits for {@code semel init} or to be added. */
+    BLANK,
+    /** Is reading its disk, or fetching a map that it has lost. */
+    STARTING,
+    SERVING,
+    /** Is handing its primaries over. */
+    STOPPING;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * One replica.
+   *
+   * @param state primary, backup, catching-up, recovering, view-change, waiting, copy, diverged,
+   *     no-majority or unseated
+   * @param view present only if this node leads the group, has opened the view and hears a majority
+   * @param primary the node that this one takes for the primary, if any
+   * @param members the nodes that vote, in the order in which they lead
+   * @param sound those of them that are up with their data; at the primary, also caught up
+   * @param report present if this node has opened the view
+   * @param divergence present if the replica has stopped because a commit was lost
+   */
+  public record Group(
+      int group,
+      String state,
+      @Nullable Long view,
+      @Nullable Integer primary,
+      List<Integer> members,
+      List<Integer> sound,
+      long op,
+      long commit,
+      @Nullable PrimaryReport report,
+      @Nullable Divergence divergence) {
+    /** Whether its files were copied, and no primary has caught it up yet. */
+    public boolean copied() {
+      return state.equals("copy");
+    }
+  }
+
+  /**
+   * The process's use of its machine. Counts run from its start.
+   *
+   * @param rssBytes zero where the system does not tell
+   * @param diskBytes the log and the store together
+   * @param handOvers planned changes of primary that this node has made
+   */
+  public record Counters(
+      long cpuMicros,
+      long rssBytes,
+      long peerBytesSent,
+      long peerFramesDropped,
+      long logBytes,
+      long diskBytes,
+      long viewChanges,
+      long handOvers) {}
+}

@@ -1,0 +1,45 @@
+package dev.semel.server.api;
+
+import dev.semel.client.routing.ApiNames;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.http.Tls;
+import dev.semel.http.server.Responder;
+import dev.semel.http.server.ServerOptions;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that lead to groups' primaries, and those that tell a client where they are. */
+public final class Api {
+  private final ClusterAccess cluster;
+  private final Gateway gateway;
+
+  /** {@code tls} is how to trust the other nodes' APIs; null if they serve plain HTTP. */
+  public Api(ClusterAccess cluster, @Nullable Tls tls) {
+    this.cluster = cluster;
+    this.gateway = new Gateway(cluster, tls);
+  }
+
+  /** The limits of a node's HTTP server. */
+  public static ServerOptions serverOptions() {
+    return new ServerOptions().maxBodyBytes(Limits.DEFAULT.bodyBytes());
+  }
+
+  public void addTo(Router router) {
+    new AppRoutes(gateway).addTo(router);
+    new OperatorRoutes(gateway).addTo(router);
+    router.add("GET", ApiNames.ROUTING_PATH, Access.CLIENT, this::routing);
+    router.add("GET", ApiNames.ROUTING_PATH + "/{group}", Access.OPEN, this::primary);
+  }
+
+  private void routing(RouteRequest request, Responder responder) {
+    responder.respond(ReplyJson.ok(ReplyJson.JSON.valueToTree(gateway.routing())));
+  }
+
+  /** Also the probe by which callers tell a slow node from a dead one, so it never waits. */
+  private void primary(RouteRequest request, Responder responder) {
+    int primary = cluster.primary(gateway.group(request.variable(0)));
+    Integer known = primary == GroupReply.NotPrimary.UNKNOWN ? null : primary;
+    var document = ReplyJson.JSON.createObjectNode().put("primary", known);
+    responder.respond(gateway.pointing(ReplyJson.ok(document), primary));
+  }
+}

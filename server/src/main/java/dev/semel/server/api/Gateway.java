@@ -1,0 +1,195 @@
+package dev.semel.server.api;
+
+import dev.semel.client.routing.ApiNames;
+import dev.semel.client.routing.Delivery;
+import dev.semel.client.routing.RequestRouter;
+import dev.semel.client.routing.Routing;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.Tls;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.server.Responder;
+import dev.semel.server.map.ClusterMap;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Gets a request to its group's primary: this node's replica, or else another node's API. */
+final class Gateway {
+  /** Long enough to ride out a view change, and short enough to refuse within a second. */
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  /** Only a backstop: a primary that is alive answers every request, if only to refuse it. */
+  private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final List<CharSequence> FORWARDED =
+      List.of(HttpHeaderNames.AUTHORIZATION, ApiNames.IDEMPOTENCY_KEY);
+  private static final List<CharSequence> RETURNED =
+      List.of(
+          HttpHeaderNames.CONTENT_TYPE,
+          HttpHeaderNames.RETRY_AFTER,
+          ApiNames.APPLIED,
+          ApiNames.REPEATED);
+
+  private final ClusterAccess cluster;
+  private final String scheme;
+  private final ClientOptions options = RequestRouter.options();
+  private final Map<EventLoop, RequestRouter> dispatchers = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Routing routing;
+
+  Gateway(ClusterAccess cluster, @Nullable Tls tls) {
+    this.cluster = cluster;
+    this.scheme = tls == null ? "http://" : "https://";
+    if (tls != null) {
+      options.tls(tls);
+    }
+  }
+
+  /** The cluster map as clients see it. Raises a problem on a node that has none. */
+  Routing routing() {
+    ClusterMap map = cluster.map();
+    if (map == null) {
+      throw Problem.NOT_READY.raise("this node is in no cluster yet; run `semel init`");
+    }
+    Routing known = routing;
+    if (known == null || known.version() != map.version()) {
+      List<Routing.Node> nodes =
+          map.nodes().stream()
+              .map(node -> new Routing.Node(node.id(), URI.create(scheme + node.http())))
+              .toList();
+      known = new Routing(map.cluster(), map.version(), nodes, map.placement());
+      routing = known;
+    }
+    return known;
+  }
+
+  int groups() {
+    return routing().groups().size();
+  }
+
+  /** The group that a segment of a path names. */
+  int group(String text) {
+    return RouteRequest.number("the group", text, 0, groups() - 1);
+  }
+
+  /** Adds to a response what a caller needs to find the primary. */
+  HttpResponse pointing(HttpResponse response, int primary) {
+    response.headers().add(ApiNames.MAP, Long.toString(routing().version()));
+    if (primary != GroupReply.NotPrimary.UNKNOWN) {
+      response.headers().add(ApiNames.PRIMARY, Integer.toString(primary));
+    }
+    return response;
+  }
+
+  /** Called on the responder's loop. {@code http} is the same request, as another node takes it. */
+  void ask(int group, GroupRequest request, HttpRequest http, Responder responder) {
+    boolean direct = http.headers().contains(ApiNames.DIRECT);
+    if (!direct) {
+      int primary = cluster.primary(group);
+      if (primary != cluster.self()) {
+        forward(group, primary, request, http, responder);
+        return;
+      }
+    }
+    cluster.submit(
+        group,
+        request,
+        reply ->
+            onLoopOf(
+                responder,
+                () -> {
+                  if (!(reply instanceof GroupReply.NotPrimary(int primary))) {
+                    responder.respond(ReplyJson.response(reply));
+                  } else if (direct) {
+                    responder.respond(pointing(ReplyJson.response(reply), primary));
+                  } else {
+                    forward(group, primary, request, http, responder);
+                  }
+                }));
+  }
+
+  /** Replies are written out by their connections' loops, which spares that of a hot group. */
+  private static void onLoopOf(Responder responder, Runnable task) {
+    if (responder.loop().inEventLoop()) {
+      task.run();
+    } else if (!responder.loop().isShuttingDown()) {
+      responder.loop().execute(task);
+    }
+  }
+
+  private void forward(
+      int group, int primary, GroupRequest request, HttpRequest http, Responder responder) {
+    // The node keeps its own map fresh, so the dispatcher has no need to ask for one.
+    RequestRouter router =
+        dispatchers.computeIfAbsent(
+            responder.loop(), loop -> new RequestRouter(loop, options, routing(), stale -> {}));
+    router.follow(routing());
+    router.suggest(group, primary);
+    Headers headers = only(FORWARDED, http.headers()).add(ApiNames.DIRECT, ApiNames.TRUE);
+    String method = http.method().equals("HEAD") ? "GET" : http.method();
+    long settleMillis =
+        request instanceof GroupRequest.Command command ? command.settleMillis() : 0;
+    router.deliver(
+        group,
+        new Forwarding(
+            new HttpRequest(method, http.target(), headers, http.body()),
+            System.nanoTime(),
+            TimeUnit.MILLISECONDS.toNanos(settleMillis),
+            responder));
+  }
+
+  private static Headers only(List<CharSequence> names, Headers headers) {
+    Headers kept = new Headers();
+    for (CharSequence name : names) {
+      String value = headers.get(name);
+      if (value != null) {
+        kept.add(name, value);
+      }
+    }
+    return kept;
+  }
+
+  private static final class Forwarding extends Delivery {
+    private final boolean changes;
+    private final boolean keyed;
+    private final Responder responder;
+
+    Forwarding(HttpRequest request, long nowNanos, long settleNanos, Responder responder) {
+      super(request, nowNanos + PATIENCE_NANOS, nowNanos + settleNanos + DEADLINE_NANOS);
+      this.changes = !request.method().equals("GET");
+      this.keyed = request.target().startsWith(ApiNames.APPS_PATH);
+      this.responder = responder;
+    }
+
+    /** An operator's change has no idempotency key: one retry, done twice, would send twice. */
+    @Override
+    protected boolean isSafeToRepeat() {
+      return !changes || keyed;
+    }
+
+    @Override
+    protected void onResponse(HttpResponse response) {
+      // The primary's "not applied" covers only the last of what is one attempt to our caller.
+      if (changes && inDoubt() && response.headers().contains(ApiNames.APPLIED)) {
+        onGaveUp(null, "the primary changed while it had the request");
+      } else {
+        Headers headers = only(RETURNED, response.headers());
+        responder.respond(new HttpResponse(response.status(), headers, response.body()));
+      }
+    }
+
+    @Override
+    protected void onGaveUp(@Nullable HttpResponse refusal, String trouble) {
+      responder.respond(Problem.NO_MAJORITY.response(trouble, changes && inDoubt()));
+    }
+  }
+}

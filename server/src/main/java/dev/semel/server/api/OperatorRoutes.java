@@ -1,0 +1,172 @@
+package dev.semel.server.api;
+
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.report.EffectReport.State;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.http.server.Responder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * What operators ask of effects and destinations. Each request concerns one group and goes through
+ * its primary; the {@code semel} command asks every group in turn.
+ */
+final class OperatorRoutes {
+  private static final int MAX_PAGE = 1000;
+
+  private final Gateway gateway;
+
+  OperatorRoutes(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  void addTo(Router router) {
+    router.add("GET", "/v1/groups/{group}/effects", Access.OPERATOR, this::list);
+    router.add(
+        "GET",
+        "/v1/effects/{id}",
+        Access.OPERATOR,
+        onEffect((id, _) -> new GroupRequest.ShowEffect(id)));
+    addEffectChange(router, "retry", OperatorRoutes::retry);
+    addEffectChange(router, "repeat", OperatorRoutes::repeat);
+    addEffectChange(router, "resolve", OperatorRoutes::resolve);
+    addEffectChange(router, "discard", OperatorRoutes::discard);
+    addDestinationChange(router, "pause", request -> setPaused(request, true));
+    addDestinationChange(router, "resume", request -> setPaused(request, false));
+    addDestinationChange(router, "clear-alarm", OperatorRoutes::clearAlarm);
+  }
+
+  private void addEffectChange(
+      Router router, String verb, BiFunction<EffectId, RouteRequest, GroupRequest> change) {
+    router.add("POST", "/v1/effects/{id}/" + verb, Access.OPERATOR, onEffect(change));
+  }
+
+  private void addDestinationChange(
+      Router router, String verb, Function<RouteRequest, GroupRequest> change) {
+    router.add(
+        "POST",
+        "/v1/groups/{group}/destinations/{name}/" + verb,
+        Access.OPERATOR,
+        (request, responder) ->
+            gateway.ask(
+                gateway.group(request.variable(0)),
+                change.apply(request),
+                request.http(),
+                responder));
+  }
+
+  private void list(RouteRequest request, Responder responder) {
+    Map<String, String> parameters =
+        request.parametersAmong(List.of("destination", "stuck", "after", "limit"));
+    String after = parameters.get("after");
+    String stuck = parameters.getOrDefault("stuck", "false");
+    if (!stuck.equals("true") && !stuck.equals("false")) {
+      throw Problem.MALFORMED.raise("stuck must be true or false");
+    }
+    GroupRequest list =
+        new GroupRequest.ListEffects(
+            parameters.get("destination"),
+            stuck.equals("true"),
+            after == null ? null : effectId(after),
+            RouteRequest.number("limit", parameters.getOrDefault("limit", "100"), 1, MAX_PAGE));
+    gateway.ask(gateway.group(request.variable(0)), list, request.http(), responder);
+  }
+
+  private Router.Handler onEffect(BiFunction<EffectId, RouteRequest, GroupRequest> operation) {
+    return (request, responder) -> {
+      EffectId id = effectId(request.variable(0));
+      if (id.group() >= gateway.groups()) {
+        throw Problem.NOT_FOUND.raise("this cluster has no group " + id.group());
+      }
+      gateway.ask(id.group(), operation.apply(id, request), request.http(), responder);
+    };
+  }
+
+  private static GroupRequest retry(EffectId id, RouteRequest request) {
+    refuseParameters(request);
+    return new GroupRequest.RetryEffect(id);
+  }
+
+  private static GroupRequest repeat(EffectId id, RouteRequest request) {
+    return new GroupRequest.RepeatEffect(id, repeats(request.parametersAmong(List.of("repeats"))));
+  }
+
+  /** The request's body stands for the body of the service's answer. */
+  private static GroupRequest resolve(EffectId id, RouteRequest request) {
+    Map<String, String> parameters =
+        request.parametersAmong(List.of("outcome", "status", "expect", "repeats"));
+    boolean succeeded =
+        switch (parameters.getOrDefault("outcome", "")) {
+          case "succeeded" -> true;
+          case "refused" -> false;
+          default -> throw Problem.MALFORMED.raise("give outcome=succeeded or outcome=refused");
+        };
+    String status = parameters.getOrDefault("status", succeeded ? "200" : "400");
+    if (request.body().length > ServiceAnswer.MAX_BODY_BYTES) {
+      throw Problem.TOO_LARGE.raise(
+          "an outcome's body may have at most " + ServiceAnswer.MAX_BODY_BYTES + " bytes");
+    }
+    ServiceAnswer answer =
+        new ServiceAnswer(
+            succeeded, RouteRequest.number("status", status, 200, 599), request.body());
+    String expected = parameters.get("expect");
+    return new GroupRequest.ResolveEffect(
+        id, answer, expected == null ? null : state(expected), repeats(parameters));
+  }
+
+  private static GroupRequest discard(EffectId id, RouteRequest request) {
+    String expected = request.parametersAmong(List.of("expect")).get("expect");
+    if (expected == null) {
+      throw Problem.MALFORMED.raise("give expect=outcome-pending or expect=refused");
+    }
+    return new GroupRequest.DiscardEffect(id, state(expected));
+  }
+
+  private static GroupRequest setPaused(RouteRequest request, boolean paused) {
+    refuseParameters(request);
+    return new GroupRequest.SetPaused(request.variable(1), paused);
+  }
+
+  private static GroupRequest clearAlarm(RouteRequest request) {
+    String alarm = request.parametersAmong(List.of("alarm")).getOrDefault("alarm", "");
+    if (alarm.isBlank()) {
+      throw Problem.MALFORMED.raise("give alarm=TEXT, the alarm that you saw or its beginning");
+    }
+    return new GroupRequest.ClearAlarm(request.variable(1), alarm);
+  }
+
+  /** A caller who adds a condition must not be left to think that it was checked. */
+  private static void refuseParameters(RouteRequest request) {
+    if (!request.parameters().isEmpty()) {
+      throw Problem.MALFORMED.raise("this path takes no parameters");
+    }
+  }
+
+  private static int repeats(Map<String, String> parameters) {
+    return RouteRequest.number(
+        "repeats", parameters.getOrDefault("repeats", "0"), 0, Integer.MAX_VALUE);
+  }
+
+  private static State state(String label) {
+    List<State> states = Arrays.stream(State.values()).filter(it -> it != State.CLOSED).toList();
+    return states.stream()
+        .filter(state -> state.label().equals(label))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                Problem.MALFORMED.raise(
+                    "expect must be one of " + states.stream().map(State::label).toList()));
+  }
+
+  private static EffectId effectId(String text) {
+    try {
+      return EffectId.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw Problem.MALFORMED.raise(String.valueOf(e.getMessage()));
+    }
+  }
+}

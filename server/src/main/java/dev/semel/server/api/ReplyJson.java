@@ -1,0 +1,115 @@
+package dev.semel.server.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.semel.client.routing.ApiNames;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.report.EffectReport;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.http.HttpResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+
+/** Writes the engine's replies as HTTP responses. */
+public final class ReplyJson {
+  public static final ObjectMapper JSON = new ObjectMapper();
+
+  private ReplyJson() {}
+
+  static HttpResponse response(GroupReply reply) {
+    return switch (reply) {
+      case GroupReply.Done done -> done(done);
+      case GroupReply.Effects effects -> ok(effects(effects));
+      case GroupReply.Failure failure ->
+          Problem.of(failure.problem()).response(failure.detail(), failure.maybeApplied());
+      case GroupReply.NotPrimary _ ->
+          Problem.NOT_PRIMARY.response("the request asked not to be forwarded");
+    };
+  }
+
+  static HttpResponse ok(JsonNode document) {
+    return HttpResponse.json(200, bytes(document));
+  }
+
+  /** Ends with a line break, for the sake of terminals. */
+  static byte[] bytes(JsonNode document) {
+    return (document + "\n").getBytes(UTF_8);
+  }
+
+  /** Reads JSON that a node wrote. */
+  public static JsonNode read(byte[] json) {
+    try {
+      return JSON.readTree(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static HttpResponse done(GroupReply.Done done) {
+    HttpResponse response =
+        done.status() == 200
+            ? HttpResponse.json(done.unsettled() ? 202 : 200, answer(done))
+            : HttpResponse.of(done.status(), Problem.CONTENT_TYPE, bytes(refusal(done)));
+    if (done.repeated()) {
+      response.headers().add(ApiNames.REPEATED, ApiNames.TRUE);
+    }
+    return response;
+  }
+
+  /**
+   * Every order passes here, and nothing in it needs escaping, so it is put together by hand. The
+   * result comes last: the Java client relies on that to cut it out unparsed.
+   */
+  private static byte[] answer(GroupReply.Done done) {
+    StringBuilder head = new StringBuilder(160).append("{\"group\":").append(done.group());
+    head.append(",\"view\":").append(done.view()).append(",\"op\":").append(done.op());
+    head.append(",\"effects\":[");
+    for (int i = 0; i < done.effects().size(); i++) {
+      head.append(i == 0 ? "\"" : ",\"").append(done.effects().get(i)).append('"');
+    }
+    byte[] start = head.append("],\"result\":").toString().getBytes(US_ASCII);
+    byte[] result = done.body().length == 0 ? "null".getBytes(US_ASCII) : done.body();
+    byte[] whole = Arrays.copyOf(start, start.length + result.length + 2);
+    System.arraycopy(result, 0, whole, start.length, result.length);
+    whole[whole.length - 2] = '}';
+    whole[whole.length - 1] = '\n';
+    return whole;
+  }
+
+  private static ObjectNode refusal(GroupReply.Done done) {
+    String detail = read(done.body()).path("detail").asText();
+    return Problem.document("refused", "The application refused", done.status(), detail)
+        .put("applied", ApiNames.NO)
+        .put("group", done.group())
+        .put("view", done.view())
+        .put("op", done.op());
+  }
+
+  private static ObjectNode effects(GroupReply.Effects reply) {
+    ObjectNode document = JSON.createObjectNode();
+    document.put("group", reply.group()).put("view", reply.view()).put("op", reply.op());
+    ArrayNode list = document.putArray("effects");
+    for (EffectReport effect : reply.effects()) {
+      EffectId id = effect.id();
+      list.addObject()
+          .put("id", id.toString())
+          .put("destination", effect.destination())
+          .put("app", effect.app())
+          .put("key", effect.key())
+          .put("path", effect.path())
+          .put("state", effect.state().label())
+          .put("ageSeconds", effect.ageSeconds())
+          .put("attempts", effect.attempts())
+          .put("repeats", effect.repeats())
+          .put("mayHaveActed", effect.mayHaveActed())
+          .put("detail", effect.detail());
+    }
+    return document;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.semel.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.http.HttpRequest;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A request that matched a route.
+ *
+ * @param variables the decoded segments that stand where the route's path has braces, in order
+ */
+public record RouteRequest(HttpRequest http, List<String> variables) {
+  public String variable(int index) {
+    return variables.get(index);
+  }
+
+  public byte[] body() {
+    return http.body();
+  }
+
+  /** The decoded parameters of the query string. */
+  public Map<String, String> parameters() {
+    int mark = http.target().indexOf('?');
+    if (mark < 0) {
+      return Map.of();
+    }
+    Map<String, String> parameters = new LinkedHashMap<>();
+    for (String pair : http.target().substring(mark + 1).replace('+', ' ').split("&", -1)) {
+      int equals = pair.indexOf('=');
+      String name = decode(equals < 0 ? pair : pair.substring(0, equals));
+      String value = equals < 0 ? "" : decode(pair.substring(equals + 1));
+      if (!pair.isEmpty() && parameters.put(name, value) != null) {
+        throw Problem.MALFORMED.raise("the parameter '" + name + "' is given twice");
+      }
+    }
+    return parameters;
+  }
+
+  /** The parameters, of which a misspelt one is refused and not silently ignored. */
+  public Map<String, String> parametersAmong(List<String> known) {
+    Map<String, String> parameters = parameters();
+    for (String name : parameters.keySet()) {
+      if (!known.contains(name)) {
+        throw Problem.MALFORMED.raise("unknown parameter '" + name + "'; there are " + known);
+      }
+    }
+    return parameters;
+  }
+
+  /** Reads a variable or a parameter as a whole number within bounds. */
+  public static int number(String name, String text, int least, int most) {
+    try {
+      int number = Integer.parseInt(text);
+      if (number >= least && number <= most) {
+        return number;
+      }
+    } catch (NumberFormatException e) {
+      // The same words fit.
+    }
+    throw Problem.MALFORMED.raise(name + " must be a number from " + least + " to " + most);
+  }
+
+  /**
+   * Undoes percent-encoding; each character of the input is one byte from the wire. The JDK's and
+   * Netty's decoders replace bad UTF-8 instead of refusing it, which would merge distinct keys.
+   */
+  static String decode(String encoded) {
+    if (isPlain(encoded)) {
+      return encoded;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(encoded.length());
+    try {
+      for (int at = 0; at < encoded.length(); at += encoded.charAt(at) == '%' ? 3 : 1) {
+        char next = encoded.charAt(at);
+        bytes.put((byte) (next == '%' ? HexFormat.fromHexDigits(encoded, at + 1, at + 3) : next));
+      }
+      return UTF_8.newDecoder().decode(bytes.flip()).toString();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw Problem.MALFORMED.raise("the URL has a % without two hex digits; write % as %25");
+    } catch (CharacterCodingException e) {
+      throw Problem.MALFORMED.raise("the URL is not UTF-8 once its % escapes are undone");
+    }
+  }
+
+  private static boolean isPlain(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) == '%' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
+  }
+}

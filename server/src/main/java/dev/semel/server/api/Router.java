@@ -1,0 +1,134 @@
+package dev.semel.server.api;
+
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.server.HttpHandler;
+import dev.semel.http.server.Responder;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Finds a request's route, checks the caller's token, and turns errors into problem documents. */
+public final class Router implements HttpHandler {
+  /** Runs on an event loop, so it must not block. It may throw {@link Problem.Raised}. */
+  @FunctionalInterface
+  public interface Handler {
+    void handle(RouteRequest request, Responder responder);
+  }
+
+  private record Route(String method, String[] segments, Access access, Handler handler) {
+    boolean matches(String[] path) {
+      if (path.length != segments.length) {
+        return false;
+      }
+      for (int i = 0; i < path.length; i++) {
+        if (isVariable(i) ? path[i].isEmpty() : !segments[i].equals(path[i])) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    List<String> variables(String[] path) {
+      List<String> variables = new ArrayList<>(3);
+      for (int i = 0; i < path.length; i++) {
+        if (isVariable(i)) {
+          variables.add(RouteRequest.decode(path[i]));
+        }
+      }
+      return variables;
+    }
+
+    private boolean isVariable(int index) {
+      return segments[index].startsWith("{");
+    }
+  }
+
+  private final Tokens tokens;
+  private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+  public Router(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  /**
+   * Adds a route. A segment of its path in braces, as in {@code /v1/effects/{id}}, is a variable.
+   */
+  public void add(String method, String path, Access access, Handler handler) {
+    routes.add(new Route(method, path.split("/", -1), access, handler));
+  }
+
+  /** Each route's method and path, and who may use it. */
+  public Map<String, Access> routes() {
+    Map<String, Access> all = new TreeMap<>();
+    routes.forEach(it -> all.put(it.method + " " + String.join("/", it.segments), it.access));
+    return all;
+  }
+
+  @Override
+  public void handle(HttpRequest request, Responder responder) {
+    try {
+      String[] path = request.path().split("/", -1);
+      String method = request.method().equals("HEAD") ? "GET" : request.method();
+      for (Route route : routes) {
+        if (route.matches(path) && route.method.equals(method)) {
+          admit(route, request);
+          route.handler.handle(new RouteRequest(request, route.variables(path)), responder);
+          return;
+        }
+      }
+      responder.respond(noRoute(path));
+    } catch (Problem.Raised problem) {
+      responder.respond(problem.response());
+    }
+  }
+
+  @Override
+  public HttpResponse error(int status, String detail) {
+    return switch (status) {
+      case 413, 414, 431 -> Problem.TOO_LARGE.response(detail);
+      case 500 -> Problem.INTERNAL.response(detail, true);
+      default -> Problem.MALFORMED.response(detail);
+    };
+  }
+
+  private void admit(Route route, HttpRequest request) {
+    // Browsers add Origin. Without this, any page could post to a tokenless node on loopback.
+    if (!route.method.equals("GET") && request.headers().contains(HttpHeaderNames.ORIGIN)) {
+      throw Problem.FORBIDDEN.raise("changes from a web page (with an Origin header) are refused");
+    }
+    Access granted = tokens.grant(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    if (granted.compareTo(route.access) < 0) {
+      throw granted == Access.OPEN
+          ? Problem.UNAUTHORIZED.raise("send a valid token as 'Authorization: Bearer TOKEN'")
+          : Problem.FORBIDDEN.raise(
+              "this needs the "
+                  + name(route.access)
+                  + " token, not the "
+                  + name(granted)
+                  + " token");
+    }
+  }
+
+  private static String name(Access access) {
+    return access.name().toLowerCase(Locale.ROOT);
+  }
+
+  private HttpResponse noRoute(String[] path) {
+    List<String> methods =
+        routes.stream().filter(route -> route.matches(path)).map(Route::method).toList();
+    if (methods.isEmpty()) {
+      return Problem.NOT_FOUND.response(
+          "no such path; commands and queries are at /v1/apps/{app}/{key}/{name},"
+              + " and a / within a key is written %2F");
+    }
+    String allowed = String.join(", ", methods);
+    HttpResponse response = Problem.WRONG_METHOD.response("this path takes " + allowed);
+    response.headers().add(HttpHeaderNames.ALLOW, allowed);
+    return response;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.semel.server.apps;
+
+import dev.semel.api.Application;
+import dev.semel.api.Settings;
+import dev.semel.server.apps.outbox.OutboxApplication;
+import dev.semel.server.settings.BadSetting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The applications that a node runs: those on its class path and those in the given jars. */
+public final class Applications implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Applications.class);
+
+  /** Far above what a handler should take, to leave room for a first run that loads its classes. */
+  private static final Duration HANDLER_TIME_LIMIT = Duration.ofSeconds(1);
+
+  private final Map<String, Application> byName = new TreeMap<>();
+  private final Map<String, Settings> settings = new HashMap<>();
+  private final Watchdog watchdog = new Watchdog(HANDLER_TIME_LIMIT);
+  private final ExecutorService helpers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("handler-", 1).factory());
+
+  /**
+   * Finds the applications.
+   *
+   * @param settings the cluster file's {@code [settings.APPLICATION]} tables
+   * @throws BadSetting naming the jar or the setting at fault
+   */
+  public Applications(List<Path> jars, Map<String, Map<String, String>> settings) {
+    try {
+      addAll(Applications.class.getClassLoader(), null);
+      jars.forEach(this::addJar);
+      (jars.isEmpty() ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  public List<Application> all() {
+    return List.copyOf(byName.values());
+  }
+
+  /** By application name. */
+  public Map<String, Settings> settings() {
+    return Map.copyOf(settings);
+  }
+
+  @Override
+  public void close() {
+    watchdog.close();
+    helpers.shutdownNow();
+  }
+
+  /**
+   * A Java application decides which calls its destinations get. Left open, the built-in outbox
+   * would let any client make others, such as a refund, with the node's credentials.
+   */
+  private static Map<String, Map<String, String>> withOutboxClosedByDefault(
+      Map<String, Map<String, String>> settings) {
+    Map<String, String> outbox =
+        new HashMap<>(settings.getOrDefault(OutboxApplication.NAME, Map.of()));
+    outbox.putIfAbsent(OutboxApplication.DESTINATIONS, "");
+    Map<String, Map<String, String>> all = new TreeMap<>(settings);
+    all.put(OutboxApplication.NAME, outbox);
+    return all;
+  }
+
+  private void addJar(Path jar) {
+    String which = "applications names " + jar + ", which ";
+    if (!Files.isRegularFile(jar)) {
+      throw new BadSetting(which + "is not a file");
+    }
+    try {
+      JarLoader loader = new JarLoader(jar);
+      Optional<String> unstoppable = Unstoppable.findIn(loader.ownClasses());
+      if (addAll(loader, unstoppable.isPresent() ? helpers : null) == 0) {
+        throw new IOException("it has no META-INF/services/" + Application.class.getName());
+      }
+      unstoppable.ifPresent(
+          use -> LOG.info("The handlers of {} run on helper threads, more slowly: {}", jar, use));
+    } catch (IOException | IllegalArgumentException | ServiceConfigurationError | LinkageError e) {
+      String cause = e.getCause() == null ? "" : " (" + e.getCause() + ")";
+      throw new BadSetting(which + "cannot be loaded: " + e.getMessage() + cause);
+    }
+  }
+
+  private int addAll(ClassLoader loader, @Nullable Executor threads) {
+    int before = byName.size();
+    for (Application found : ServiceLoader.load(Application.class, loader)) {
+      Application guarded = new GuardedApplication(found, watchdog, threads);
+      if (byName.putIfAbsent(guarded.name(), guarded) != null) {
+        throw new BadSetting("two applications are named " + guarded.name());
+      }
+    }
+    return byName.size() - before;
+  }
+
+  private void addSettings(String application, Map<String, String> values) {
+    if (!byName.containsKey(application)) {
+      throw new BadSetting(
+          "settings." + application + " names no application; there are " + byName.keySet());
+    }
+    settings.put(application, new Settings(values));
+  }
+}

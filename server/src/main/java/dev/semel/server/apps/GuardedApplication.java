@@ -1,0 +1,122 @@
+package dev.semel.server.apps;
+
+import dev.semel.api.Application;
+import dev.semel.api.CommandHandler;
+import dev.semel.api.OutcomeHandler;
+import dev.semel.api.QueryHandler;
+import dev.semel.api.Records;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.engine.json.ValueJson;
+import dev.semel.server.settings.BadSetting;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts a {@link Guard} around each handler of an application. The engine gets only bytes from it:
+ * binding runs the application's constructors and accessors, so it happens inside the guard too.
+ */
+final class GuardedApplication implements Application {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedApplication.class);
+
+  private final Application application;
+  private final String name;
+  private final Watchdog watchdog;
+  private final @Nullable Executor helpers;
+
+  GuardedApplication(Application application, Watchdog watchdog, @Nullable Executor helpers) {
+    this.application = application;
+    this.name = application.name();
+    this.watchdog = watchdog;
+    this.helpers = helpers;
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public void register(Registry registry, Settings settings) {
+    try {
+      application.register(new GuardingRegistry(registry), settings);
+    } catch (IllegalArgumentException e) {
+      throw new BadSetting("the application " + name + " cannot start: " + e.getMessage());
+    }
+    if (!settings.unread().isEmpty()) {
+      String setting = settings.unread().getFirst();
+      throw new BadSetting("settings." + name + "." + setting + " is not a setting of " + name);
+    }
+  }
+
+  private Guard guard(String kind, String handler) {
+    return new Guard(kind + " " + handler + " of " + name, watchdog, helpers);
+  }
+
+  private final class GuardingRegistry implements Registry {
+    private final Registry registry;
+
+    GuardingRegistry(Registry registry) {
+      this.registry = registry;
+    }
+
+    @Override
+    public <I> void command(
+        String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
+      Guard guard = guard("command", name);
+      ValueJson.expectInput(input);
+      for (String destination : destinations) {
+        if (!destinations().contains(destination)) {
+          LOG.warn(
+              "The command {} of {} will fail where it calls {}: the cluster file has no such destination",
+              name,
+              name(),
+              destination);
+        }
+      }
+      registry.command(
+          name,
+          byte[].class,
+          destinations,
+          (transaction, body) ->
+              guard.run(
+                  Transaction.class,
+                  transaction,
+                  tx -> ValueJson.write(handler.handle(tx, ValueJson.readInput(body, input)))));
+    }
+
+    @Override
+    public void query(String name, QueryHandler handler) {
+      Guard guard = guard("query", name);
+      registry.query(
+          name,
+          (records, parameters) ->
+              guard.run(
+                  Records.class, records, it -> ValueJson.write(handler.handle(it, parameters))));
+    }
+
+    @Override
+    public void outcome(String name, OutcomeHandler handler) {
+      Guard guard = guard("outcome handler", name);
+      registry.outcome(
+          name,
+          (transaction, outcome) ->
+              guard.run(
+                  Transaction.class,
+                  transaction,
+                  tx -> {
+                    handler.handle(tx, outcome);
+                    return outcome;
+                  }));
+    }
+
+    @Override
+    public Set<String> destinations() {
+      return registry.destinations();
+    }
+  }
+}

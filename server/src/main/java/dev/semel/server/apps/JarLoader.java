@@ -1,0 +1,119 @@
+package dev.semel.server.apps;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads one application jar, adding {@link StopPoints} to its classes. The jar is read once, whole,
+ * so that the next version can be copied over it while the node runs. Its classes see the JDK and
+ * the few packages that they share with the node, so their libraries never clash with the node's.
+ */
+final class JarLoader extends ClassLoader {
+  private static final List<String> SHARED =
+      List.of(
+          "dev.semel.api.",
+          "com.fasterxml.jackson.annotation.",
+          "org.jspecify.",
+          "org.slf4j.",
+          StopPoints.class.getName());
+
+  static {
+    registerAsParallelCapable();
+  }
+
+  private final Map<String, byte[]> files = new TreeMap<>();
+  private final StopPointInserter inserter = new StopPointInserter(this);
+
+  JarLoader(Path path) throws IOException {
+    super(String.valueOf(path.getFileName()), ClassLoader.getPlatformClassLoader());
+    try (JarFile jar = new JarFile(path.toFile(), true, ZipFile.OPEN_READ, Runtime.version())) {
+      for (JarEntry entry : jar.versionedStream().toList()) {
+        try (InputStream in = jar.getInputStream(entry)) {
+          files.put(entry.getName(), in.readAllBytes());
+        }
+      }
+    }
+  }
+
+  /** The class files that this loader would define, as they are in the jar. */
+  List<byte[]> ownClasses() {
+    return files.entrySet().stream()
+        .filter(file -> file.getKey().endsWith(".class"))
+        .filter(file -> !isShared(file.getKey().replace('/', '.')))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (isShared(name)) {
+      return JarLoader.class.getClassLoader().loadClass(name);
+    }
+    byte[] original = files.get(name.replace('.', '/') + ".class");
+    if (original == null) {
+      throw new ClassNotFoundException(name);
+    }
+    byte[] stoppable = inserter.rewrite(original);
+    return defineClass(name, stoppable, 0, stoppable.length);
+  }
+
+  @Override
+  protected @Nullable URL findResource(String name) {
+    byte[] content = files.get(name);
+    try {
+      return content == null
+          ? null
+          : URL.of(new URI("application", "/" + name, null), new InMemory(content));
+    } catch (URISyntaxException | MalformedURLException e) {
+      throw new IllegalArgumentException("no URL can name the resource " + name, e);
+    }
+  }
+
+  @Override
+  protected Enumeration<URL> findResources(String name) {
+    return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
+  }
+
+  private static boolean isShared(String className) {
+    return SHARED.stream().anyMatch(className::startsWith);
+  }
+
+  private static final class InMemory extends URLStreamHandler {
+    private final byte[] content;
+
+    InMemory(byte[] content) {
+      this.content = content;
+    }
+
+    @Override
+    protected URLConnection openConnection(URL url) {
+      return new URLConnection(url) {
+        @Override
+        public void connect() {}
+
+        @Override
+        public InputStream getInputStream() {
+          return new ByteArrayInputStream(content);
+        }
+      };
+    }
+  }
+}

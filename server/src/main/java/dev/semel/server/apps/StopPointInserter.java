@@ -1,0 +1,67 @@
+package dev.semel.server.apps;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.constant.ClassDesc;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Adds a call of {@link StopPoints#poll} at the start of each method and before each backward jump.
+ * Code cannot run for long without passing one or the other.
+ */
+final class StopPointInserter {
+  private static final ClassDesc STOP_POINTS = ClassDesc.of(StopPoints.class.getName());
+
+  private final ClassFile classFile;
+
+  /** {@code loader} tells superclasses, which the new stack maps need, from its class files. */
+  StopPointInserter(ClassLoader loader) {
+    ClassHierarchyResolver resolver =
+        ClassHierarchyResolver.defaultResolver()
+            .orElse(ClassHierarchyResolver.ofResourceParsing(loader))
+            // Libraries name optional classes that are absent, in code that then never runs.
+            .orElse(absent -> ClassHierarchyInfo.ofClass(CD_Object));
+    classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
+  }
+
+  byte[] rewrite(byte[] original) {
+    return classFile.transformClass(
+        classFile.parse(original),
+        ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(MethodBody::new)));
+  }
+
+  private static final class MethodBody implements CodeTransform {
+    private final Set<Label> passed = new HashSet<>();
+
+    @Override
+    public void atStart(CodeBuilder code) {
+      poll(code);
+    }
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+      if (element instanceof LabelTarget target) {
+        passed.add(target.label());
+      } else if (element instanceof BranchInstruction jump && passed.contains(jump.target())) {
+        poll(code);
+      }
+      code.with(element);
+    }
+
+    private static void poll(CodeBuilder code) {
+      code.invokestatic(STOP_POINTS, "poll", MTD_void);
+    }
+  }
+}

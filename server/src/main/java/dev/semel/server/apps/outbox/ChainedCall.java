@@ -1,0 +1,64 @@
+package dev.semel.server.apps.outbox;
+
+import static dev.semel.server.apps.outbox.Transact.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.semel.api.Effect;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One effect of a {@link Transact}, with those that depend on it.
+ *
+ * @param name under which its outcome can be read, or null if nobody will ask
+ * @param body sent as JSON
+ * @param text sent as it is, in place of {@code body}: a form, say
+ * @param then emitted if this one succeeds
+ * @param otherwise emitted if it is refused
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record ChainedCall(
+    @Nullable String name,
+    String destination,
+    @Nullable String path,
+    @Nullable Verbatim body,
+    @Nullable String text,
+    @Nullable List<ChainedCall> then,
+    @Nullable List<ChainedCall> otherwise) {
+
+  ChainedCall {
+    require(body == null || text == null, "an effect has a body or a text, not both");
+    // A bad path must refuse the command, even in an effect that would be emitted much later.
+    var _ = Effect.call(destination, Objects.requireNonNullElse(path, ""), "");
+  }
+
+  /** These calls and all that can follow from them. */
+  static List<ChainedCall> withFollowers(List<ChainedCall> calls) {
+    List<ChainedCall> all = new ArrayList<>(calls);
+    for (int i = 0; i < all.size(); i++) {
+      all.addAll(all.get(i).onSuccess());
+      all.addAll(all.get(i).onRefusal());
+    }
+    return all;
+  }
+
+  List<ChainedCall> onSuccess() {
+    return Transact.orNone(then);
+  }
+
+  List<ChainedCall> onRefusal() {
+    return Transact.orNone(otherwise);
+  }
+
+  boolean needsOutcome() {
+    return name != null || !onSuccess().isEmpty() || !onRefusal().isEmpty();
+  }
+
+  Effect effect() {
+    byte[] bytes = body != null ? body.bytes() : text != null ? text.getBytes(UTF_8) : new byte[0];
+    return Effect.call(destination, Objects.requireNonNullElse(path, ""), bytes);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.semel.server.apps.outbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.semel.api.Outcome;
+import dev.semel.engine.port.ServiceAnswer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a named effect. An answer is stored as {@code base64} alone, which holds any bytes
+ * in a size that is known beforehand, so no answer can keep its outcome from being taken.
+ *
+ * @param state pending, succeeded, refused, or skipped if its branch was not taken
+ * @param body the service's answer if that is JSON
+ * @param text the answer if it is not
+ * @param base64 the answer's exact bytes, shown if they are not UTF-8
+ * @param truncated true if the answer is not whole, and otherwise null
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record OutcomeReport(
+    String state,
+    @Nullable Integer status,
+    @Nullable Verbatim body,
+    @Nullable String text,
+    @Nullable String base64,
+    @Nullable Boolean truncated) {
+  static final OutcomeReport PENDING = new OutcomeReport("pending", null, null, null, null, null);
+  static final OutcomeReport SKIPPED = new OutcomeReport("skipped", null, null, null, null, null);
+
+  /** Answers are cut to this as they arrive, but release 1.0.0 left longer ones pending. */
+  private static final int MOST_BYTES = ServiceAnswer.MAX_BODY_BYTES;
+
+  static OutcomeReport of(Outcome outcome) {
+    byte[] whole = outcome.body(byte[].class);
+    byte[] kept = Arrays.copyOf(whole, Math.min(whole.length, MOST_BYTES));
+    return new OutcomeReport(
+        outcome.succeeded() ? "succeeded" : "refused",
+        outcome.status(),
+        null,
+        null,
+        Base64.getEncoder().encodeToString(kept),
+        (outcome.truncated() || kept.length < whole.length) ? true : null);
+  }
+
+  /** A stored answer as a client gets it. One that was cut is never JSON, even if it parses. */
+  OutcomeReport shown() {
+    byte[] bytes = Base64.getDecoder().decode(Objects.requireNonNull(base64));
+    String decoded = new String(bytes, UTF_8);
+    boolean isUtf8 = Arrays.equals(decoded.getBytes(UTF_8), bytes);
+    Verbatim json = isUtf8 && truncated == null ? Verbatim.parse(decoded).orElse(null) : null;
+    return new OutcomeReport(
+        state, status, json, json == null ? decoded : null, isUtf8 ? null : base64, truncated);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.semel.server.apps.outbox;
+
+import dev.semel.engine.json.Unicode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of {@code transact}.
+ *
+ * @param expectedVersion the version that the key must have, 0 if it is new; null for any
+ */
+record Transact(
+    @Nullable Long expectedVersion,
+    @Nullable Map<String, Verbatim> put,
+    @Nullable List<String> delete,
+    @Nullable List<ChainedCall> effects) {
+  /** Those that follow count too, so that no outcome can lead to more than one run may emit. */
+  private static final int MAX_EFFECTS = 64;
+
+  private static final int MAX_NAME_LENGTH = 64;
+
+  Transact {
+    put = Objects.requireNonNullElse(put, Map.of());
+    put.keySet().forEach(Transact::checkName);
+    for (String name : orNone(delete)) {
+      checkName(name);
+      require(!put.containsKey(name), "the record " + name + " is both put and deleted");
+    }
+    List<ChainedCall> all = ChainedCall.withFollowers(orNone(effects));
+    require(all.size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " effects, nested ones included");
+    Set<String> names = new HashSet<>();
+    // These rules are not in Call, which must still bind the calls that release 1.0.0 stored.
+    for (ChainedCall call : all) {
+      if (call.name() != null) {
+        checkName(call.name());
+      }
+      require(
+          call.text() == null || Unicode.isWellFormed(call.text()),
+          "an effect's text has half of a surrogate pair");
+      require(
+          call.name() == null || names.add(call.name()), "two effects are named " + call.name());
+    }
+  }
+
+  Map<String, Verbatim> puts() {
+    return Objects.requireNonNull(put);
+  }
+
+  List<String> deletes() {
+    return orNone(delete);
+  }
+
+  List<ChainedCall> calls() {
+    return orNone(effects);
+  }
+
+  static <T> List<T> orNone(@Nullable List<T> list) {
+    return list == null ? List.of() : list;
+  }
+
+  static void checkName(String name) {
+    require(
+        !name.isEmpty() && name.length() <= MAX_NAME_LENGTH,
+        "a name must have 1 to " + MAX_NAME_LENGTH + " characters");
+    require(Unicode.isWellFormed(name), "a name has half of a surrogate pair");
+  }
+
+  static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+}

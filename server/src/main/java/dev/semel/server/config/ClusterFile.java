@@ -1,0 +1,164 @@
+package dev.semel.server.config;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import dev.semel.engine.port.Limits;
+import dev.semel.server.destinations.DestinationSettings;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.security.Credentials;
+import dev.semel.server.settings.BadSetting;
+import dev.semel.server.settings.SettingsTable;
+import dev.semel.server.settings.TextFile;
+import dev.semel.vsr.port.ReplicaSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one file that describes a cluster, with its defaults filled in.
+ *
+ * @param folder where the file lies, and where its relative paths start
+ * @param groups read only by {@code semel init}
+ * @param nodes where nodes listen and find each other. Who is in the cluster is the map's to say.
+ * @param settings each application's own
+ * @param credentials null for a cluster without TLS and tokens
+ */
+public record ClusterFile(
+    Path folder,
+    int groups,
+    int loops,
+    Limits limits,
+    ReplicaSettings replicaSettings,
+    List<NodeEntry> nodes,
+    List<Path> applications,
+    Map<String, Map<String, String>> settings,
+    List<DestinationSettings> destinations,
+    @Nullable Credentials credentials) {
+  public static final int DEFAULT_GROUPS = 64;
+
+  private static final int MAX_LOOPS = 64;
+  private static final String RETENTION = "idempotency-retention";
+  private static final String RESTART_WAIT = "restart-wait";
+
+  /** Throws a {@link BadSetting} that names the file and the setting at fault. */
+  public static ClusterFile read(Path file) throws IOException {
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    SettingsTable top = new SettingsTable(parse(file), folder);
+    try {
+      ClusterFile read = of(top, folder);
+      top.refuseUnknown();
+      return read;
+    } catch (IllegalArgumentException e) {
+      throw new BadSetting(file + ": " + e.getMessage());
+    }
+  }
+
+  /** The node with this number, which must be listed. */
+  public NodeEntry node(int id) {
+    return nodes.stream()
+        .filter(node -> node.id() == id)
+        .findFirst()
+        .orElseThrow(() -> new BadSetting("the cluster file has no [[nodes]] with id " + id));
+  }
+
+  /** The settings as written, unchecked. */
+  public static JsonNode parse(Path file) throws IOException {
+
+    try {
+      return TomlMapper.builder()
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build()
+          .readTree(TextFile.read(file));
+
+    } catch (JacksonException e) {
+      String line =
+          e.getLocation() == null
+              ? ""
+              : " at line "
+                  + e.getLocation().getLineNr()
+                  + ", column "
+                  + e.getLocation().getColumnNr();
+      throw new BadSetting(file + ": not valid TOML" + line + ": " + e.getOriginalMessage());
+    }
+  }
+
+  private static ClusterFile of(SettingsTable top, Path folder) {
+    int defaultLoops = Math.clamp((3L * Runtime.getRuntime().availableProcessors() + 4) / 8, 1, 5);
+    return new ClusterFile(
+        folder,
+        top.number("groups", 1, ClusterMap.MAX_GROUPS, DEFAULT_GROUPS),
+        top.number("loops", 1, MAX_LOOPS, defaultLoops),
+        limits(top),
+        replicaSettings(top),
+        nodes(top),
+        top.paths("applications"),
+        settings(top.table("settings")),
+        DestinationSettings.readAll(top.table("destinations")),
+        top.has("security") ? new Credentials(top.table("security").path("directory")) : null);
+  }
+
+  private static Limits limits(SettingsTable top) {
+    Duration retention = top.duration(RETENTION, Limits.DEFAULT.idempotencyRetention());
+    if (retention.toSeconds() < 1 || retention.toDays() > 3650) {
+      throw top.bad(RETENTION, "must be from 1s to 3650d");
+    }
+    return Limits.DEFAULT.withIdempotencyRetention(retention);
+  }
+
+  private static ReplicaSettings replicaSettings(SettingsTable top) {
+    ReplicaSettings usual = ReplicaSettings.DEFAULTS;
+    if (top.text(RESTART_WAIT, "").equals("forever")) {
+      return usual.withRestartWait(ReplicaSettings.FOR_EVER);
+    }
+    Duration wait = top.duration(RESTART_WAIT, Duration.ofNanos(usual.restartWaitNanos()));
+    if (wait.toSeconds() < 1 || wait.toDays() > 365) {
+      throw top.bad(RESTART_WAIT, "must be from 1s to 365d, or \"forever\"");
+    }
+    return usual.withRestartWait(wait.toNanos());
+  }
+
+  private static List<NodeEntry> nodes(SettingsTable top) {
+    List<NodeEntry> nodes = new ArrayList<>();
+    for (SettingsTable node : top.tables("nodes")) {
+      nodes.add(
+          new NodeEntry(
+              node.number("id", 1, NodeEntry.MAX_ID),
+              node.parsed("http", Address::parse),
+              node.parsed("peer", Address::parse),
+              zone(node.text("zone", "")),
+              NodeEntry.State.ACTIVE));
+    }
+    if (nodes.isEmpty()) {
+      throw top.bad("nodes", "is missing; give each node a [[nodes]] table with id, http and peer");
+    }
+    NodeEntry.checkDistinct(nodes);
+    return List.copyOf(nodes);
+  }
+
+  /** Two spellings of one zone would let it hold a group's majority. */
+  private static String zone(String written) {
+    return Normalizer.normalize(written, Normalizer.Form.NFKC).strip().toLowerCase(Locale.ROOT);
+  }
+
+  private static Map<String, Map<String, String>> settings(SettingsTable all) {
+    Map<String, Map<String, String>> settings = new TreeMap<>();
+    for (String application : all.names()) {
+      SettingsTable own = all.table(application);
+      Map<String, String> values = new TreeMap<>();
+      own.names().forEach(name -> values.put(name, own.scalar(name)));
+      settings.put(application, values);
+    }
+    return settings;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.semel.server.data;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.semel.server.map.ClusterMap;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Folders;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One node's files, held by one process at a time. The log and the store share a subfolder, so that
+ * a single rename retires a disk identity whole.
+ */
+public final class DataFolder implements Closeable {
+  private static final String LOCK = "lock";
+  private static final String CURRENT = "current";
+  private static final String SET_ASIDE = "set-aside-";
+
+  private final Path root;
+  private final FileChannel lock;
+
+  private DataFolder(Path root, FileChannel lock) {
+    this.root = root;
+    this.lock = lock;
+  }
+
+  /** Makes the folder if need be, and locks it until it is closed or this process ends. */
+  public static DataFolder open(Path root) throws IOException {
+    if (Files.exists(root) && !Files.isDirectory(root)) {
+      throw new IOException("the data folder " + root + " is a file");
+    }
+    Folders.create(root);
+    FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("another process is using the data folder " + root);
+    }
+    return new DataFolder(root, lock);
+  }
+
+  /** As {@link #open}, but only for a folder that a node has used. */
+  public static DataFolder openExisting(Path root) throws IOException {
+    if (Stream.of(LOCK, MapFile.NAME, CURRENT).map(root::resolve).noneMatch(Files::exists)) {
+      throw new IOException(root + " is not a node's data folder");
+    }
+    return open(root);
+  }
+
+  public Path log() {
+    return root.resolve(CURRENT).resolve("log");
+  }
+
+  public Path store() {
+    return root.resolve(CURRENT).resolve("store");
+  }
+
+  /** Whether no node has ever kept anything here. Only such a node can help found a cluster. */
+  public boolean isBlank() throws IOException {
+    return !Files.exists(root.resolve(MapFile.NAME))
+        && !Files.exists(root.resolve(CURRENT))
+        && setAside().isEmpty();
+  }
+
+  public Optional<MapFile> readMap() throws IOException, DamagedDisk {
+    return Files.exists(root.resolve(MapFile.NAME))
+        ? Optional.of(MapFile.read(root))
+        : Optional.empty();
+  }
+
+  public void writeMap(int node, ClusterMap map) throws IOException {
+    new MapFile(node, map).write(root);
+  }
+
+  /** Retires the log and the store, which must be closed, and says where they now are. */
+  public Path setCurrentAside() throws IOException {
+    int number = 1;
+    while (Files.exists(root.resolve(SET_ASIDE + number))) {
+      number++;
+    }
+    Path aside = root.resolve(SET_ASIDE + number);
+    Files.move(root.resolve(CURRENT), aside, StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(root);
+    return aside;
+  }
+
+  /** The folders of earlier disk identities. */
+  public List<Path> setAside() throws IOException {
+    try (Stream<Path> all = Files.list(root)) {
+      return all.filter(it -> it.getFileName().toString().matches(SET_ASIDE + "[0-9]+"))
+          .sorted()
+          .toList();
+    }
+  }
+
+  public void deleteSetAside() throws IOException {
+    for (Path aside : setAside()) {
+      Folders.delete(aside);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+}

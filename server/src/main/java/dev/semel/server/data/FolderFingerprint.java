@@ -1,0 +1,81 @@
+package dev.semel.server.data;
+
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.semel.base.ByteReader;
+import dev.semel.host.disk.DiskOrigin;
+import dev.semel.host.disk.DurablePosition;
+import dev.semel.storage.ChecksummedFile;
+import dev.semel.storage.DamagedDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A file beside the log that holds its own inode number and time of birth, which no copy of it
+ * shares. A rename, a remount or a change of owner alters neither. The node keeps replacing the
+ * file with a new one, so that old contents do not fit even if they are written over it in place.
+ */
+public final class FolderFingerprint {
+  private static final String NAME = "stamp";
+  private static final int FORMAT = 1;
+
+  /** {@code birthNanos} is 0 on a file system that does not record births. */
+  private record FileId(long inode, long birthNanos) {
+    static FileId of(Path file) throws IOException {
+      Map<String, Object> found = Files.readAttributes(file, "unix:ino,creationTime");
+      if (found.get("ino") instanceof Long inode
+          && found.get("creationTime") instanceof FileTime birth) {
+        return new FileId(inode, birth.to(TimeUnit.NANOSECONDS));
+      }
+      throw new IOException("the file system does not tell the inode number of " + file);
+    }
+
+    boolean isStill(FileId now) {
+      return inode == now.inode && (birthNanos == 0 || birthNanos == now.birthNanos);
+    }
+  }
+
+  private FolderFingerprint() {}
+
+  /** What the stamp in a log's folder shows. Release 1.0.0 left none, which shows nothing. */
+  public static DiskOrigin read(Path logFolder) throws IOException {
+    Path file = logFolder.resolve(NAME);
+    if (!Files.exists(file)) {
+      return DiskOrigin.UNKNOWN;
+    }
+    FileId now = FileId.of(file);
+    try {
+      return ChecksummedFile.unwrap(
+          file.toString(), Files.readAllBytes(file), FORMAT, in -> compare(in, now));
+    } catch (DamagedDisk unreadable) {
+      // An operator empties the stamp to declare a copy that cannot tell by itself.
+      return new DiskOrigin(true, DurablePosition.NONE);
+    }
+  }
+
+  /** Replaces the stamp atomically. A crash may bring back the one before, which is as valid. */
+  public static void renew(Path logFolder, DurablePosition reached) throws IOException {
+    Path next = logFolder.resolve(NAME + ".next");
+    Files.deleteIfExists(next);
+    Files.createFile(next);
+    // Where there is no time of birth, Java gives this one in its place.
+    Files.setLastModifiedTime(next, FileTime.fromMillis(0));
+    FileId id = FileId.of(next);
+    byte[] contents =
+        ChecksummedFile.wrap(
+            FORMAT, out -> reached.writeTo(out.int64(id.inode()).int64(id.birthNanos())));
+    Files.write(next, contents, WRITE, SYNC);
+    Files.move(next, logFolder.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static DiskOrigin compare(ByteReader in, FileId now) {
+    FileId written = new FileId(in.int64(), in.int64());
+    return new DiskOrigin(!written.isStill(now), DurablePosition.readFrom(in));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.semel.server.destinations;
+
+import dev.semel.engine.port.Result;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.HttpFailure;
+import io.netty.handler.codec.DateFormatter;
+import java.util.Date;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Describes attempts that decided nothing. A description never quotes a reply, since services echo
+ * credentials in their errors.
+ */
+final class CallFailures {
+  /** So that one mistaken header cannot hold a destination for days. */
+  private static final long MAX_RETRY_AFTER_SECONDS = 3600;
+
+  private static final int MAX_DATE_LENGTH = 64;
+
+  private CallFailures() {}
+
+  static Result.Failed of(HttpFailure failure) {
+    return new Result.Failed(String.valueOf(failure.getMessage()), failure.maybeSent(), 0);
+  }
+
+  static Result.Failed of(HttpResponse response) {
+    return new Result.Failed("HTTP " + response.status(), true, retryAfterMillis(response));
+  }
+
+  /** The header is a number of seconds or a date. */
+  @SuppressWarnings("JavaUtilDate") // What Netty's parser of HTTP dates returns.
+  static long retryAfterMillis(HttpResponse response) {
+    String value = response.headers().get("retry-after");
+    if (value == null) {
+      return 0;
+    }
+    long seconds = response.headers().getLong("retry-after", -1);
+    // Netty's parser throws on a text that is much longer than a date.
+    Date date =
+        seconds < 0 && value.length() <= MAX_DATE_LENGTH
+            ? DateFormatter.parseHttpDate(value)
+            : null;
+    long millis =
+        date == null
+            ? TimeUnit.SECONDS.toMillis(seconds)
+            : date.getTime() - System.currentTimeMillis();
+    return Math.clamp(millis, 0, TimeUnit.SECONDS.toMillis(MAX_RETRY_AFTER_SECONDS));
+  }
+}

@@ -1,0 +1,177 @@
+package dev.semel.server.destinations;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
+
+import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
+import dev.semel.engine.port.Result;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.ResponseHandler;
+import io.netty.util.AsciiString;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one {@link DestinationChannel}'s calls, with everything that they share worked out once.
+ */
+final class DestinationClient {
+  /** Effects wait for the fence, so a lost first one must not cost the whole timeout. */
+  private static final long FIRST_FENCE_TIMEOUT_MILLIS = 1000;
+
+  final DestinationChannel channel;
+  private final Endpoint endpoint;
+  private final DestinationSettings settings;
+  private final HttpClient effectClient;
+  private final HttpClient controlClient;
+  private final String basePath;
+  private final String idPrefix;
+  private final String source;
+  private final AsciiString view;
+  private final AsciiString store;
+  private boolean triedToFence;
+  private @Nullable ReceiverTime lease;
+
+  /** Not an AsciiString, which would take a place in HTTP/2's table of headers for good. */
+  private String leaseText = "";
+
+  DestinationClient(
+      DestinationChannel channel,
+      Endpoint endpoint,
+      HttpClient effectClient,
+      HttpClient controlClient,
+      String basePath) {
+    this.channel = channel;
+    this.endpoint = endpoint;
+    this.settings = endpoint.settings;
+    this.effectClient = effectClient;
+    this.controlClient = controlClient;
+    this.basePath = basePath;
+    idPrefix = EffectId.prefix(channel.cluster(), channel.group(), channel.number());
+    source = idPrefix.substring(0, idPrefix.length() - 1);
+    view = new AsciiString(Long.toString(channel.view()));
+    store = new AsciiString(channel.store());
+  }
+
+  void send(EffectCall call, Consumer<Result.OfSend> then) {
+    String id = idPrefix + call.sequence();
+    Headers headers = headers(settings.contentType).add(FencedMessages.EFFECT, id);
+    HttpRequest request =
+        new HttpRequest(settings.method, target(call.path()), headers, call.body());
+    switch (call) {
+      case EffectCall.Fenced fenced -> {
+        headers.add(FencedMessages.VIEW, view).add(FencedMessages.STORE, store);
+        addLease(headers, fenced.lease());
+        if (fenced.acknowledged() > 0) {
+          headers.add(FencedMessages.ACKNOWLEDGED, Long.toString(fenced.acknowledged()));
+        }
+        // The ID is built again for the reply, so that a call in flight holds little memory.
+        long sequence = call.sequence();
+        effectClient.send(
+            request,
+            settings.timeoutMillis,
+            effect(reply -> FencedMessages.effectReply(reply, idPrefix + sequence), then));
+      }
+      case EffectCall.ThirdParty thirdParty -> {
+        if (settings.keyHeader != null) {
+          headers.add(settings.keyHeader, thirdParty.idempotencyKey());
+        }
+        effectClient.send(
+            request,
+            settings.timeoutMillis,
+            thirdParty.deadline()::hasPassed,
+            effect(DestinationClient::thirdPartyReply, then));
+      }
+    }
+  }
+
+  void fence(@Nullable ReceiverTime until, Consumer<Result.OfFence> then) {
+    long timeoutMillis = triedToFence ? settings.timeoutMillis : FIRST_FENCE_TIMEOUT_MILLIS;
+    triedToFence = true;
+    Headers headers = controlHeaders();
+    addLease(headers, until);
+    controlClient.send(
+        HttpRequest.post(target(FencedMessages.FENCE_PATH), headers, new byte[0]),
+        timeoutMillis,
+        fenceReply(then));
+  }
+
+  void taken(long after, long through, int limit, Consumer<Result.OfTaken> then) {
+    control(
+        FencedMessages.TAKEN_PATH,
+        FencedMessages.takenRequest(after, through, limit),
+        new HttpAttempt<>(
+            Endpoint.MAX_CONTROL_BYTES,
+            reply -> FencedMessages.takenReply(reply, source, after, through),
+            then,
+            then));
+  }
+
+  void closed(List<Range> ranges, long acceptedAbove, Consumer<Result.OfFence> then) {
+    control(
+        FencedMessages.CLOSED_PATH,
+        FencedMessages.closedRequest(ranges, acceptedAbove),
+        fenceReply(then));
+  }
+
+  private void control(String path, byte[] body, ResponseHandler handler) {
+    Headers headers = controlHeaders().add(FencedMessages.STORE, store);
+    controlClient.send(
+        HttpRequest.post(target(path), headers, body), settings.timeoutMillis, handler);
+  }
+
+  private void addLease(Headers headers, @Nullable ReceiverTime until) {
+    if (until == null) {
+      return;
+    }
+    if (!until.equals(lease)) {
+      lease = until;
+      leaseText = FencedMessages.lease(until);
+    }
+    headers.add(FencedMessages.LEASE, leaseText);
+  }
+
+  private Headers controlHeaders() {
+    return headers(APPLICATION_JSON)
+        .add(FencedMessages.SOURCE, source)
+        .add(FencedMessages.VIEW, view);
+  }
+
+  private Headers headers(AsciiString contentType) {
+    return new Headers().add(CONTENT_TYPE, contentType).addAll(endpoint.headers());
+  }
+
+  private String target(String path) {
+    if (basePath.isEmpty()) {
+      return path.isEmpty() ? "/" : path;
+    }
+    return basePath + path;
+  }
+
+  private ResponseHandler effect(
+      Function<HttpResponse, Result.OfSend> read, Consumer<Result.OfSend> then) {
+    return new HttpAttempt<>(endpoint.maxReplyBytes(), read, then, then);
+  }
+
+  private ResponseHandler fenceReply(Consumer<Result.OfFence> then) {
+    return new HttpAttempt<>(
+        Endpoint.MAX_CONTROL_BYTES, reply -> FencedMessages.fenceReply(reply, source), then, then);
+  }
+
+  private static Result.OfSend thirdPartyReply(HttpResponse response) {
+    return new Result.Response(
+        response.status(),
+        response.headers()::get,
+        response.body(),
+        response.truncated(),
+        CallFailures.retryAfterMillis(response));
+  }
+}

@@ -1,0 +1,217 @@
+package dev.semel.server.destinations;
+
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.ReplyRules;
+import dev.semel.http.Tls;
+import dev.semel.server.settings.SettingsTable;
+import io.netty.util.AsciiString;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code [destinations.NAME]} table of the cluster file, checked and with its defaults filled
+ * in. The secrets and certificates that it names are read only by a node: see {@link Endpoint}.
+ */
+public final class DestinationSettings {
+  private static final Set<String> METHODS = Set.of("POST", "PUT", "PATCH", "DELETE", "GET");
+
+  final Destination destination;
+
+  /** Without trailing slashes. Group g uses the one at g modulo their number. */
+  final List<URI> urls;
+
+  final boolean http2;
+  final String method;
+  final AsciiString contentType;
+
+  /** The header that carries the idempotency key, for that kind alone. */
+  final @Nullable AsciiString keyHeader;
+
+  /** Values as written, with their references to secrets. */
+  final Map<AsciiString, String> headers;
+
+  final long timeoutMillis;
+  final Tls tls;
+
+  /** Reads the table {@code destinations}. */
+  public static List<DestinationSettings> readAll(SettingsTable destinations) {
+    List<DestinationSettings> all = new ArrayList<>();
+    for (String name : destinations.names()) {
+      if (!name.matches("[A-Za-z0-9_-]{1,64}")) {
+        throw destinations.bad(name, "must be named by 1 to 64 letters, digits, - or _");
+      }
+      all.add(new DestinationSettings(name, destinations.table(name)));
+    }
+    return all;
+  }
+
+  /** A setting that does not apply to the kind is not read, so the table refuses it. */
+  private DestinationSettings(String name, SettingsTable table) {
+    Destination declared = declare(name, table);
+    boolean fenced = declared.kind() == Kind.FENCED;
+    urls = urls(table);
+    String http = table.has("http") ? table.scalar("http") : fenced ? "2" : "1.1";
+    if (!http.equals("2") && !http.equals("1.1")) {
+      throw table.bad("http", "must be \"1.1\" or \"2\"");
+    }
+    http2 = http.equals("2");
+    method = table.text("method", "POST");
+    if (!METHODS.contains(method)) {
+      throw table.bad("method", "must be POST, PUT, PATCH, DELETE or GET");
+    }
+    contentType =
+        table.has("content-type")
+            ? table.parsed("content-type", HeaderSettings::value)
+            : AsciiString.cached("application/json");
+    keyHeader = declared.kind() == Kind.IDEMPOTENCY_KEY ? keyHeader(table) : null;
+    headers = headers(table.table("headers"), keyHeader);
+    timeoutMillis = declared.timeout().toMillis();
+    // A repeat may start a tenth before the key is forgotten. Half of that is left for clocks.
+    if (keyHeader != null && timeoutMillis > declared.keyLifetime().toMillis() / 20) {
+      throw table.bad(
+          "timeout",
+          "must be at most a twentieth of key-lifetime, or a repeat could arrive after its key is forgotten; it is "
+              + timeoutMillis
+              + "ms");
+    }
+    destination =
+        declared
+            .withAddresses(urls.stream().map(this::address).toList())
+            .withReplies(fenced ? ReplyRules.DEFAULT : ReplySettings.read(table.table("replies")));
+    tls = tls(table, urls);
+  }
+
+  String name() {
+    return destination.name();
+  }
+
+  boolean fenced() {
+    return destination.kind() == Kind.FENCED;
+  }
+
+  /** Why calls to this destination could be read or forged on their way, or null. */
+  @Nullable String exposure() {
+    boolean identifies =
+        tls.certificate() != null || headers.containsKey(AsciiString.cached("authorization"));
+    for (URI url : urls) {
+      if (url.getHost().matches("localhost|\\[::1]|127(\\.[0-9]+){3}")) {
+        continue;
+      }
+      if (!url.getScheme().equals("https")) {
+        return "is called without TLS at " + url;
+      }
+      if (fenced() && !identifies) {
+        return "is fenced, but has neither headers.authorization nor tls.certificate";
+      }
+    }
+    return null;
+  }
+
+  private String address(URI url) {
+    return KeyScope.of(url, method, keyHeader, headers);
+  }
+
+  private static Destination declare(String name, SettingsTable table) {
+    Kind kind =
+        switch (table.text("kind", "")) {
+          case "fenced" -> Kind.FENCED;
+          case "idempotency-key" -> Kind.IDEMPOTENCY_KEY;
+          case "at-most-once" -> Kind.AT_MOST_ONCE;
+          default ->
+              throw table.bad(
+                  "kind", "must be \"fenced\", \"idempotency-key\" or \"at-most-once\"");
+        };
+    Duration keyLifetime = Duration.ZERO;
+    if (kind == Kind.IDEMPOTENCY_KEY) {
+      keyLifetime = table.duration("key-lifetime", Duration.ZERO);
+      if (keyLifetime.toSeconds() < 1) {
+        throw table.bad("key-lifetime", "must say how long the service keeps a key, as in \"24h\"");
+      }
+    }
+    Destination usual = Destination.of(name, kind, keyLifetime);
+    int most = Integer.MAX_VALUE;
+    return usual
+        .withTimeout(table.duration("timeout", usual.timeout()))
+        .withConcurrency(table.number("concurrency", 1, most, usual.concurrency()))
+        .withBacklogQuota(table.number("backlog-quota", 1, most, (int) usual.backlogQuota()))
+        .withCallsPerSecond(
+            table.has("calls-per-second")
+                ? table.number("calls-per-second", 1, most)
+                : Destination.UNLIMITED);
+  }
+
+  private static List<URI> urls(SettingsTable table) {
+    if (!table.has("urls")) {
+      return List.of(table.parsed("url", DestinationSettings::url));
+    }
+    List<String> texts = table.texts("urls");
+    if (texts.isEmpty() || table.has("url")) {
+      throw table.bad("urls", "must list at least one address, in place of url");
+    }
+    try {
+      return texts.stream().map(DestinationSettings::url).toList();
+    } catch (IllegalArgumentException e) {
+      throw table.bad("urls", "is not valid: " + e.getMessage());
+    }
+  }
+
+  /** No message repeats the text, which may have a password in it. */
+  private static URI url(String text) {
+    URI url;
+    try {
+      url = URI.create(new URI(text.replaceFirst("/+$", "")).toASCIIString());
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(e.getReason());
+    }
+    if (url.getRawUserInfo() != null) {
+      throw new IllegalArgumentException("credentials belong in headers");
+    }
+    if (!("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
+        || url.getHost() == null
+        || url.getPort() > 65_535
+        || url.getRawQuery() != null
+        || url.getRawFragment() != null) {
+      throw new IllegalArgumentException(
+          "it must look like http[s]://host[:port][/path], with no _ or accent in the host");
+    }
+    return url;
+  }
+
+  private static AsciiString keyHeader(SettingsTable table) {
+    return table.has("key-header")
+        ? table.parsed("key-header", HeaderSettings::name)
+        : AsciiString.cached("idempotency-key");
+  }
+
+  private static Map<AsciiString, String> headers(
+      SettingsTable table, @Nullable AsciiString keyHeader) {
+    Map<AsciiString, String> headers = new LinkedHashMap<>();
+    for (String written : table.names()) {
+      AsciiString name = table.parsed(written, _ -> HeaderSettings.name(written));
+      if (name.equals(keyHeader) || headers.put(name, table.text(written)) != null) {
+        throw table.bad(written, "would be sent twice");
+      }
+    }
+    return headers;
+  }
+
+  private static Tls tls(SettingsTable destination, List<URI> urls) {
+    if (destination.has("tls") && urls.stream().anyMatch(url -> url.getScheme().equals("http"))) {
+      throw destination.bad("tls", "needs an https url");
+    }
+    SettingsTable table = destination.table("tls");
+    Path authority = table.has("authority") ? table.path("authority") : null;
+    return table.has("certificate") || table.has("key")
+        ? new Tls(authority, table.path("certificate"), table.path("key"))
+        : new Tls(authority, null, null);
+  }
+}

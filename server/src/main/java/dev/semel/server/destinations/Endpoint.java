@@ -1,0 +1,97 @@
+package dev.semel.server.destinations;
+
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.http.Headers;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
+import dev.semel.server.settings.BadSetting;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.List;
+
+/** One destination as a running node sees it: its settings, with their secrets read. */
+final class Endpoint {
+  /** A busy connection gathers calls for this long, which saves system calls at both ends. */
+  private static final Duration LINGER = Duration.ofMillis(2);
+
+  /** Room for an outcome that is kept whole, even if compression has made it longer. */
+  private static final int MAX_OUTCOME_BYTES = 2 * ServiceAnswer.MAX_BODY_BYTES;
+
+  /** A rule can read a field only of a whole body, so more is read than an outcome keeps. */
+  private static final int MAX_THIRD_PARTY_BYTES = 1 << 20;
+
+  /** A longer page of {@code taken} is read in parts. A group may await sixteen at once. */
+  static final int MAX_CONTROL_BYTES = 2 << 20;
+
+  final DestinationSettings settings;
+  private final Secrets secrets;
+  private volatile Headers headers;
+
+  Endpoint(DestinationSettings settings, Secrets secrets) {
+    this.settings = settings;
+    this.secrets = secrets;
+    headers = resolveHeaders();
+  }
+
+  /** The most that is read of the reply to an effect, before and after it is decoded. */
+  int maxReplyBytes() {
+    return settings.fenced() ? MAX_OUTCOME_BYTES : MAX_THIRD_PARTY_BYTES;
+  }
+
+  /** A client for each URL, in their order. */
+  List<HttpClient> effectClients(EventLoop loop) {
+    return clients(loop, maxReplyBytes());
+  }
+
+  /** A client for each URL, for calls that are not effects. */
+  List<HttpClient> controlClients(EventLoop loop) {
+    return clients(loop, MAX_CONTROL_BYTES);
+  }
+
+  private List<HttpClient> clients(EventLoop loop, int maxBodyBytes) {
+    ClientOptions options =
+        new ClientOptions()
+            .http2(settings.http2)
+            .tls(settings.tls)
+            .linger(LINGER)
+            .maxBodyBytes(maxBodyBytes)
+            .truncateBodies(true);
+    if (!settings.fenced()) {
+      // A third party would act on a call that the kernel delivers long after its sender gave up.
+      options.deliveryTimeout(settings.destination.timeout());
+    }
+    try {
+      return settings.urls.stream().map(url -> new HttpClient(loop, url, options)).toList();
+    } catch (IllegalArgumentException e) {
+      throw bad("tls", e);
+    }
+  }
+
+  /** The configured headers. Never modified; a refresh replaces them. */
+  Headers headers() {
+    return headers;
+  }
+
+  /** Reads the secret files again. If that throws, the old values stay in use. */
+  void refreshHeaders() {
+    headers = resolveHeaders();
+  }
+
+  private Headers resolveHeaders() {
+    Headers resolved = new Headers();
+    settings.headers.forEach(
+        (name, template) -> {
+          try {
+            resolved.add(name, HeaderSettings.value(secrets.expand(template)));
+          } catch (IllegalArgumentException e) {
+            throw bad("headers." + name, e);
+          }
+        });
+    return resolved;
+  }
+
+  private BadSetting bad(String setting, IllegalArgumentException cause) {
+    return new BadSetting(
+        "destinations." + settings.name() + "." + setting + " is not valid: " + cause.getMessage());
+  }
+}

@@ -1,0 +1,161 @@
+package dev.semel.server.destinations;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpResponse;
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The sender's half of docs/fenced-protocol.md: what its requests say and its replies mean. */
+final class FencedMessages {
+  static final AsciiString EFFECT = AsciiString.cached("semel-effect");
+  static final AsciiString SOURCE = AsciiString.cached("semel-source");
+  static final AsciiString STORE = AsciiString.cached("semel-store");
+  static final AsciiString VIEW = AsciiString.cached("semel-view");
+  static final AsciiString LEASE = AsciiString.cached("semel-lease");
+  static final AsciiString ACKNOWLEDGED = AsciiString.cached("semel-acknowledged");
+  static final String FENCE_PATH = "/semel/v1/fence";
+  static final String TAKEN_PATH = "/semel/v1/taken";
+  static final String CLOSED_PATH = "/semel/v1/closed";
+
+  private static final AsciiString RESULT = AsciiString.cached("semel-result");
+  private static final AsciiString CLOCK = AsciiString.cached("semel-clock");
+  private static final Pattern TIME = Pattern.compile("([A-Za-z0-9_-]{1,32})\\.([0-9]{1,19})");
+  private static final long TIME_LIMIT_MILLIS = 1L << 62;
+  private static final Pattern STORE_IDENTITY = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private FencedMessages() {}
+
+  static byte[] takenRequest(long after, long through, int limit) {
+    return ("{\"after\":" + after + ",\"through\":" + through + ",\"limit\":" + limit + "}")
+        .getBytes(US_ASCII);
+  }
+
+  static String lease(ReceiverTime until) {
+    return until.clock() + "." + until.millis();
+  }
+
+  static byte[] closedRequest(List<Range> ranges, long acceptedAbove) {
+    StringJoiner json =
+        new StringJoiner(",", "{\"closed\":[", "],\"acceptedAbove\":" + acceptedAbove + "}");
+    for (Range range : ranges) {
+      json.add("[" + range.first() + "," + range.last() + "]");
+    }
+    return json.toString().getBytes(US_ASCII);
+  }
+
+  static Result.OfSend effectReply(HttpResponse response, String effectId) {
+    String result = result(response.headers(), EFFECT, effectId);
+    return switch (result) {
+      case "accepted" -> new Result.Accepted(answer(response), false);
+      case "duplicate" -> new Result.Accepted(answer(response), true);
+      case "in-progress" -> new Result.InProgress();
+      case "closed" -> new Result.Closed();
+      case "lease-expired" -> new Result.LeaseExpired();
+      case "different-body" ->
+          new Result.Alarm("the receiver holds another body for effect " + effectId);
+      default -> setback(result, response);
+    };
+  }
+
+  /** The reply to {@code fence} or {@code closed}. */
+  static Result.OfFence fenceReply(HttpResponse response, String source) {
+    String result = result(response.headers(), SOURCE, source);
+    if (!result.equals("ok")) {
+      return setback(result, response);
+    }
+    try {
+      JsonNode reply = JSON.readTree(response.body());
+      String store = reply.path("store").textValue();
+      if (store == null || !STORE_IDENTITY.matcher(store).matches()) {
+        throw new IOException("a bad store identity");
+      }
+      long highest = number(reply.path("highest"), 0, Long.MAX_VALUE);
+      String clock = response.headers().get(CLOCK);
+      return new Result.Fenced(store, highest, clock == null ? null : time(clock));
+    } catch (IOException e) {
+      return malformed("fence or closed");
+    }
+  }
+
+  static Result.OfTaken takenReply(HttpResponse response, String source, long after, long through) {
+    String result = result(response.headers(), SOURCE, source);
+    if (!result.equals("ok")) {
+      return setback(result, response);
+    }
+    try {
+      return TakenPage.read(response.body(), response.truncated(), after, through);
+    } catch (IOException | IllegalArgumentException e) {
+      return malformed("taken");
+    }
+  }
+
+  /** A clock that cannot be read is an error, since to ignore it would switch the lease off. */
+  private static ReceiverTime time(String clock) throws IOException {
+    Matcher parts = TIME.matcher(clock);
+    long millis = parts.matches() ? Long.parseUnsignedLong(parts.group(2)) : -1;
+    if (millis < 0 || millis >= TIME_LIMIT_MILLIS) {
+      throw new IOException("a bad clock");
+    }
+    return new ReceiverTime(parts.group(1), millis);
+  }
+
+  static ServiceAnswer answer(int status, byte[] body, boolean truncated) {
+    return new ServiceAnswer(status / 100 == 2, status, body, truncated).bounded();
+  }
+
+  private static ServiceAnswer answer(HttpResponse response) {
+    return answer(response.status(), response.body(), response.truncated());
+  }
+
+  private static long number(JsonNode node, long least, long most) throws IOException {
+    if (!node.isIntegralNumber()
+        || !node.canConvertToLong()
+        || node.longValue() < least
+        || node.longValue() > most) {
+      throw new IOException("a number out of range");
+    }
+    return node.longValue();
+  }
+
+  /** Empty unless the reply echoes the request: a proxy's error page is no word of the receiver. */
+  private static String result(Headers headers, AsciiString echoed, String expected) {
+    String result = headers.get(RESULT);
+    return result != null && expected.equals(headers.get(echoed)) ? result : "";
+  }
+
+  private static Result.Failure setback(String result, HttpResponse response) {
+    long fence = response.headers().getLong(VIEW, -1);
+    if (result.equals("stale-view") && fence >= 0) {
+      return new Result.StaleView(fence);
+    }
+    if (result.equals("wrong-store")) {
+      return new Result.Alarm("the receiver's store is not the one that this group first met");
+    }
+    if (result.equals("restored")) {
+      return new Result.Alarm(
+          "the receiver has lost effects that it accepted, as if it was restored from a backup");
+    }
+    if (response.status() / 100 == 2) {
+      return new Result.Failed(
+          "HTTP " + response.status() + " without the headers of the fenced protocol", true, 0);
+    }
+    return CallFailures.of(response);
+  }
+
+  private static Result.Failed malformed(String call) {
+    return new Result.Failed("a malformed reply to " + call, true, 0);
+  }
+}

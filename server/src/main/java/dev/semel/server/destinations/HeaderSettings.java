@@ -1,0 +1,43 @@
+package dev.semel.server.destinations;
+
+import io.netty.util.AsciiString;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Checks configured header names and values. No message shows a value, which may be a secret. */
+final class HeaderSettings {
+  private static final Pattern NAME = Pattern.compile("[a-z0-9!#$%&'*+.^_`|~-]+");
+  private static final Pattern VALUE = Pattern.compile("[!-~]([ -~]*[!-~])?");
+  private static final Set<String> RESERVED =
+      Set.of(
+          "host", "connection", "content-length", "content-type", "transfer-encoding", "upgrade");
+
+  private HeaderSettings() {}
+
+  /** The name of any header, in lower case. */
+  static String anyName(String text) {
+    String name = text.toLowerCase(Locale.ROOT);
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("no header can have that name");
+    }
+    return name;
+  }
+
+  /** The name of a header that a request may be given. */
+  static AsciiString name(String text) {
+    String name = anyName(text);
+    if (RESERVED.contains(name) || name.startsWith("semel-")) {
+      throw new IllegalArgumentException("Semel sets that header itself");
+    }
+    return AsciiString.cached(name);
+  }
+
+  static AsciiString value(String text) {
+    if (!VALUE.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          "it must be one line of printable ASCII, with no space at either end");
+    }
+    return new AsciiString(text);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.semel.server.destinations;
+
+import dev.semel.engine.port.Result;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ContentCoding;
+import dev.semel.http.client.HttpFailure;
+import dev.semel.http.client.ResponseHandler;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Turns the end of one HTTP call into exactly one result, whatever the reply holds. The engine
+ * keeps a call's place until it hears the result, so a lost one would hold an effect for ever.
+ *
+ * @param maxBytes the longest that a reply's body may become when it is decoded
+ * @param otherwise the same callback as {@code then}; a failure is a result of every type
+ */
+record HttpAttempt<R>(
+    int maxBytes,
+    Function<HttpResponse, R> read,
+    Consumer<R> then,
+    Consumer<? super Result.Failed> otherwise)
+    implements ResponseHandler {
+  @Override
+  public void onResponse(HttpResponse response) {
+    R result;
+    try {
+      result = read.apply(ContentCoding.decode(response, maxBytes));
+    } catch (RuntimeException e) {
+      // The exception's message could quote the reply, and so a secret.
+      String why = "HTTP " + response.status() + " could not be read: " + e.getClass().getName();
+      otherwise.accept(new Result.Failed(why, true, 0));
+      return;
+    }
+    then.accept(result);
+  }
+
+  @Override
+  public void onFailure(HttpFailure failure) {
+    otherwise.accept(CallFailures.of(failure));
+  }
+}

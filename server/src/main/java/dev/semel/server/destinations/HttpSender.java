@@ -1,0 +1,108 @@
+package dev.semel.server.destinations;
+
+import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.Sender;
+import dev.semel.http.client.HttpClient;
+import io.netty.channel.EventLoop;
+import io.netty.util.collection.IntObjectHashMap;
+import java.net.URI;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's sender. It has connections of its own to each destination, so a call never
+ * changes threads and a dead service never holds up another.
+ */
+final class HttpSender implements Sender {
+  private final Map<String, Route> routes = new HashMap<>();
+
+  HttpSender(EventLoop loop, Collection<Endpoint> endpoints) {
+    for (Endpoint endpoint : endpoints) {
+      routes.put(endpoint.settings.name(), new Route(loop, endpoint));
+    }
+  }
+
+  @Override
+  public void send(DestinationChannel channel, EffectCall effect, Consumer<Result.OfSend> then) {
+    client(channel).send(effect, then);
+  }
+
+  @Override
+  public void fence(
+      DestinationChannel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
+    client(channel).fence(lease, then);
+  }
+
+  @Override
+  public void taken(
+      DestinationChannel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then) {
+    client(channel).taken(after, upTo, limit, then);
+  }
+
+  @Override
+  public void closed(
+      DestinationChannel channel,
+      List<Range> ranges,
+      long acceptedAbove,
+      Consumer<Result.OfFence> then) {
+    client(channel).closed(ranges, acceptedAbove, then);
+  }
+
+  void close() {
+    routes.values().forEach(Route::close);
+  }
+
+  private DestinationClient client(DestinationChannel channel) {
+    String name = channel.destination().name();
+    return Objects.requireNonNull(routes.get(name), name).client(channel);
+  }
+
+  /** The way to one destination: clients for each of its URLs, and each group's latest line. */
+  private static final class Route {
+    private final Endpoint endpoint;
+    private final List<HttpClient> effectClients;
+
+    /** Apart, since an old view's calls are still taken while a fence queues behind effects. */
+    private final List<HttpClient> controlClients;
+
+    private final IntObjectHashMap<DestinationClient> linesByGroup = new IntObjectHashMap<>();
+
+    Route(EventLoop loop, Endpoint endpoint) {
+      this.endpoint = endpoint;
+      effectClients = endpoint.effectClients(loop);
+      controlClients = endpoint.controlClients(loop);
+    }
+
+    void close() {
+      effectClients.forEach(HttpClient::close);
+      controlClients.forEach(HttpClient::close);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The engine keeps one object for as long as it holds.
+    DestinationClient client(DestinationChannel channel) {
+      DestinationClient client = linesByGroup.get(channel.group());
+      if (client == null || client.channel != channel) {
+        int index = channel.group() % effectClients.size();
+        URI url = endpoint.settings.urls.get(index);
+        client =
+            new DestinationClient(
+                channel,
+                endpoint,
+                effectClients.get(index),
+                controlClients.get(index),
+                url.getRawPath());
+        linesByGroup.put(channel.group(), client);
+      }
+      return client;
+    }
+  }
+}

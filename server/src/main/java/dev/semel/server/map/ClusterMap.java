@@ -1,0 +1,131 @@
+package dev.semel.server.map;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/**
+ * Which nodes there are, and which of them should hold each group. It states a wish: who votes in a
+ * group is decided by that group's own log, so a stale map can delay a move but never harm safety.
+ *
+ * @param cluster twelve hex digits that name this cluster for good
+ * @param version 1 when founded, and one more after each change
+ * @param placement for each group its wanted nodes; in version 1, in the order in which they lead
+ * @param founders in version 1 alone, the disk identity (in hex) that each node was founded with
+ */
+public record ClusterMap(
+    int format,
+    String cluster,
+    long version,
+    List<NodeEntry> nodes,
+    List<List<Integer>> placement,
+    Map<Integer, String> founders) {
+  public static final int FORMAT = 1;
+  public static final int MAX_GROUPS = 1024;
+
+  public ClusterMap {
+    require(format == FORMAT, "it has format " + format + ", and this Semel reads " + FORMAT);
+    require(cluster.matches("[0-9a-f]{12}"), "the cluster's name is not twelve hex digits");
+    require(version >= 1, "its version is below 1");
+    require(!placement.isEmpty() && placement.size() <= MAX_GROUPS, "it has no or too many groups");
+    nodes = List.copyOf(nodes);
+    placement = placement.stream().map(List::copyOf).toList();
+    founders = Collections.unmodifiableMap(new TreeMap<>(founders));
+    Set<Integer> ids = nodes.stream().map(NodeEntry::id).collect(Collectors.toSet());
+    require(ids.size() == nodes.size(), "it lists a node twice");
+    require(ids.stream().allMatch(id -> id >= 1 && id <= NodeEntry.MAX_ID), "a bad node number");
+    require(founders.keySet().equals(version == 1 ? ids : Set.of()), "it has the wrong founders");
+    int size = placement.getFirst().size();
+    for (List<Integer> group : placement) {
+      require(size > 0 && group.size() == size, "its groups differ in size or are empty");
+      require(Set.copyOf(group).size() == size, "a group has one node twice");
+      require(ids.containsAll(group), "a group is placed on a node that it does not list");
+    }
+  }
+
+  /**
+   * The first map. The cluster is named after the blank disks, so two operators who found the same
+   * nodes at the same moment found the same cluster.
+   */
+  public static ClusterMap found(List<NodeEntry> nodes, int groups, Map<Integer, String> disks) {
+    byte[] seed = (groups + " " + nodes + new TreeMap<>(disks)).getBytes(UTF_8);
+    String name = UUID.nameUUIDFromBytes(seed).toString().substring(24);
+    return new ClusterMap(FORMAT, name, 1, nodes, Placement.first(nodes, groups), disks);
+  }
+
+  /** The version after this one. */
+  public ClusterMap next(List<NodeEntry> nextNodes, List<List<Integer>> nextPlacement) {
+    return new ClusterMap(FORMAT, cluster, version + 1, nextNodes, nextPlacement, Map.of());
+  }
+
+  /** Whether the other map could follow this one: what founding fixed is the same in both. */
+  public boolean canBecome(ClusterMap other) {
+    return other.cluster.equals(cluster)
+        && other.groups() == groups()
+        && other.groupSize() == groupSize();
+  }
+
+  public int groups() {
+    return placement.size();
+  }
+
+  /** How many members each group has. It is fixed when the cluster is founded. */
+  public int groupSize() {
+    return placement.getFirst().size();
+  }
+
+  public Optional<NodeEntry> node(int id) {
+    return nodes.stream().filter(node -> node.id() == id).findFirst();
+  }
+
+  /** A node and those that it shares a group with, which are few however large the cluster is. */
+  public List<NodeEntry> nodesAround(int id) {
+    Set<Integer> sharing =
+        placement.stream()
+            .filter(group -> group.contains(id))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    return nodes.stream().filter(node -> node.id() == id || sharing.contains(node.id())).toList();
+  }
+
+  public Set<Integer> idsIn(NodeEntry.State state) {
+    return nodes.stream()
+        .filter(node -> node.state() == state)
+        .map(NodeEntry::id)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Whether this map founds the cluster with the given disk in the given node. */
+  public boolean foundsWith(int node, long disk) {
+    return HexFormat.of().toHexDigits(disk).equals(founders.get(node));
+  }
+
+  /** Each group's members in its first epoch. Only version 1 knows them. */
+  public List<Members> firstMembers() {
+    return placement.stream()
+        .map(group -> new Members(0, group.stream().map(this::founder).toList()))
+        .toList();
+  }
+
+  private Member founder(int node) {
+    return new Member(
+        node, HexFormat.fromHexDigitsToLong(Objects.requireNonNull(founders.get(node))));
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException("not a usable cluster map: " + otherwise);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.semel.server.map;
+
+import dev.semel.server.map.NodeEntry.State;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What each of the operator's commands does to the map. A change that has been made already returns
+ * the same map, so a command can be repeated. One that cannot be made is an {@link
+ * IllegalArgumentException} that says why.
+ */
+public final class MapChanges {
+  private MapChanges() {}
+
+  /** Adds nodes. For one that is there already, takes its new addresses or zone. */
+  public static ClusterMap add(ClusterMap map, List<NodeEntry> newcomers) {
+    return placed(map, with(map.nodes(), newcomers), map.placement());
+  }
+
+  /** Marks nodes as leaving, and gives their replicas to the others. */
+  public static ClusterMap remove(ClusterMap map, Collection<Integer> leavers) {
+    return placed(map, marked(map, leavers, State.LEAVING), map.placement());
+  }
+
+  /** Gives a new node exactly the replicas of an old one, as far as zones allow. */
+  public static ClusterMap replace(ClusterMap map, int leaver, NodeEntry newcomer) {
+    List<NodeEntry> nodes = marked(map, List.of(leaver), State.LEAVING);
+    if (map.node(newcomer.id()).isPresent()) {
+      if (leaver != newcomer.id() && nodes.equals(map.nodes())) {
+        return map;
+      }
+      throw new IllegalArgumentException("node " + newcomer.id() + " is in the cluster already");
+    }
+    List<List<Integer>> swapped =
+        map.placement().stream()
+            .map(group -> group.stream().map(id -> id == leaver ? newcomer.id() : id).toList())
+            .toList();
+    return placed(map, with(nodes, List.of(newcomer)), swapped);
+  }
+
+  /** Has nodes give up their primaries, or lets them lead again. No replica moves. */
+  public static ClusterMap drain(ClusterMap map, Collection<Integer> ids, boolean draining) {
+    for (NodeEntry node : map.nodes()) {
+      if (ids.contains(node.id()) && node.state() == State.LEAVING) {
+        throw new IllegalArgumentException("node " + node.id() + " is being removed");
+      }
+    }
+    List<NodeEntry> nodes = marked(map, ids, draining ? State.DRAINING : State.ACTIVE);
+    if (nodes.equals(map.nodes())) {
+      return map;
+    }
+    ClusterMap next = map.next(nodes, map.placement());
+    Set<Integer> active = next.idsIn(State.ACTIVE);
+    for (int group = 0; draining && group < next.groups(); group++) {
+      if (next.placement().get(group).stream().noneMatch(active::contains)) {
+        throw new IllegalArgumentException("no node would be left to lead group " + group);
+      }
+    }
+    return next;
+  }
+
+  /** Drops the leaving nodes. Only for when no group has one as a member any more. */
+  public static ClusterMap forgetLeavers(ClusterMap map) {
+    List<NodeEntry> staying =
+        map.nodes().stream().filter(node -> node.state() != State.LEAVING).toList();
+    return staying.equals(map.nodes()) ? map : map.next(staying, map.placement());
+  }
+
+  /** Says, for the log, which nodes differ between two maps and how. */
+  public static String describe(ClusterMap before, ClusterMap after) {
+    List<String> changes = new ArrayList<>();
+    for (NodeEntry node : after.nodes()) {
+      NodeEntry old = before.node(node.id()).orElse(null);
+      String where =
+          "at %s and %s%s"
+              .formatted(
+                  node.http(), node.peer(), node.zone().isEmpty() ? "" : " in zone " + node.zone());
+      if (old == null) {
+        changes.add("node " + node.id() + " is added " + where);
+        continue;
+      }
+      if (old.state() != node.state()) {
+        changes.add("node " + node.id() + " becomes " + node.state());
+      }
+      if (!old.in(node.state()).equals(node)) {
+        changes.add("node " + node.id() + " is now " + where);
+      }
+    }
+    before.nodes().stream()
+        .filter(node -> after.node(node.id()).isEmpty())
+        .forEach(node -> changes.add("node " + node.id() + " is forgotten"));
+    return changes.isEmpty() ? "no node changes" : String.join("; ", changes);
+  }
+
+  private static ClusterMap placed(
+      ClusterMap map, List<NodeEntry> nodes, List<List<Integer>> from) {
+    if (nodes.equals(map.nodes())) {
+      return map;
+    }
+    NodeEntry.checkDistinct(nodes);
+    return map.next(nodes, Placement.next(nodes, from));
+  }
+
+  private static List<NodeEntry> with(List<NodeEntry> nodes, List<NodeEntry> newcomers) {
+    List<NodeEntry> all = new ArrayList<>(nodes);
+    for (NodeEntry newcomer : newcomers) {
+      all.replaceAll(node -> node.id() == newcomer.id() ? newcomer : node);
+      if (!all.contains(newcomer)) {
+        all.add(newcomer);
+      }
+    }
+    return all;
+  }
+
+  private static List<NodeEntry> marked(ClusterMap map, Collection<Integer> ids, State state) {
+    for (int id : ids) {
+      if (map.node(id).isEmpty()) {
+        throw new IllegalArgumentException("node " + id + " is not in the cluster");
+      }
+    }
+    return map.nodes().stream()
+        .map(node -> ids.contains(node.id()) ? node.in(state) : node)
+        .toList();
+  }
+}

@@ -1,0 +1,256 @@
+package dev.semel.server.map;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Decides which nodes hold each group. In order of priority: no zone has more than two members of a
+ * group, nodes hold equally many replicas, few replicas move, and a node has few peers.
+ */
+public final class Placement {
+  public static final int REPLICAS = 5;
+  static final int MOST_IN_A_ZONE = 2;
+
+  /** Marks a seat whose node has left. */
+  private static final int EMPTY = -1;
+
+  /** The nodes that may hold replicas. Everything below names a node by its index here. */
+  private final List<NodeEntry> nodes;
+
+  private final int[][] before;
+  private final int[][] seats;
+  private final int[] load;
+
+  /** For two nodes, how many groups they are both in. */
+  private final int[][] shared;
+
+  /** One seat of one group, and the node that could take it. */
+  private record Move(int group, int seat, int to) {}
+
+  private Placement(List<NodeEntry> nodes, List<List<Integer>> current) {
+    this.nodes = nodes;
+    List<Integer> ids = nodes.stream().map(NodeEntry::id).toList();
+    before = new int[current.size()][];
+    seats = new int[current.size()][];
+    load = new int[nodes.size()];
+    shared = new int[nodes.size()][nodes.size()];
+    for (int group = 0; group < seats.length; group++) {
+      before[group] = current.get(group).stream().mapToInt(ids::indexOf).toArray();
+      seats[group] = IntStream.of(before[group]).map(_ -> EMPTY).toArray();
+      for (int seat = 0; seat < seats[group].length; seat++) {
+        Move stay = new Move(group, seat, before[group][seat]);
+        if (stay.to() != EMPTY && isAllowed(stay)) {
+          make(stay);
+        }
+      }
+    }
+  }
+
+  /**
+   * Places a new cluster's groups on consecutive stretches of a ring in which zones alternate. With
+   * a multiple of five nodes, that makes cells of five that share nothing.
+   */
+  public static List<List<Integer>> first(List<NodeEntry> nodes, int groups) {
+    Map<String, Integer> seen = new HashMap<>();
+    Map<NodeEntry, Integer> rankInZone = new HashMap<>();
+    nodes.forEach(node -> rankInZone.put(node, seen.merge(node.zone(), 1, Integer::sum)));
+    List<NodeEntry> ring =
+        nodes.stream()
+            .sorted(
+                comparingInt((NodeEntry node) -> rankInZone.getOrDefault(node, 0))
+                    .thenComparing(NodeEntry::zone))
+            .toList();
+    int size = Math.min(REPLICAS, nodes.size());
+    List<List<Integer>> stretches = new ArrayList<>();
+    for (int group = 0; group < groups; group++) {
+      stretches.add(
+          IntStream.range(group * size, (group + 1) * size)
+              .mapToObj(at -> ring.get(at % ring.size()).id())
+              .toList());
+    }
+    return PrimaryOrder.arrange(next(nodes, stretches));
+  }
+
+  /** The placement for a changed list of nodes that lies closest to the current one. */
+  public static List<List<Integer>> next(List<NodeEntry> nodes, List<List<Integer>> current) {
+    List<NodeEntry> staying =
+        nodes.stream().filter(node -> node.state() != NodeEntry.State.LEAVING).toList();
+    checkRoom(staying, current.getFirst().size());
+    Placement placement = new Placement(staying, current);
+    placement.fillEmptySeats();
+    placement.evenOut();
+    return placement.byId();
+  }
+
+  /** Refuses nodes on which groups of this size cannot be placed. */
+  public static void checkRoom(List<NodeEntry> nodes, int groupSize) {
+    if (nodes.size() < groupSize) {
+      throw new IllegalArgumentException(
+          "each group has " + groupSize + " members, and " + nodes.size() + " nodes are too few");
+    }
+    Map<String, Long> zones = nodes.stream().collect(groupingBy(NodeEntry::zone, counting()));
+    if (zones.containsKey("")) {
+      if (zones.size() > 1) {
+        throw new IllegalArgumentException("either every node names a zone, or none does");
+      }
+    } else if (zones.values().stream().mapToLong(n -> Math.min(n, MOST_IN_A_ZONE)).sum()
+        < groupSize) {
+      throw new IllegalArgumentException(
+          ("a zone holds at most %d of a group's %d members, so these zones (with their node"
+                  + " counts) are too few: %s")
+              .formatted(MOST_IN_A_ZONE, groupSize, zones));
+    }
+  }
+
+  private void fillEmptySeats() {
+    for (int group = 0; group < seats.length; group++) {
+      for (int seat = 0; seat < seats[group].length; seat++) {
+        if (seats[group][seat] == EMPTY) {
+          make(leastLoadedFor(group, seat));
+        }
+      }
+    }
+  }
+
+  private Move leastLoadedFor(int group, int seat) {
+    return IntStream.range(0, load.length)
+        .mapToObj(node -> new Move(group, seat, node))
+        .filter(this::isAllowed)
+        .min(comparingInt((Move move) -> load[move.to()]).thenComparingInt(this::scatter))
+        .orElseThrow();
+  }
+
+  /** Ends, because every step lowers the sum of the loads' squares. */
+  private void evenOut() {
+    boolean improved = true;
+    while (improved) {
+      List<Integer> emptiestFirst =
+          IntStream.range(0, load.length).boxed().sorted(comparingInt(node -> load[node])).toList();
+      improved =
+          emptiestFirst.stream().anyMatch(this::takeFromFuller)
+              || emptiestFirst.stream().anyMatch(this::takeThroughAnother);
+    }
+  }
+
+  /** Moves a replica here from a node that holds at least two more, if zones allow any. */
+  private boolean takeFromFuller(int to) {
+    Optional<Move> best =
+        movesTo(to, 2).stream()
+            .min(
+                comparingInt((Move move) -> -load[holder(move)])
+                    .thenComparingInt(this::copiesAdded)
+                    .thenComparingInt(this::scatter));
+    best.ifPresent(this::make);
+    return best.isPresent();
+  }
+
+  /**
+   * Where zones forbid that, takes from a node in between, which can then take from a fuller one.
+   */
+  private boolean takeThroughAnother(int to) {
+    if (IntStream.of(load).noneMatch(other -> other - load[to] >= 2)) {
+      return false;
+    }
+    Set<Integer> tried = new HashSet<>();
+    for (Move move : movesTo(to, 1)) {
+      int between = holder(move);
+      if (tried.add(between)) {
+        make(move);
+        if (takeFromFuller(between)) {
+          return true;
+        }
+        make(new Move(move.group(), move.seat(), between));
+      }
+    }
+    return false;
+  }
+
+  /** The allowed moves to a node from those that hold at least {@code margin} replicas more. */
+  private List<Move> movesTo(int to, int margin) {
+    List<Move> moves = new ArrayList<>();
+    for (int group = 0; group < seats.length; group++) {
+      for (int seat = 0; seat < seats[group].length; seat++) {
+        Move move = new Move(group, seat, to);
+        if (load[holder(move)] - load[to] >= margin && isAllowed(move)) {
+          moves.add(move);
+        }
+      }
+    }
+    return moves;
+  }
+
+  private boolean isAllowed(Move move) {
+    String zone = nodes.get(move.to()).zone();
+    int inZone = 0;
+    for (int seat = 0; seat < seats[move.group()].length; seat++) {
+      int other = seats[move.group()][seat];
+      if (other == move.to()) {
+        return false;
+      }
+      if (seat != move.seat() && other != EMPTY && nodes.get(other).zone().equals(zone)) {
+        inZone++;
+      }
+    }
+    return zone.isEmpty() || inZone < MOST_IN_A_ZONE;
+  }
+
+  /** A seat that moves anyway can go elsewhere for nothing. */
+  private int copiesAdded(Move move) {
+    return holder(move) == before[move.group()][move.seat()] ? 1 : 0;
+  }
+
+  /** How many new peers the move gives the node that takes the seat. */
+  private int scatter(Move move) {
+    int strangers = 0;
+    for (int seat = 0; seat < seats[move.group()].length; seat++) {
+      int other = seats[move.group()][seat];
+      if (seat != move.seat() && other != EMPTY && shared[move.to()][other] == 0) {
+        strangers++;
+      }
+    }
+    return strangers;
+  }
+
+  private int holder(Move move) {
+    return seats[move.group()][move.seat()];
+  }
+
+  private void make(Move move) {
+    int[] group = seats[move.group()];
+    int from = group[move.seat()];
+    group[move.seat()] = EMPTY;
+    if (from != EMPTY) {
+      count(from, group, -1);
+    }
+    count(move.to(), group, 1);
+    group[move.seat()] = move.to();
+  }
+
+  private void count(int node, int[] others, int change) {
+    load[node] += change;
+    for (int other : others) {
+      if (other != EMPTY) {
+        shared[node][other] += change;
+        shared[other][node] += change;
+      }
+    }
+  }
+
+  private List<List<Integer>> byId() {
+    List<List<Integer>> groups = new ArrayList<>();
+    for (int[] group : seats) {
+      groups.add(IntStream.of(group).mapToObj(node -> nodes.get(node).id()).toList());
+    }
+    return groups;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.semel.server.monitor;
+
+import dev.semel.engine.report.Counters;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.server.HttpHandler;
+import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.api.Access;
+import dev.semel.server.api.Router;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Serves {@code /metrics}, and the files of the status page. */
+public final class Monitor {
+  /** The page may load only its own files, so text that it shows could never run. */
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
+          + " img-src data:; form-action 'none'; frame-ancestors 'none'";
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Executor aside;
+
+  /** Metrics are gathered on {@code aside}, so that a scrape delays no order. */
+  public Monitor(Supplier<NodeStatus> status, Counters counters, Executor aside) {
+    this.aside = aside;
+    registry.register(new NodeMetrics(status, counters));
+    ProcessMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+  }
+
+  /** Adds its routes, and returns the router with its commands and queries measured. */
+  public HttpHandler watch(Router router) {
+    router.add(
+        "GET", "/metrics", Access.MONITOR, (_, out) -> aside.execute(() -> out.respond(scrape())));
+    // The files hold no data: the page fetches that with the token that its reader gives.
+    serve(router, "/", "status.html", "text/html");
+    serve(router, "/status.css", "status.css", "text/css");
+    serve(router, "/status.js", "status.js", "text/javascript");
+    return new RequestMetrics(router, registry);
+  }
+
+  private HttpResponse scrape() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return HttpResponse.of(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private static void serve(Router router, String path, String file, String type) {
+    try (InputStream in = Objects.requireNonNull(Monitor.class.getResourceAsStream(file), file)) {
+      HttpResponse response = HttpResponse.of(200, type + "; charset=utf-8", in.readAllBytes());
+      response.headers().add("content-security-policy", POLICY).add("cache-control", "no-cache");
+      router.add("GET", path, Access.OPEN, (_, out) -> out.respond(response));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.semel.server.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.base.ByteReader;
+import dev.semel.host.port.Network;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Admits connections from this cluster's nodes, and passes their frames to the inbox. */
+final class Acceptor extends ChannelInitializer<SocketChannel> {
+  private final int self;
+  private final Supplier<String> cluster;
+  private final PeerChannels channels;
+  private final @Nullable PeerTls tls;
+  private final Inbox inbox;
+  private final IntConsumer onPeerSeen;
+  private final Complaints complaints;
+
+  /** The latest connection for each sender and track. */
+  private final Map<Hello, Channel> admitted = new ConcurrentHashMap<>();
+
+  /** The cluster's name is empty until this node has a map. */
+  Acceptor(
+      int self,
+      Supplier<String> cluster,
+      PeerChannels channels,
+      @Nullable PeerTls tls,
+      Inbox inbox,
+      IntConsumer onPeerSeen,
+      Complaints complaints) {
+    this.self = self;
+    this.cluster = cluster;
+    this.channels = channels;
+    this.tls = tls;
+    this.inbox = inbox;
+    this.onPeerSeen = onPeerSeen;
+    this.complaints = complaints;
+  }
+
+  @Override
+  protected void initChannel(SocketChannel channel) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
+    }
+    Frames frames = new Frames();
+    channel
+        .pipeline()
+        .addLast(
+            new ReadTimeoutHandler(Sockets.HANDSHAKE_SECONDS), frames, new Reader(channel, frames));
+  }
+
+  void closeAll() {
+    admitted.values().forEach(Channel::close);
+  }
+
+  private final class Reader extends SimpleChannelInboundHandler<byte[]> {
+    private final Channel channel;
+    private final Frames frames;
+    private final String subject;
+    private @Nullable Hello sender;
+    private boolean ended;
+
+    Reader(SocketChannel channel, Frames frames) {
+      this.channel = channel;
+      this.frames = frames;
+      this.subject = "dropped a connection from " + channel.remoteAddress().getHostString();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, byte[] frame) {
+      if (ended) {
+        return;
+      }
+      if (sender != null) {
+        inbox.receive(frame);
+        return;
+      }
+      try {
+        greet(Hello.decode(frame));
+      } catch (ByteReader.Malformed e) {
+        refuse(String.valueOf(e.getMessage()));
+      }
+    }
+
+    private void greet(Hello hello) {
+      String ours = cluster.get();
+      if (ours.isEmpty()) {
+        // This node is about to learn the map, and the caller will dial again.
+        ended = true;
+        channel.close();
+      } else if (!hello.cluster().equals(ours)) {
+        refuse("the caller is of cluster " + hello.cluster() + ", and this node of " + ours);
+      } else if (hello.to() != self) {
+        refuse("the caller wants node " + hello.to() + ", and this is node " + self);
+      } else {
+        admit(hello);
+      }
+    }
+
+    private void refuse(String reason) {
+      ended = true;
+      complaints.about(subject, reason);
+      answer(reason).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private void admit(Hello hello) {
+      sender = hello;
+      frames.allow(Network.MAX_FRAME_BYTES);
+      channel.pipeline().remove(ReadTimeoutHandler.class);
+      Channel superseded = admitted.put(hello, channel);
+      if (superseded != null) {
+        superseded.close();
+      }
+      onPeerSeen.accept(hello.from());
+      // The caller is silent until it has the answer, so no frame is in flight during the move.
+      channel
+          .deregister()
+          .addListener(
+              _ -> channels.loopOf(hello.track()).register(channel).addListener(_ -> answer("")));
+    }
+
+    private ChannelFuture answer(String refusal) {
+      return channel.writeAndFlush(Frames.encode(channel.alloc(), refusal.getBytes(UTF_8)));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      if (sender != null
+          && admitted.remove(sender, channel)
+          && sender.track() == Network.HEARTBEAT_TRACK) {
+        inbox.onDisconnected(sender.from());
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      ended = true;
+      complaints.about(subject, cause);
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.semel.server.peer;
+
+import dev.semel.host.port.Network;
+import io.netty.channel.EventLoop;
+import java.util.List;
+
+/**
+ * Which thread serves each track, at both ends of a connection. Where two nodes have equally many
+ * loops, a frame therefore arrives on the loop that owns its groups.
+ *
+ * @param control carries heartbeats and accepts connections
+ * @param bulk carries snapshots, so that copying and encrypting them delays no order
+ */
+public record PeerChannels(List<EventLoop> loops, EventLoop control, EventLoop bulk) {
+  EventLoop loopOf(int track) {
+    return switch (track) {
+      case Network.HEARTBEAT_TRACK -> control;
+      case Network.SNAPSHOT_TRACK -> bulk;
+      default -> loops.get(Math.floorMod(track, loops.size()));
+    };
+  }
+}

@@ -1,0 +1,225 @@
+package dev.semel.server.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.server.map.Address;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection that carries one track to one peer. It is dialled when there is a frame for it.
+ */
+final class PeerLink {
+  /** A frame is taken while less than this waits, so the largest frame always fits an idle link. */
+  static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** After this long unused it is closed, so that a node keeps no socket to a former peer. */
+  private static final int IDLE_SECONDS = 60;
+
+  private final Hello hello;
+  private final Address address;
+  private final EventLoop loop;
+  private final Bootstrap bootstrap;
+  private final @Nullable PeerTls tls;
+  private final Complaints complaints;
+
+  /** Bytes taken by {@link #send} and not yet given to the kernel or dropped. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  private volatile long noDialBeforeNanos = System.nanoTime();
+
+  // The rest belongs to the loop.
+  private final List<byte[]> waiting = new ArrayList<>();
+  private State state = State.DOWN;
+  private @Nullable Channel channel;
+  private boolean flushScheduled;
+
+  private enum State {
+    DOWN,
+    DIALLING,
+    OPEN,
+    CLOSED
+  }
+
+  PeerLink(
+      Hello hello, Address address, EventLoop loop, @Nullable PeerTls tls, Complaints complaints) {
+    this.hello = hello;
+    this.address = address;
+    this.loop = loop;
+    this.tls = tls;
+    this.complaints = complaints;
+    this.bootstrap = Sockets.dialler(loop).handler(new Setup());
+  }
+
+  /** Queues a frame, from any thread, and says whether there was room. */
+  boolean send(byte[] frame) {
+    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    queuedBytes.addAndGet(frame.length);
+    if (loop.inEventLoop()) {
+      enqueue(frame);
+    } else {
+      loop.execute(() -> enqueue(frame));
+    }
+    return true;
+  }
+
+  /** The peer has shown that it is up, so a failed attempt is no reason to wait. */
+  void onPeerSeen() {
+    noDialBeforeNanos = System.nanoTime();
+  }
+
+  void close() {
+    loop.execute(
+        () -> {
+          state = State.CLOSED;
+          if (channel != null) {
+            channel.close();
+          }
+        });
+  }
+
+  private void enqueue(byte[] frame) {
+    waiting.add(frame);
+    if (state == State.DOWN && System.nanoTime() - noDialBeforeNanos >= 0) {
+      dial();
+    } else if (state == State.DOWN || state == State.CLOSED) {
+      dropWaiting();
+    } else if (state == State.OPEN && !flushScheduled) {
+      // Runs after the tasks already queued, so that one write carries this turn's frames.
+      flushScheduled = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (state != State.OPEN || channel == null) {
+      return;
+    }
+    for (byte[] frame : waiting) {
+      int length = frame.length;
+      channel
+          .write(Frames.encode(channel.alloc(), frame))
+          .addListener(_ -> queuedBytes.addAndGet(-length));
+    }
+    waiting.clear();
+    channel.flush();
+  }
+
+  private void dropWaiting() {
+    waiting.forEach(frame -> queuedBytes.addAndGet(-frame.length));
+    waiting.clear();
+  }
+
+  private void dial() {
+    state = State.DIALLING;
+    // A name lookup can block, and its answer can change while the peer is down.
+    CompletableFuture.supplyAsync(address::resolve, Thread::startVirtualThread)
+        .thenAcceptAsync(this::connect, loop);
+  }
+
+  private void connect(InetSocketAddress resolved) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    if (resolved.isUnresolved()) {
+      complaints.about(subject(), "no such host");
+      onDown();
+      return;
+    }
+    ChannelFuture attempt = bootstrap.connect(resolved);
+    channel = attempt.channel();
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            attempt.channel().closeFuture().addListener(_ -> onDown());
+          } else {
+            complaints.about(subject(), attempt.cause());
+            loop.execute(this::onDown);
+          }
+        });
+  }
+
+  private void onDown() {
+    if (state == State.DIALLING) {
+      noDialBeforeNanos = System.nanoTime() + REDIAL_NANOS;
+    }
+    if (state != State.CLOSED) {
+      state = State.DOWN;
+    }
+    channel = null;
+    dropWaiting();
+  }
+
+  private String subject() {
+    return "no connection to node " + hello.to() + " at " + address;
+  }
+
+  private final class Setup extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel fresh) {
+      if (tls != null) {
+        fresh
+            .pipeline()
+            .addLast(tls.dialling().newHandler(fresh.alloc(), address.bareHost(), address.port()));
+      }
+      fresh
+          .pipeline()
+          .addLast(new ReadTimeoutHandler(Sockets.HANDSHAKE_SECONDS), new Frames(), new Greeter());
+    }
+  }
+
+  /** Says hello and reads the answer, the only frame that ever comes back. */
+  private final class Greeter extends SimpleChannelInboundHandler<byte[]> {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.writeAndFlush(Frames.encode(context.alloc(), hello.encode()));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, byte[] refusal) {
+      if (refusal.length > 0) {
+        complaints.about(subject(), "it refuses: " + new String(refusal, UTF_8));
+        context.close();
+      } else if (state == State.DIALLING) {
+        context
+            .pipeline()
+            .replace(ReadTimeoutHandler.class, "idle", new IdleStateHandler(0, IDLE_SECONDS, 0));
+        state = State.OPEN;
+        flush();
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof IdleStateEvent) {
+        context.close();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      complaints.about(subject(), cause);
+      context.close();
+    }
+  }
+}

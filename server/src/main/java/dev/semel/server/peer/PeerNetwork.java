@@ -1,0 +1,124 @@
+package dev.semel.server.peer;
+
+import dev.semel.host.port.Network;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real {@link Network}. Each direction of each track has its own connection, made on first use,
+ * so a node is connected only to the nodes that it has something to say to.
+ */
+public final class PeerNetwork implements Network, AutoCloseable {
+  private final int self;
+  private final PeerChannels channels;
+  private final @Nullable PeerTls tls;
+  private final Complaints complaints = new Complaints();
+  private final Acceptor acceptor;
+  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder droppedFrames = new LongAdder();
+
+  private volatile String cluster = "";
+  private volatile Map<Integer, Peer> peers = Map.of();
+  private @Nullable Channel listener;
+
+  /** A node's address, and the links to it by track. */
+  private record Peer(Address address, Map<Integer, PeerLink> links) {}
+
+  public PeerNetwork(int self, PeerChannels channels, @Nullable PeerTls tls, Inbox inbox) {
+    this.self = self;
+    this.channels = channels;
+    this.tls = tls;
+    acceptor =
+        new Acceptor(self, () -> cluster, channels, tls, inbox, this::onPeerSeen, complaints);
+  }
+
+  /** Binds. Nobody is admitted before the first call of {@link #follow}. */
+  public void listen(InetSocketAddress address) throws IOException {
+    ChannelFuture bound = Sockets.acceptor(channels.control()).childHandler(acceptor).bind(address);
+    if (!bound.awaitUninterruptibly().isSuccess()) {
+      throw new IOException(bound.cause().getMessage(), bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  /** Takes the cluster's name and its nodes' addresses from a map. */
+  public synchronized void follow(ClusterMap map) {
+    Map<Integer, Peer> gone = new HashMap<>(peers);
+    Map<Integer, Peer> next = new HashMap<>();
+    for (NodeEntry node : map.nodes()) {
+      Peer known = gone.get(node.id());
+      if (known != null && known.address().equals(node.peer())) {
+        next.put(node.id(), known);
+        gone.remove(node.id());
+      } else {
+        next.put(node.id(), new Peer(node.peer(), new ConcurrentHashMap<>()));
+      }
+    }
+    cluster = map.cluster();
+    peers = next;
+    gone.values().forEach(PeerNetwork::hangUp);
+  }
+
+  @Override
+  public void send(int node, int track, byte[] frame) {
+    Peer peer = peers.get(node);
+    if (peer != null && linkTo(peer, node, track).send(frame)) {
+      sentBytes.add(frame.length);
+    } else {
+      droppedFrames.increment();
+    }
+  }
+
+  /** The bytes of all frames that were queued for other nodes. */
+  public long sentBytes() {
+    return sentBytes.sum();
+  }
+
+  /** Frames that found a full queue, or were meant for a node that is not in the map. */
+  public long droppedFrames() {
+    return droppedFrames.sum();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (listener != null) {
+      listener.close().awaitUninterruptibly();
+    }
+    peers.values().forEach(PeerNetwork::hangUp);
+    peers = Map.of();
+    acceptor.closeAll();
+  }
+
+  private PeerLink linkTo(Peer peer, int node, int track) {
+    PeerLink link = peer.links().get(track);
+    if (link != null) {
+      return link;
+    }
+    Hello hello = new Hello(cluster, self, node, track);
+    return peer.links()
+        .computeIfAbsent(
+            track,
+            _ -> new PeerLink(hello, peer.address(), channels.loopOf(track), tls, complaints));
+  }
+
+  private void onPeerSeen(int node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.links().values().forEach(PeerLink::onPeerSeen);
+    }
+  }
+
+  private static void hangUp(Peer peer) {
+    peer.links().values().forEach(PeerLink::close);
+  }
+}

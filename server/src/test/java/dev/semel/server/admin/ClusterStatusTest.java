@@ -1,0 +1,91 @@
+package dev.semel.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Judging one group, whose members are nodes 1 to 5 of eight. */
+class ClusterStatusTest {
+  private static final List<Integer> MEMBERS = List.of(1, 2, 3, 4, 5);
+  private static final ClusterMap MAP =
+      new ClusterMap(
+          ClusterMap.FORMAT,
+          "0123456789ab",
+          2,
+          IntStream.rangeClosed(1, 8).mapToObj(ClusterStatusTest::node).toList(),
+          List.of(MEMBERS),
+          Map.of());
+
+  private final Map<Integer, NodeStatus> answers = new HashMap<>();
+  private final ClusterStatus clusterStatus = new ClusterStatus(MAP, answers, Map.of());
+
+  @Test
+  void thePrimaryOfTheLatestViewIsBelievedOverAnOldOne() {
+    answer(1, 5L, MEMBERS);
+    answer(2, 6L, List.of(2, 3, 4));
+    answer(3, null, MEMBERS);
+
+    assertThat(clusterStatus.groups())
+        .containsExactly(
+            new ClusterStatus.Group(0, 2, 6L, MEMBERS, List.of(2, 3), 0, List.of(), null, null));
+    assertThat(clusterStatus.healthy()).isFalse();
+  }
+
+  @Test
+  void deadMembersCanBeReplacedButLiveOnesNotByTheDead() {
+    List.of(1, 2, 3, 6, 7).forEach(node -> answer(node, null, List.of(1, 2, 3)));
+
+    assertThatCode(() -> clusterStatus.checkSafe(placedOn(1, 2, 3, 6, 7)))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> clusterStatus.checkSafe(placedOn(1, 2, 8, 4, 5)))
+        .hasMessageContaining("node 8 would take on replicas, but does not answer");
+  }
+
+  @Test
+  void aGroupWithoutAMajorityCannotMove() {
+    List.of(1, 2, 6, 7, 8).forEach(node -> answer(node, null, List.of(1, 2)));
+
+    assertThatThrownBy(() -> clusterStatus.checkSafe(placedOn(1, 2, 6, 7, 8)))
+        .hasMessageContaining("only 2 of its 5 members are up");
+  }
+
+  private void answer(int node, Long view, List<Integer> sound) {
+    List<NodeStatus.Group> held =
+        MEMBERS.contains(node)
+            ? List.of(new NodeStatus.Group(0, "", view, node, MEMBERS, sound, 1, 1, null, null))
+            : List.of();
+    answers.put(
+        node,
+        new NodeStatus(
+            node,
+            NodeStatus.State.SERVING,
+            MAP.cluster(),
+            "",
+            2,
+            1,
+            MAP.nodes().size(),
+            MAP.nodesAround(node),
+            held,
+            null,
+            null,
+            List.of()));
+  }
+
+  private static ClusterMap placedOn(Integer... nodes) {
+    return MAP.next(MAP.nodes(), List.of(List.of(nodes)));
+  }
+
+  private static NodeEntry node(int id) {
+    return new NodeEntry(
+        id, new Address("n" + id, 1), new Address("n" + id, 2), "", NodeEntry.State.ACTIVE);
+  }
+}

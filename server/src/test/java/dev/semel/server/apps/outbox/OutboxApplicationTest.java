@@ -1,0 +1,168 @@
+package dev.semel.server.apps.outbox;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.api.Refusal;
+import dev.semel.testkit.Sandbox;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** JSON is written here with single quotes. */
+class OutboxApplicationTest {
+  private static final String CHAIN =
+      """
+      {'effects': [{'name': 'charge', 'destination': 'bank', 'path': '/charges', 'text': 'a=1&b=2',
+        'then': [{'destination': 'mail', 'path': '/thanks', 'body': {'total': 0.10},
+                  'then': [{'name': 'log', 'destination': 'mail', 'path': '/log'}]}],
+        'otherwise': [{'name': 'sorry', 'destination': 'mail', 'path': '/sorry'}]}]}""";
+
+  private Sandbox semel = new Sandbox(new OutboxApplication(), "bank", "mail");
+
+  @Test
+  void recordsKeepTheirNumbersAsWritten() {
+    transact("{'put': {'a': {'n': [0.10, 1e400, 12345678901234567890123, null]}, 'b': 'é'}}");
+    transact("{'expectedVersion': 1, 'delete': ['b']}");
+
+    assertThat(read("record", "a"))
+        .isEqualTo("{'version':2,'value':{'n':[0.10,1e400,12345678901234567890123,null]}}");
+    assertThatThrownBy(() -> read("record", "b")).hasMessageContaining("no record b");
+  }
+
+  @Test
+  void aStaleVersionChangesNothing() {
+    transact("{'expectedVersion': 0}");
+
+    assertThatThrownBy(() -> transact("{'expectedVersion': 0, 'put': {'a': 1}}"))
+        .hasMessage("the version is 1, not 0");
+    assertThat(semel.query("key", "version").json()).isEqualTo("{\"version\":1}");
+  }
+
+  @Test
+  void successFollowsThen() {
+    transact(CHAIN);
+    assertThat(semel.call("bank", "/charges").text()).isEqualTo("a=1&b=2");
+    assertThat(read("outcome", "log")).isEqualTo("{'state':'pending'}");
+
+    semel.call("bank", "/charges").succeed(201, "{\"id\": 1.50}");
+    assertThat(semel.call("mail", "/thanks").text()).isEqualTo("{\"total\":0.10}");
+
+    assertThat(semel.settle(call -> call.succeed())).hasToString("[mail /thanks, mail /log]");
+    assertThat(read("outcome", "charge"))
+        .isEqualTo("{'state':'succeeded','status':201,'body':{'id':1.50}}");
+    assertThat(read("outcome", "sorry")).isEqualTo("{'state':'skipped'}");
+  }
+
+  @Test
+  void refusalFollowsOtherwise() {
+    transact(CHAIN);
+
+    semel.call("bank", "/charges").refuse(402, "<p>no</p>");
+
+    assertThat(semel.calls()).hasToString("[mail /sorry]");
+    assertThat(read("outcome", "charge"))
+        .isEqualTo("{'state':'refused','status':402,'text':'<p>no</p>'}");
+    assertThat(read("outcome", "log")).isEqualTo("{'state':'skipped'}");
+    assertThatThrownBy(() -> transact(CHAIN)).hasMessageContaining("already has an effect named");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          not one of        | {'destination': 'fax'}
+          two dots          | {'destination': 'bank', 'path': '/../x'}
+          not both          | {'destination': 'bank', 'body': 1, 'text': ''}
+          destination       | {'path': '/x'}
+          two effects       | {'destination': 'bank', 'name': 'first'}
+          """)
+  void aBadEffectRefusesTheCommandHoweverLateItWouldRun(String why, String effect) {
+    String command = "{'effects': [{'name': 'first', 'destination': 'bank', 'then': [%s]}]}";
+
+    assertThatThrownBy(() -> transact(command.replace("%s", effect)))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining(why);
+    assertThat(semel.calls()).isEmpty();
+  }
+
+  @Test
+  void anAnswerThatIsNotUtf8IsKeptByteForByte() {
+    transact(CHAIN);
+    semel.call("bank", "/charges").refuse(402, "\"café\"".getBytes(ISO_8859_1));
+    assertThat(read("outcome", "charge"))
+        .isEqualTo("{'state':'refused','status':402,'text':'\\'caf\uFFFD\\'','base64':'ImNhZuki'}");
+  }
+
+  @Test
+  void aTruncatedAnswerSaysSoAndIsNeverTakenForJson() {
+    transact(CHAIN);
+    semel.call("bank", "/charges").succeedTruncated(200, "12");
+    assertThat(read("outcome", "charge"))
+        .isEqualTo("{'state':'succeeded','status':200,'text':'12','truncated':true}");
+  }
+
+  @Test
+  void theLargestFollowersGoAheadAfterTheWorstAnswer() {
+    transact(
+        "{'effects': [{'name': 'charge', 'destination': 'bank', 'then': [{'destination': 'mail', 'body': '%s'}]}]}"
+            .formatted("😀".repeat(65_000)));
+    semel.call("bank", "").succeed(200, new byte[1_500_000]);
+
+    assertThat(semel.calls()).hasSize(1);
+    OutcomeReport report =
+        semel.query("key", "outcome", Map.of("name", "charge")).as(OutcomeReport.class);
+    assertThat(report.text()).isEqualTo("\0".repeat(64 << 10));
+    assertThat(report.truncated()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'delete': ['paid\\ud83d']}",
+        "{'effects': [{'destination': 'bank', 'then': [{'destination': 'bank', 'name': '\\ud83d'}]}]}",
+        "{'effects': [{'destination': 'bank', 'text': 'cut\\ud83d'}]}"
+      })
+  void halfASurrogatePairIsRefusedWhereItWouldChange(String command) {
+    assertThatThrownBy(() -> transact(command))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("surrogate");
+  }
+
+  @Test
+  void followersCountTowardTheLimit() {
+    String many = "{'destination': 'bank'},".repeat(63) + "{'destination': 'bank'}";
+    assertThatThrownBy(
+            () -> transact("{'effects': [{'destination': 'bank', 'then': [" + many + "]}]}"))
+        .hasMessageContaining("at most 64 effects");
+  }
+
+  @Test
+  void anOperatorCanKeepDestinationsFromIt() {
+    semel = new Sandbox(new OutboxApplication(), Map.of("destinations", "mail"), "bank", "mail");
+    assertThatThrownBy(() -> transact(CHAIN)).hasMessageContaining("bank is not one of [mail]");
+    assertThatThrownBy(
+            () -> new Sandbox(new OutboxApplication(), Map.of("destinations", "mial"), "mail"))
+        .hasMessageStartingWith("settings.outbox.destinations");
+  }
+
+  @Test
+  void aRetentionOfZeroStopsTheStart() {
+    assertThatThrownBy(
+            () -> new Sandbox(new OutboxApplication(), Map.of("outcome-retention", "0s")))
+        .hasMessage("settings.outbox.outcome-retention must be above zero");
+  }
+
+  private void transact(String json) {
+    semel.command("key", "transact", json.replace('\'', '"'));
+  }
+
+  private String read(String query, String name) {
+    return semel.query("key", query, Map.of("name", name)).json().replace('"', '\'');
+  }
+}

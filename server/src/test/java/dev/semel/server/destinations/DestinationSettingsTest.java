@@ -1,0 +1,134 @@
+package dev.semel.server.destinations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.engine.port.Destination;
+import dev.semel.server.settings.BadSetting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nothing here makes a connection. */
+class DestinationSettingsTest {
+  @TempDir Path folder;
+
+  @Test
+  void limitsReachTheEngine() throws IOException {
+    Destinations destinations =
+        configure(
+            "kind='idempotency-key'; url='http://localhost'; key-lifetime='60m'; concurrency=3;"
+                + " calls-per-second=25; backlog-quota=900; timeout='7s'");
+
+    assertThat(destinations.declared())
+        .containsExactly(
+            Destination.of("service", Destination.Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+                .withConcurrency(3)
+                .withCallsPerSecond(25)
+                .withBacklogQuota(900)
+                .withTimeout(Duration.ofSeconds(7))
+                // Logs hold this text, so another form would make every effect in doubt unknown.
+                .withAddresses(List.of("http://localhost (settings 285d4b61)")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  | url='https://PAY.invalid:443/hunter2/'; timeout='9s'; http='2'
+          true  | URL; headers.Authorization='hunter2'; headers.x-api-key='hunter2'
+          true  | URL; headers.x-login='${env:API_KEY}'; headers.user-agent='shop'
+          false | url='https://other.invalid/hunter2'
+          false | url='https://pay.invalid:8443/hunter2'
+          false | url='https://pay.invalid/v2'
+          false | URL; key-header='request-id'
+          false | URL; method='PUT'
+          false | URL; headers.stripe-account='hunter2'
+          """)
+  void anAddressChangesWithWhereAKeyIsValidAndShowsNoSecret(boolean same, String settings)
+      throws IOException {
+    assertThat(address(settings).equals(address("URL"))).isEqualTo(same);
+    assertThat(address(settings)).doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          kind                  | url='http://localhost'
+          url                   | kind='fenced'
+          url                   | kind='fenced'; url='localhost:80'
+          url                   | kind='fenced'; url='http://me:hunter2@localhost'
+          url                   | kind='fenced'; url='http://localhost/?key=hunter2'
+          urls                  | kind='fenced'; urls=['http://localhost', 'hunter2']
+          key-lifetime          | kind='idempotency-key'; url='http://localhost'
+          key-lifetime          | FENCED; key-lifetime='1h'
+          replies               | FENCED; replies.done=[409]
+          replies.retry         | ONCE; replies.refused=[409]; replies.retry=[409]
+          replies.wait          | ONCE; replies.wait=[409]
+          method                | ONCE; method='TRACE'
+          http                  | ONCE; http='3'
+          timeout               | ONCE; timeout='0s'
+          timeout               | kind='idempotency-key'; url='http://localhost'; key-lifetime='5m'
+          tls                   | ONCE; tls.authority='ca.pem'
+          tls.key               | kind='fenced'; url='https://localhost'; tls.certificate='a.pem'
+          headers.Host          | ONCE; headers.Host='elsewhere'
+          headers.semel-view    | FENCED; headers.semel-view='99'
+          headers.authorization | ONCE; headers.authorization='hunter2 ${env:ABSENT}'
+          headers.authorization | ONCE; headers.authorization='${file:absent}'
+          headers.authorization | ONCE; headers.authorization='${hunter2}'
+          headers.authorization | ONCE; headers.authorization='${file:two-lines}'
+          """)
+  void aMistakeNamesTheSettingAndNoSecret(String setting, String settings) throws IOException {
+    Files.writeString(folder.resolve("two-lines"), "hunter2\nx-other: header");
+
+    assertThatThrownBy(() -> configure(settings))
+        .isInstanceOf(BadSetting.class)
+        .hasMessageStartingWith("destinations.service." + setting + " ")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          false | FENCED
+          false | kind='fenced'; url='http://[::1]:80'
+          true  | kind='at-most-once'; url='http://sms.invalid'
+          true  | kind='at-most-once'; url='http://127.0.0.1.invalid'
+          false | kind='at-most-once'; url='https://sms.invalid'
+          true  | kind='fenced'; url='https://stock.invalid'
+          false | kind='fenced'; url='https://stock.invalid'; headers.Authorization='Bearer x'
+          """)
+  void callsThatCouldBeReadOrForgedAreReported(boolean exposed, String settings)
+      throws IOException {
+    assertThat(configure(settings).exposures()).hasSize(exposed ? 1 : 0);
+  }
+
+  private String address(String settings) throws IOException {
+    String keyed = "kind='idempotency-key'; key-lifetime='1h'; ";
+    String own = settings.replace("URL", "url='https://pay.invalid/hunter2'");
+    return configure(keyed + own).declared().getFirst().addresses().getFirst();
+  }
+
+  private Destinations configure(String settings) throws IOException {
+    return Rig.configure(
+        folder,
+        settings
+            .replace("FENCED", "kind='fenced'; url='http://127.0.0.1'")
+            .replace("ONCE", "kind='at-most-once'; url='http://127.0.0.1'")
+            .replace(';', '\n'));
+  }
+}

@@ -1,0 +1,172 @@
+package dev.semel.server.destinations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.engine.port.ReplyRules.Meaning;
+import dev.semel.engine.port.ReplyRules.Reading;
+import dev.semel.engine.port.Result;
+import dev.semel.http.Headers;
+import dev.semel.server.fixtures.Manual;
+import dev.semel.server.settings.BadSetting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** From a destination's settings to what a reply means. Nothing here makes a connection. */
+class ReplyRulesTest {
+  private static final String ONCE = "kind = 'at-most-once'\nurl = 'http://127.0.0.1'\n";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DONE    | 201 |                         |
+          DONE    | 200 | content-type: text/html | ok
+          DOUBT   | 200 | content-type: text/html | <html>Please log in
+          REFUSED | 402 |                         | declined
+          DOUBT   | 402 | content-type: text/html | <html>This site is suspended
+          REFUSED | 400 |                         | {'error':'bad amount'}
+          DOUBT   | 400 |                         | No required SSL certificate was sent
+          DOUBT   | 422 |                         |
+          RETRY   | 401 |                         |
+          RETRY   | 429 |                         |
+          DOUBT   | 302 |                         |
+          DOUBT   | 403 |                         | {'message':'Forbidden'}
+          DOUBT   | 404 |                         | {'message':'no route'}
+          DOUBT   | 409 |                         | {}
+          DOUBT   | 413 |                         |
+          DOUBT   | 500 |                         | {}
+          """)
+  void byDefault(Meaning meaning, int status, String header, String body) throws IOException {
+    assertThat(read(ONCE, status, header, body).meaning()).isEqualTo(meaning);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DUPLICATE | 409 |         |                     | duplicate=[409]
+          RETRY     | 503 |         |                     | retry=[502, {status=[503, 504]}]
+          UNKNOWN   | 500 |         |                     | unknown=[500]
+          DOUBT     | 500 | a: TRUE |                     | unknown=[500]; doubt=[{header='A', is=true}]
+          UNKNOWN   | 500 | a: no   |                     | unknown=[500]; doubt=[{header='A', is=true}]
+          REFUSED   | 200 |         | {'a':{'b':7}}       | refused=[{status=200, field='a.b', is=7}]
+          REFUSED   | 200 |         | {'a':[{'b/':false}]} | refused=[{status=200, field='a.0.b/', is=false}]
+          REFUSED   | 200 |         | {'a.b':'x'}         | refused=[{status=200, field='/a.b'}]
+          DONE      | 200 |         | {'a':null}          | refused=[{status=200, field='a'}]
+          DOUBT     | 200 |         | {'a':'cut sh        | refused=[{status=200, field='a'}]
+          DOUBT     | 200 |         | {'a':'new'}         | done=[{status=200, field='a', is='ok'}]
+          DONE      | 201 |         | {'a':'new'}         | done=[{status=200, field='a', is='ok'}]
+          DOUBT     | 400 |         | {'message':'proxy'} | refused=[{status=400, field='a'}]
+          DOUBT     | 400 | b: 1    | {'a':1}             | refused=[{status=400, field='a'}]; retry=[{header='b'}]
+          DONE      | 200 | content-type: text/html | <p>Thanks | done=[{status=200, header='content-type'}]
+          """)
+  void withRules(Meaning meaning, int status, String header, String body, String rules)
+      throws IOException {
+    assertThat(read(replies(rules), status, header, body).meaning()).isEqualTo(meaning);
+  }
+
+  @Test
+  void aReplayIsKnownByTheUsualHeaderUnlessTheSettingsNameAnother() throws IOException {
+    String own = replies("replayed=[{header='x-cached'}]");
+
+    assertThat(read(ONCE, 402, "idempotent-replayed: true", "").replay()).isTrue();
+    assertThat(read(ONCE, 402, "x-cached: 1", "").replay()).isFalse();
+    assertThat(read(own, 402, "idempotent-replayed: true", "").replay()).isFalse();
+    assertThat(read(own, 402, "x-cached: 1", "").replay()).isTrue();
+  }
+
+  @Test
+  void aHostingPlatformsPlainPaymentRequiredIsLeftToTheBreaker() throws IOException {
+    assertThat(read(ONCE, 402, null, "Payment required").fromService()).isFalse();
+    assertThat(read(ONCE, 402, null, "{'error':'declined'}").fromService()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          stripe       | DONE      | 200 |                           | {'id':'ch_1'}
+          stripe       | REFUSED   | 402 |                           | {'error':{'type':'card_error'}}
+          stripe       | REFUSED   | 400 |                           | {'error':{'type':'invalid_request_error'}}
+          stripe       | REFUSED   | 404 |                           | {'error':{'code':'resource_missing'}}
+          stripe       | DOUBT     | 404 |                           | {'error':{'type':'invalid_request_error'}}
+          stripe       | DOUBT     | 400 |                           | {'message':'from a gateway'}
+          stripe       | UNKNOWN   | 400 |                           | {'error':{'type':'idempotency_error'}}
+          stripe       | DOUBT     | 409 |                           | {'error':{'type':'idempotency_error'}}
+          stripe       | UNKNOWN   | 500 |                           | {'error':{'type':'api_error'}}
+          stripe       | DOUBT     | 500 | stripe-should-retry: true | {'error':{'type':'api_error'}}
+          adyen        | REFUSED   | 200 |                           | {'resultCode':'Cancelled'}
+          adyen        | DOUBT     | 200 |                           | {'resultCode':'NotYetInvented'}
+          adyen        | UNKNOWN   | 500 |                           | {'errorCode':'000'}
+          adyen        | DOUBT     | 500 | transient-error: true     | {'errorCode':'000'}
+          book-courier | DONE      | 200 |                           | {'delivery_status':'created'}
+          book-courier | REFUSED   | 400 |                           | {'code':'validation_error'}
+          book-courier | DUPLICATE | 409 |                           | {'code':'duplicate_delivery_id'}
+          book-courier | DOUBT     | 409 |                           | {'code':'something_else'}
+          sms          | DONE      | 201 |                           | {'status':'queued'}
+          sms          | REFUSED   | 400 |                           | {'code':21211,'more_info':'...'}
+          sms          | RETRY     | 429 |                           | {'code':20429,'more_info':'...'}
+          sms          | DOUBT     | 500 |                           | {'code':20500,'more_info':'...'}
+          """)
+  void inTheManual(String example, Meaning meaning, int status, String header, String body)
+      throws IOException {
+    Files.writeString(folder.resolve("secret"), "secret");
+    String settings = Manual.settings(example, "http://127.0.0.1", "secret");
+
+    assertThat(read(settings, status, header, body).meaning()).isEqualTo(meaning);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          done=[409]                                  | done lists 409       | replies.duplicate
+          done=[{status=[200, 409]}]                  | done lists 409       | replies.duplicate
+          refused=[404]; retry=[404]                  | retry lists a reply  | replies.refused lists too: 404
+          done=[{header='a'}]; doubt=[{header='A'}]   | doubt lists a reply  | header a
+          done=200                                    | done must be a list  | inline tables
+          done=['200']                                | done must be a list  | whole numbers
+          done=[{status=600}]                         | done[1].status       | from 200 to 599
+          done=[200, {field='a'}]                     | done[2].status       | is missing
+          done=[{status=200, feild='a', is='b'}]      | done[1].feild        | is not a setting
+          done=[{status=200, is='b'}]                 | done[1].is           | needs a header or a field
+          done=[{status=200, field='a', is=[]}]       | done[1].is           | at least one
+          done=[{status=200, field='a', header='b'}]  | done[1].field        | tests one of them
+          done=[{status=200, field='errors[0].code'}] | done[1].field        | errors.0.code
+          replayed=[{header='a: b'}]                  | replayed[1].header   | no header can have that name
+          """)
+  void aMistakeNamesItsCause(String rules, String start, String cause) {
+    assertThatThrownBy(() -> Rig.configure(folder, replies(rules)))
+        .isInstanceOf(BadSetting.class)
+        .hasMessageStartingWith("destinations.service.replies." + start)
+        .hasMessageContaining(cause);
+  }
+
+  private static String replies(String rules) {
+    return ONCE + "replies." + rules.replace("; ", "\nreplies.");
+  }
+
+  private Reading read(String settings, int status, String header, String body) throws IOException {
+    Headers headers = header == null ? new Headers() : Headers.of(header.split(": "));
+    byte[] bytes = body == null ? new byte[0] : body.replace('\'', '"').getBytes(UTF_8);
+    Result.Response response = new Result.Response(status, headers::get, bytes, false, 0);
+    return Rig.configure(folder, settings).declared().getFirst().replies().read(response);
+  }
+}

@@ -1,0 +1,233 @@
+package dev.semel.server.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.host.port.Network;
+import dev.semel.http.Tls;
+import dev.semel.http.Transport;
+import dev.semel.server.config.FreePorts;
+import dev.semel.server.map.Address;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.security.Authority;
+import dev.semel.server.security.Credentials;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoopGroup;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class PeerNetworkTest {
+  @TempDir Path folder;
+
+  private final List<End> ends = new ArrayList<>();
+  private List<NodeEntry> nodes;
+  private ClusterMap map;
+
+  private record Arrival(byte[] frame, Thread thread) {}
+
+  /** One node's network, and what it has heard. */
+  private final class End implements Inbox {
+    final EventLoopGroup threads = Transport.loops("peer-test", 4);
+    final PeerChannels channels =
+        new PeerChannels(List.of(threads.next(), threads.next()), threads.next(), threads.next());
+    final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+    final PeerNetwork network;
+
+    End(int id, PeerTls tls) throws IOException {
+      network = new PeerNetwork(id, channels, tls, this);
+      network.follow(map);
+      network.listen(nodes.get(id - 1).peer().resolve());
+      ends.add(this);
+    }
+
+    @Override
+    public void receive(byte[] frame) {
+      arrivals.add(new Arrival(frame, Thread.currentThread()));
+    }
+
+    @Override
+    public void onDisconnected(int node) {
+      disconnections.add(node);
+    }
+  }
+
+  @BeforeEach
+  void pickAddresses() throws IOException {
+    nodes = List.of(node(1), node(2));
+    map = ClusterMap.found(nodes, 1, Map.of(1, "01", 2, "02"));
+  }
+
+  @AfterEach
+  void stop() {
+    for (End end : ends) {
+      end.network.close();
+      end.threads.shutdownGracefully(0, 1, SECONDS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void framesArriveWholeInOrderOnTheLoopOfTheirTrack(boolean secure) throws Exception {
+    End one = new End(1, secure ? tls("ours", 1) : null);
+    End two = new End(2, secure ? tls("ours", 2) : null);
+    Random random = new Random(1);
+
+    for (int track : new int[] {0, 1, Network.HEARTBEAT_TRACK, Network.SNAPSHOT_TRACK}) {
+      List<byte[]> frames = new ArrayList<>();
+      for (int length : new int[] {0, 1, 5000, 700_000, 9, Network.MAX_FRAME_BYTES}) {
+        frames.add(new byte[length]);
+        random.nextBytes(frames.getLast());
+        one.network.send(2, track, frames.getLast());
+      }
+      for (byte[] frame : frames) {
+        Arrival arrival = two.arrivals.take();
+        assertThat(arrival.frame()).isEqualTo(frame);
+        assertThat(two.channels.loopOf(track).inEventLoop(arrival.thread())).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aClosedConnectionIsReportedAndAReturningPeerIsRedialled() throws Exception {
+    End one = new End(1, null);
+    End two = new End(2, null);
+    sendUntilHeard(one, 2, two);
+    sendUntilHeard(two, 1, one);
+
+    two.network.close();
+    assertThat(one.disconnections.take()).isEqualTo(2);
+
+    sendUntilHeard(one, 2, new End(2, null));
+  }
+
+  @Test
+  void framesForAPeerThatDoesNotReadAreDroppedInsteadOfQueued() throws Exception {
+    End one = new End(1, null);
+    End two = new End(2, null);
+    one.network.send(2, 0, new byte[1]);
+    two.arrivals.take();
+    CountDownLatch wake = new CountDownLatch(1);
+    two.channels.loopOf(0).submit(() -> wake.await(60, SECONDS));
+
+    byte[] frame = new byte[1 << 20];
+    for (int i = 0; i < 500; i++) {
+      one.network.send(2, 0, frame);
+    }
+
+    assertThat(one.network.droppedFrames()).isGreaterThan(400);
+    sendUntilHeard(one, 2, two);
+    wake.countDown();
+  }
+
+  @Test
+  void anotherClusterOrAMisdirectedCallIsRefusedWithTheReason() throws Exception {
+    End two = new End(2, null);
+    byte[] newer = new Hello(map.cluster(), 1, 2, 0).encode();
+    newer[4]++;
+
+    assertThat(answerTo(framed(new Hello("0123456789ab", 1, 2, 0).encode()), framed(new byte[1])))
+        .contains("the caller is of cluster 0123456789ab");
+    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 3, 0).encode())))
+        .contains("wants node 3, and this is node 2");
+    assertThat(answerTo(framed(newer))).contains("speaks protocol " + (Hello.PROTOCOL + 1));
+    assertThat(answerTo("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8))).isEmpty();
+    assertThat(two.arrivals).isEmpty();
+  }
+
+  @Test
+  void aDamagedFrameEndsTheConnectionUndelivered() throws Exception {
+    End two = new End(2, null);
+    byte[] damaged = framed(new byte[] {1, 2, 3});
+    damaged[damaged.length - 1] ^= 1;
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port())) {
+      socket.getOutputStream().write(framed(new Hello(map.cluster(), 1, 2, 0).encode()));
+      assertThat(socket.getInputStream().readNBytes(8)).isEqualTo(framed(new byte[0]));
+      socket.getOutputStream().write(damaged);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(two.arrivals).isEmpty();
+  }
+
+  @Test
+  void onlyACertificateFromTheClustersAuthorityIsAdmitted() throws Exception {
+    End two = new End(2, tls("ours", 2));
+    Credentials ours = new Credentials(folder.resolve("ours"));
+    tls("theirs", 1);
+    Tls theirs = new Credentials(folder.resolve("theirs")).mutualTls(1);
+    PeerTls trustingUs =
+        PeerTls.of(new Tls(ours.clientTls().authority(), theirs.certificate(), theirs.key()));
+
+    for (PeerTls tls : new PeerTls[] {trustingUs, null}) {
+      End stranger = new End(1, tls);
+      for (int i = 0; i < 20; i++) {
+        stranger.network.send(2, Network.HEARTBEAT_TRACK, new byte[] {7});
+        assertThat(two.arrivals.poll(50, MILLISECONDS)).isNull();
+      }
+      stranger.network.close();
+    }
+    assertThat(sendUntilHeard(new End(1, tls("ours", 1)), 2, two)).containsExactly(1);
+  }
+
+  private static byte[] sendUntilHeard(End from, int id, End to) throws InterruptedException {
+    while (true) {
+      from.network.send(id, Network.HEARTBEAT_TRACK, new byte[] {1});
+      Arrival arrival = to.arrivals.poll(20, MILLISECONDS);
+      if (arrival != null) {
+        return arrival.frame();
+      }
+    }
+  }
+
+  /** All that node 2 says before it hangs up. */
+  private String answerTo(byte[]... parts) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    List.of(parts).forEach(bytes::writeBytes);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port())) {
+      socket.getOutputStream().write(bytes.toByteArray());
+      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+    }
+  }
+
+  private static byte[] framed(byte[] payload) {
+    ByteBuf buffer = Frames.encode(ByteBufAllocator.DEFAULT, payload);
+    byte[] bytes = ByteBufUtil.getBytes(buffer);
+    buffer.release();
+    return bytes;
+  }
+
+  private PeerTls tls(String authority, int id) throws Exception {
+    Credentials files = new Credentials(folder.resolve(authority));
+    Authority.complete(files, nodes);
+    return PeerTls.of(files.mutualTls(id));
+  }
+
+  private static NodeEntry node(int id) throws IOException {
+    Address peer = new Address("127.0.0.1", FreePorts.next());
+    return new NodeEntry(id, new Address("127.0.0.1", id), peer, "", NodeEntry.State.ACTIVE);
+  }
+}

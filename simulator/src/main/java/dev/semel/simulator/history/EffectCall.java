@@ -1,6 +1,0 @@
-package dev.semel.simulator.history;
-
-import dev.semel.engine.port.EffectId;
-
-/** One attempt to deliver an effect. {@code intent} is the number in its body. */
-public record EffectCall(int number, Provider provider, EffectId id, long view, int intent) {}

@@ -1,8 +1,0 @@
-/**
- * The write-ahead log that a node's groups share. It owns no thread, clock or file, so that it also
- * runs in the simulator. Depends on the {@code Disk} port and on {@code vsr}'s byte formats.
- */
-@NullMarked
-package dev.semel.storage.log;
-
-import org.jspecify.annotations.NullMarked;

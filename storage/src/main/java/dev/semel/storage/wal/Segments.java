@@ -1,0 +1,301 @@
+package dev.semel.storage.wal;
+
+import dev.semel.storage.Disk;
+import dev.semel.storage.wal.SegmentIndex.Slot;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The log's files. The writer fills them in order. The keeper, beside it, makes spare ones and
+ * recycles released ones, so that a sync only overwrites blocks and has no metadata to commit. The
+ * writer never waits for the keeper: with no spare, it lets its segment grow.
+ */
+final class Segments {
+  private static final int MIN_SPARES = 2;
+
+  /** Spares are kept for as much log as there has been within this time. */
+  private static final long PEAK_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final class Segment {
+    final Slot slot;
+    final String name;
+
+    /** The file's size, which is above the slot's if it has had to grow. */
+    long size;
+
+    /** The position of its first batch, once it is in use. */
+    long start;
+
+    Segment(Slot slot, long size) {
+      this.slot = slot;
+      this.name = slot.name();
+      this.size = size;
+    }
+  }
+
+  private final SharedLog.Ports ports;
+  private final Disk disk;
+  private final SharedLog.Sizes sizes;
+  private final DiskWorker steps;
+  private final boolean blank;
+
+  // Guarded by this. The durable index lists at least the used segments and then the spares.
+  private final List<Segment> used = new ArrayList<>();
+  private final ArrayDeque<Segment> spares = new ArrayDeque<>();
+  private long released;
+  private long nextNumber;
+  private long peakBytes;
+  private long peakNanos;
+  private boolean keeperBusy = true;
+
+  // The writer's own.
+  private final LogBatch seal = new LogBatch();
+  private long offset;
+
+  Segments(
+      SharedLog.Ports ports, SharedLog.Sizes sizes, DiskWorker steps, LogRecovery.Result found) {
+    this.ports = ports;
+    this.disk = ports.disk();
+    this.sizes = sizes;
+    this.steps = steps;
+    this.blank = found.index() == null;
+    this.offset = found.offset();
+    List<Slot> slots = found.index() == null ? List.of() : found.index().slots();
+    for (int i = 0; i < slots.size(); i++) {
+      Segment segment = new Segment(slots.get(i), found.fileSizes().get(i));
+      nextNumber = Math.max(nextNumber, segment.slot.number() + 1);
+      if (i < found.starts().size()) {
+        segment.start = found.starts().get(i);
+        used.add(segment);
+      } else {
+        spares.add(segment);
+      }
+    }
+    peakBytes = bytesOnDisk();
+    peakNanos = ports.nanoTime().getAsLong();
+  }
+
+  /** Calls back once the index that recovery read is durable and there is a segment to write to. */
+  void start(Runnable whenReady) {
+    DiskWorker.Step tidy =
+        () -> {
+          deleteStrays();
+          keep(whenReady);
+        };
+    // An empty index goes first, so that segments without an index always mean damage.
+    DiskWorker.Step found =
+        () -> writeIndex(new SegmentIndex(sizes.blockBytes(), 0, List.of()), tidy);
+    steps.run(
+        ports.keeper(), () -> disk.syncFolder(steps.then(ports.keeper(), blank ? found : tidy)));
+  }
+
+  /** Writes a batch after the last one, and returns the name of the file to sync. */
+  String write(LogBatch batch) throws IOException {
+    int footprint = Math.toIntExact(LogBatch.footprint(batch.size(), sizes.blockBytes()));
+    Segment segment = makeRoom(batch.start(), footprint);
+    disk.write(
+        segment.name, offset, batch.finish(segment.slot.salt(), sizes.blockBytes()), footprint);
+    offset += footprint;
+    return segment.name;
+  }
+
+  /** Notes that the log is synced to its end, in an empty batch that the next one overwrites. */
+  void seal(long end) throws IOException {
+    Segment segment = current();
+    seal.begin(end, 0);
+    int blockBytes = sizes.blockBytes();
+    disk.write(segment.name, offset, seal.finish(segment.slot.salt(), blockBytes), blockBytes);
+  }
+
+  /**
+   * Writes the end of the log over itself, and returns the name of the file to sync. If the last
+   * process halted on a failed sync, Linux still serves those bytes but no longer means to write
+   * them.
+   */
+  String rewriteFrom(long from) throws IOException {
+    String name = current().name;
+    if (from < offset) {
+      byte[] bytes = disk.read(name, from, Math.toIntExact(offset - from));
+      disk.write(name, from, bytes, bytes.length);
+    }
+    return name;
+  }
+
+  void release(long position) {
+    synchronized (this) {
+      released = Math.max(released, position);
+    }
+    wakeKeeper();
+  }
+
+  synchronized long bytesOnDisk() {
+    return bytesOf(used) + bytesOf(spares);
+  }
+
+  private synchronized Segment current() {
+    return used.getLast();
+  }
+
+  private Segment makeRoom(long position, int footprint) {
+    int withSeal = footprint + sizes.blockBytes();
+    Segment segment;
+    synchronized (this) {
+      segment = used.getLast();
+      if (offset + withSeal <= segment.size) {
+        return segment;
+      }
+      if (offset > 0 && !spares.isEmpty()) {
+        segment = spares.remove();
+        segment.start = position;
+        used.add(segment);
+        offset = 0;
+      }
+      segment.size = Math.max(segment.size, offset + withSeal);
+    }
+    wakeKeeper();
+    return segment;
+  }
+
+  private void wakeKeeper() {
+    synchronized (this) {
+      if (keeperBusy || !hasChores()) {
+        return;
+      }
+      keeperBusy = true;
+    }
+    steps.run(ports.keeper(), () -> keep(() -> {}));
+  }
+
+  private synchronized boolean hasChores() {
+    long nowNanos = ports.nanoTime().getAsLong();
+    long usedBytes = bytesOf(used);
+    if (usedBytes >= peakBytes || nowNanos - peakNanos > PEAK_MEMORY_NANOS) {
+      peakBytes = usedBytes;
+      peakNanos = nowNanos;
+    }
+    return isOldestReleased() || spares.size() < MIN_SPARES || hasSurplus();
+  }
+
+  private boolean isOldestReleased() {
+    return used.size() > 1 && used.get(1).start <= released;
+  }
+
+  private boolean hasSurplus() {
+    return spares.size() > MIN_SPARES && bytesOnDisk() > peakBytes + peakBytes / 2;
+  }
+
+  /** A sixteenth of the log, so that spares and half-released segments waste little of it. */
+  private long wantedSegmentBytes() {
+    long wanted = Long.highestOneBit(peakBytes / 16);
+    return Math.clamp(wanted, sizes.minSegmentBytes(), sizes.maxSegmentBytes());
+  }
+
+  /** One round of the keeper's work, which ends in a new index. */
+  private void keep(Runnable whenListed) throws IOException {
+    List<Segment> added = new ArrayList<>();
+    List<Segment> made = new ArrayList<>();
+    List<Segment> retired = new ArrayList<>();
+    SegmentIndex index = plan(added, made, retired);
+    DiskWorker.Step finish =
+        () -> {
+          adopt(added);
+          whenListed.run();
+          for (Segment segment : retired) {
+            disk.delete(segment.name);
+          }
+          synchronized (this) {
+            keeperBusy = false;
+          }
+          wakeKeeper();
+        };
+    create(made, () -> writeIndex(index, finish));
+  }
+
+  /** Decides which segments will join the spares, which of those are new, and which files go. */
+  private synchronized SegmentIndex plan(
+      List<Segment> added, List<Segment> made, List<Segment> retired) {
+    while (hasSurplus()) {
+      retired.add(spares.removeLast());
+    }
+    long wantedBytes = wantedSegmentBytes();
+    while (isOldestReleased()) {
+      Segment free = used.removeFirst();
+      if (free.size >= wantedBytes / 2 && free.size <= wantedBytes * 4) {
+        added.add(withNewSalt(free.slot.number(), free.slot.size(), free.size));
+      } else {
+        retired.add(free);
+      }
+    }
+    while (spares.size() + added.size() < MIN_SPARES) {
+      made.add(withNewSalt(nextNumber++, wantedBytes, wantedBytes));
+      added.add(made.getLast());
+    }
+    List<Slot> slots =
+        Stream.of(used, spares, added).flatMap(Collection::stream).map(each -> each.slot).toList();
+    return new SegmentIndex(sizes.blockBytes(), used.isEmpty() ? 0 : used.getFirst().start, slots);
+  }
+
+  private Segment withNewSalt(long number, long madeSize, long size) {
+    return new Segment(new Slot(number, madeSize, ports.random().nextLong()), size);
+  }
+
+  private synchronized void adopt(List<Segment> added) {
+    spares.addAll(added);
+    if (used.isEmpty()) {
+      used.add(spares.remove());
+    }
+  }
+
+  /** Makes files that are durable, names too, before any index can list them. */
+  private void create(List<Segment> made, DiskWorker.Step then) throws IOException {
+    if (made.isEmpty()) {
+      then.run();
+      return;
+    }
+    Segment first = made.getFirst();
+    DiskWorker.Step rest = () -> create(made.subList(1, made.size()), then);
+    disk.create(first.name, first.size);
+    disk.sync(
+        first.name,
+        steps.then(ports.keeper(), () -> disk.syncFolder(steps.then(ports.keeper(), rest))));
+  }
+
+  private void writeIndex(SegmentIndex index, DiskWorker.Step whenDurable) throws IOException {
+    byte[] bytes = index.encode();
+    if (disk.list().contains(SegmentIndex.NEXT_NAME)) {
+      disk.delete(SegmentIndex.NEXT_NAME);
+    }
+    disk.create(SegmentIndex.NEXT_NAME, 0);
+    disk.write(SegmentIndex.NEXT_NAME, 0, bytes, bytes.length);
+    DiskWorker.Step publish =
+        () -> {
+          disk.rename(SegmentIndex.NEXT_NAME, SegmentIndex.NAME);
+          disk.syncFolder(steps.then(ports.keeper(), whenDurable));
+        };
+    disk.sync(SegmentIndex.NEXT_NAME, steps.then(ports.keeper(), publish));
+  }
+
+  /**
+   * Deletes segments that a crash left made but not yet listed, or unlisted but not yet deleted.
+   */
+  private void deleteStrays() throws IOException {
+    List<String> listed;
+    synchronized (this) {
+      listed = Stream.concat(used.stream(), spares.stream()).map(each -> each.name).toList();
+    }
+    for (String name : disk.list()) {
+      if (Slot.isSegment(name) && !listed.contains(name)) {
+        disk.delete(name);
+      }
+    }
+  }
+
+  private static long bytesOf(Collection<Segment> segments) {
+    return segments.stream().mapToLong(segment -> segment.size).sum();
+  }
+}

@@ -1,0 +1,286 @@
+package dev.semel.lab.audit;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.semel.lab.record.ClientRecord;
+import dev.semel.lab.record.LedgerRecord;
+import dev.semel.lab.record.RunDescription;
+import dev.semel.lab.record.RunDescription.Phase;
+import dev.semel.lab.record.WallClock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Follows a run's load processes and services, and checks their records as they appear, so that the
+ * verdict comes seconds after the load ends. It can also start late, or after the load.
+ */
+public final class Audit implements AutoCloseable {
+  private static final long IDLE_MILLIS = 50;
+  private static final long START_NOTICE_MICROS = 300_000;
+  private static final long COMPARE_CLOCKS_MICROS = 5_000_000;
+
+  /** Two clocks that differ in speed by 400 in a million part by this between comparisons. */
+  private static final long CLOCK_DRIFT_MICROS = 2000;
+
+  /** No stream is read further than this ahead of the others, which bounds the open orders. */
+  private static final long LEAD_MICROS = 1_000_000;
+
+  /** How long to go on listening, for a late duplicate, once nothing more is due. */
+  private static final long QUIET_MICROS = 2_000_000;
+
+  /** Hears of each second of the load, shortly after it. */
+  public interface Progress {
+    void onSecond(int index, Timeline.Second second);
+  }
+
+  private final List<RecordSource> loads;
+  private final List<RecordSource> services;
+  private final long patienceMicros;
+  private final boolean discard;
+  private final List<RecordCursor<ClientRecord>> histories = new ArrayList<>();
+  private final List<RecordCursor<LedgerRecord>> ledgers = new ArrayList<>();
+  private final ExecutorService fetchers = Executors.newCachedThreadPool();
+  private final ObjectMapper json = new ObjectMapper();
+  private long clocksComparedMicros;
+  private volatile int cutShortSeconds = Integer.MAX_VALUE;
+
+  /**
+   * Prepares to audit.
+   *
+   * @param patience how long to wait for a process that is silent, or for calls that are due
+   * @param discard whether the sources should delete records once they are checked
+   */
+  public Audit(
+      List<RecordSource> loads, List<RecordSource> services, Duration patience, boolean discard) {
+    this.loads = loads;
+    this.services = services;
+    this.patienceMicros = patience.toNanos() / 1000;
+    this.discard = discard;
+  }
+
+  /** Waits until every load is ready, starts those that wait, and gives the run on our clock. */
+  public RunDescription begin() throws IOException, InterruptedException {
+    long giveUpMicros = WallClock.micros() + patienceMicros;
+    while (true) {
+      try {
+        if (runs().stream().noneMatch(run -> run.phase() == Phase.PREPARING)) {
+          connect();
+          return start();
+        }
+        giveUpMicros = WallClock.micros() + patienceMicros;
+      } catch (IOException e) {
+        if (WallClock.micros() > giveUpMicros) {
+          throw e;
+        }
+      }
+      Thread.sleep(2 * IDLE_MILLIS);
+    }
+  }
+
+  /** Checks the run to its end. */
+  public Findings follow(RunDescription run, Progress progress)
+      throws IOException, InterruptedException {
+    AuditChecks checks = new AuditChecks(run);
+    int shown = 0;
+    long heardMicros = WallClock.micros();
+    boolean loadsDone = false;
+    while (!loadsDone) {
+      step(checks);
+      int loadSeconds = run.warmUpSeconds() + Math.min(run.durationSeconds(), cutShortSeconds);
+      long reachedSeconds = (reachedMicros() - run.startMicros() - LEAD_MICROS / 2) / 1_000_000;
+      for (; shown < Math.min(reachedSeconds, loadSeconds); shown++) {
+        progress.onSecond(shown, checks.second(shown));
+      }
+      if (histories.stream().allMatch(cursor -> cursor.failure() == null)) {
+        heardMicros = WallClock.micros();
+        loadsDone = shown >= loadSeconds && allLoadsDone();
+      } else if (WallClock.micros() - heardMicros > patienceMicros) {
+        requireEveryStream();
+      }
+    }
+    drain(checks);
+    return checks.finish();
+  }
+
+  /** Has the loads offer a multiple of their rate. Any thread may call. */
+  public void pace(double multiple) throws IOException {
+    for (RecordSource load : loads) {
+      load.request("POST", RunDescription.PACE_PATH + "?" + multiple);
+    }
+  }
+
+  /** Ends the loads after so many measured seconds, which must not have passed yet. */
+  public void cutShort(int durationSeconds) throws IOException {
+    for (RecordSource load : loads) {
+      load.request("POST", RunDescription.END_PATH + "?" + durationSeconds);
+    }
+    cutShortSeconds = durationSeconds;
+  }
+
+  /** Lets the load processes exit. */
+  public void release() {
+    for (RecordSource load : loads) {
+      try {
+        load.request("POST", RunDescription.AUDITED_PATH);
+      } catch (IOException exitedBeforeAnswering) {
+        // That is what it was asked to do.
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    fetchers.shutdownNow();
+  }
+
+  private void connect() throws IOException {
+    histories.clear();
+    ledgers.clear();
+    for (RecordSource load : loads) {
+      load.compareClocks();
+      load.streams().forEach(name -> histories.add(RecordCursor.history(load, name)));
+    }
+    for (RecordSource service : services) {
+      service.compareClocks();
+      service.streams().forEach(name -> ledgers.add(RecordCursor.ledger(service, name)));
+    }
+  }
+
+  private RunDescription start() throws IOException {
+    List<RunDescription> runs = runs();
+    RunDescription first = runs.getFirst();
+    if (runs.stream().anyMatch(run -> !run.arguments().equals(first.arguments()))) {
+      throw new IllegalArgumentException("the loads differ in their options; give all one --seed");
+    }
+    long distinct = histories.stream().map(RecordCursor::name).distinct().count();
+    if (distinct != first.shoppers() || distinct != histories.size()) {
+      throw new IllegalArgumentException("give the address of each part of the load, once");
+    }
+    long startMicros =
+        first.startMicros() != 0
+            ? first.startMicros() - loads.getFirst().aheadMicros()
+            : WallClock.micros() + START_NOTICE_MICROS;
+    for (RecordSource load : loads) {
+      load.request("POST", RunDescription.START_PATH + "?" + (startMicros + load.aheadMicros()));
+    }
+    return first.startingAt(startMicros);
+  }
+
+  /** Reads on until nothing has been due for a while, or what is due has stopped coming. */
+  private void drain(AuditChecks checks) throws IOException, InterruptedException {
+    long outstanding = -1;
+    long changedMicros = 0;
+    while (true) {
+      step(checks);
+      long latest = checks.outstanding();
+      if (latest != outstanding) {
+        outstanding = latest;
+        changedMicros = WallClock.micros();
+      }
+      if (WallClock.micros() - changedMicros > patienceMicros) {
+        requireEveryStream();
+      }
+      long quietMicros = outstanding == 0 ? QUIET_MICROS : patienceMicros;
+      if (feeds().allMatch(RecordCursor::atEnd) && reachedMicros() - changedMicros > quietMicros) {
+        return;
+      }
+    }
+  }
+
+  private void step(AuditChecks checks) throws InterruptedException {
+    if (feeds().allMatch(cursor -> cursor.atEnd() || cursor.failure() != null)) {
+      Thread.sleep(IDLE_MILLIS);
+    }
+    if (WallClock.micros() - clocksComparedMicros > COMPARE_CLOCKS_MICROS) {
+      clocksComparedMicros = WallClock.micros();
+      sources().forEach(source -> fetchers.execute(() -> compareClocksIfUp(source)));
+    }
+    long error = sources().mapToLong(RecordSource::clockErrorMicros).max().orElse(0);
+    checks.setClockSlack(2 * error + CLOCK_DRIFT_MICROS);
+    long horizon = reachedMicros() + LEAD_MICROS;
+    var historyPages = fetch(histories, horizon, Audit::shopperOf);
+    var ledgerPages = fetch(ledgers, horizon, RecordCursor::name);
+    checks.take(join(historyPages), join(ledgerPages));
+  }
+
+  private <K, R> Map<K, CompletableFuture<List<R>>> fetch(
+      List<RecordCursor<R>> feeds, long horizonMicros, Function<RecordCursor<R>, K> key) {
+    Map<K, CompletableFuture<List<R>>> pages = new HashMap<>();
+    for (RecordCursor<R> cursor : feeds) {
+      if (cursor.reachedMicros() <= horizonMicros || cursor.failure() != null) {
+        pages.put(
+            key.apply(cursor),
+            CompletableFuture.supplyAsync(() -> cursor.fetch(discard), fetchers));
+      }
+    }
+    return pages;
+  }
+
+  private static <K, V> Map<K, V> join(Map<K, CompletableFuture<V>> futures) {
+    Map<K, V> values = new HashMap<>();
+    futures.forEach((key, future) -> values.put(key, future.join()));
+    return values;
+  }
+
+  private static void compareClocksIfUp(RecordSource source) {
+    try {
+      source.compareClocks();
+    } catch (IOException down) {
+      // Its feeds report that.
+    }
+  }
+
+  /** How far the slowest stream has been read, leaving out those whose source is down. */
+  private long reachedMicros() {
+    return feeds()
+        .filter(cursor -> cursor.failure() == null)
+        .mapToLong(RecordCursor::reachedMicros)
+        .min()
+        .orElse(0);
+  }
+
+  private void requireEveryStream() throws IOException {
+    for (RecordCursor<?> cursor : feeds().toList()) {
+      IOException failure = cursor.failure();
+      if (failure != null) {
+        throw failure;
+      }
+    }
+  }
+
+  private boolean allLoadsDone() {
+    try {
+      return runs().stream().allMatch(run -> run.phase() == Phase.DONE);
+    } catch (IOException silent) {
+      return false;
+    }
+  }
+
+  private List<RunDescription> runs() throws IOException {
+    List<RunDescription> runs = new ArrayList<>();
+    for (RecordSource load : loads) {
+      runs.add(json.readValue(load.request("GET", RunDescription.PATH), RunDescription.class));
+    }
+    return runs;
+  }
+
+  private static int shopperOf(RecordCursor<ClientRecord> history) {
+    return Integer.parseInt(history.name().substring(RunDescription.HISTORY_PREFIX.length()));
+  }
+
+  private Stream<RecordSource> sources() {
+    return Stream.concat(loads.stream(), services.stream());
+  }
+
+  private Stream<RecordCursor<?>> feeds() {
+    return Stream.concat(histories.stream(), ledgers.stream());
+  }
+}

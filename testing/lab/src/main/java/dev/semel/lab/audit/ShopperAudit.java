@@ -1,0 +1,189 @@
+package dev.semel.lab.audit;
+
+import static dev.semel.lab.audit.Violations.Kind.DUPLICATE;
+import static dev.semel.lab.audit.Violations.Kind.INVENTED;
+import static dev.semel.lab.audit.Violations.Kind.LOST;
+import static dev.semel.lab.audit.Violations.Kind.NONLINEARIZABLE;
+
+import dev.semel.lab.record.Action;
+import dev.semel.lab.record.ClientRecord.Ended;
+import dev.semel.lab.record.ClientRecord.Ending;
+import dev.semel.lab.record.ClientRecord.Facts;
+import dev.semel.lab.record.ClientRecord.Kind;
+import dev.semel.lab.record.ClientRecord.Sent;
+import dev.semel.lab.record.ClientRecord.Status;
+import dev.semel.lab.record.LedgerRecord;
+import dev.semel.lab.record.OrderNumber;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
+/**
+ * Audits the keys and orders of one shopper. It holds only the orders that are under way, judging
+ * and dropping each as it finishes; a call that comes after that has no excuse.
+ */
+final class ShopperAudit {
+  private record Pending(Sent sent, int floor) {}
+
+  private final Violations violations;
+  private final KeyCheck keys;
+  private final Timeline timeline;
+  private final Long2ObjectOpenHashMap<AuditedOrder> orders = new Long2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Pending> pending = new Int2ObjectOpenHashMap<>();
+  private final LongOpenHashSet refusedOrders = new LongOpenHashSet();
+  private long highestSequence;
+  private long slackMicros;
+
+  ShopperAudit(Violations violations, KeyCheck keys, Timeline timeline) {
+    this.violations = violations;
+    this.keys = keys;
+    this.timeline = timeline;
+  }
+
+  Timeline timeline() {
+    return timeline;
+  }
+
+  void setClockSlack(long micros) {
+    slackMicros = micros;
+  }
+
+  void onSent(Sent sent) {
+    pending.put(sent.ticket(), new Pending(sent, keys.floor(sent.customer())));
+    switch (sent.kind()) {
+      case PLACE -> {
+        AuditedOrder order = order(sent.order());
+        order.placement = sent;
+        order.awaitedRequests = sent.has(Facts.WILL_RESUBMIT) ? 2 : 1;
+        highestSequence = OrderNumber.sequence(sent.order());
+        keys.commandSent(sent.customer(), order.place);
+      }
+      case RESUBMIT -> keys.commandSent(sent.customer(), order(sent.order()).place);
+      case CANCEL -> {
+        AuditedOrder order = order(sent.order());
+        order.cancelSentMicros = sent.micros();
+        keys.commandSent(sent.customer(), order.cancel);
+      }
+      case READ_CUSTOMER, READ_ORDER, READ_BACK -> {}
+    }
+  }
+
+  void onEnded(Ended ended) {
+    Pending request = pending.remove(ended.ticket());
+    Sent sent = request.sent;
+    timeline.ended(sent.kind(), ended);
+    if (ended.ending() == Ending.NONSENSE) {
+      violations.add(NONLINEARIZABLE, sent.order(), "got an impossible answer to " + sent.kind());
+    } else if (ended.ending() == Ending.NOT_FOUND) {
+      violations.add(LOST, sent.order(), "was acknowledged, and not found by " + sent.kind());
+    }
+    switch (sent.kind()) {
+      case PLACE, RESUBMIT, CANCEL -> commandEnded(sent, ended);
+      case READ_CUSTOMER, READ_ORDER, READ_BACK -> readEnded(request, ended);
+    }
+  }
+
+  void onAccepted(LedgerRecord call) {
+    timeline.called(call.arrivedMicros());
+    AuditedOrder order = order(call.order());
+    order.accept(call, violations);
+    review(order);
+  }
+
+  /** How many orders still wait for a call that is due. */
+  long ordersOwingCalls() {
+    return orders.values().stream().filter(AuditedOrder::owesCalls).count();
+  }
+
+  /** Judges what is left, once no more records will come. */
+  void finish() {
+    for (AuditedOrder order : orders.values()) {
+      if (order.placement != null) {
+        order.judge(order.placement, slackMicros, violations);
+        continue;
+      }
+      long sequence = OrderNumber.sequence(order.number);
+      boolean submitted = sequence >= 1 && sequence <= highestSequence;
+      for (Action action : order.actions()) {
+        if (submitted && !refusedOrders.contains(order.number)) {
+          violations.add(DUPLICATE, order.number, "had " + action + " after all that was due");
+        } else {
+          violations.add(INVENTED, order.number, "had " + action + ", but was never placed");
+        }
+      }
+    }
+    orders.clear();
+  }
+
+  private void commandEnded(Sent sent, Ended ended) {
+    AuditedOrder order = order(sent.order());
+    Command command = sent.kind() == Kind.CANCEL ? order.cancel : order.place;
+    order.awaitedRequests--;
+    if (ended.ending() == Ending.REFUSED) {
+      keys.commandRefused(sent.customer(), command);
+    } else if (ended.ending() == Ending.ANSWERED) {
+      if (sent.kind() != Kind.CANCEL && !command.answered()) {
+        timeline.acknowledged(ended.micros());
+      }
+      if (sent.kind() == Kind.PLACE && sent.has(Facts.WILL_CANCEL)) {
+        order.awaitedRequests++;
+      }
+      keys.commandAnswered(sent.customer(), command, ended.version(), ended.digest());
+    }
+    review(order);
+  }
+
+  private void readEnded(Pending request, Ended ended) {
+    Sent sent = request.sent;
+    boolean answered = ended.ending() == Ending.ANSWERED;
+    if (answered) {
+      keys.readAnswered(sent.customer(), request.floor, ended.version());
+    }
+    if (sent.kind() == Kind.READ_CUSTOMER) {
+      return;
+    }
+    if (answered && ended.digest() != sent.digest()) {
+      violations.add(LOST, sent.order(), "was read back with other bytes");
+    } else if (answered && !isPossible(ended.status(), sent)) {
+      violations.add(NONLINEARIZABLE, sent.order(), "cannot have been " + ended.status());
+    } else if (sent.has(Facts.LAST_TRY) && answered && !ended.status().isFinal()) {
+      violations.add(LOST, sent.order(), "stayed " + ended.status() + " to the end");
+    } else if (sent.has(Facts.LAST_TRY) && ended.ending().unanswered()) {
+      violations.add(LOST, sent.order(), "could not be read back");
+    }
+  }
+
+  private static boolean isPossible(Status status, Sent read) {
+    return switch (status) {
+      case PLACED -> !read.has(Facts.CANCEL_ANSWERED);
+      case CONFIRMED, SETTLED -> !read.has(Facts.CANCEL_ANSWERED | Facts.BAD_CARD);
+      case CANCELLED -> read.has(Facts.WILL_CANCEL);
+      case DECLINED -> read.has(Facts.BAD_CARD);
+      case SOLD_OUT, UNDELIVERABLE -> true;
+      case NONE -> false;
+    };
+  }
+
+  private void review(AuditedOrder order) {
+    Sent sent = order.placement;
+    if (sent == null) {
+      return;
+    }
+    if (!order.counted && order.place.answered() && order.settled()) {
+      order.counted = true;
+      timeline.settled(order.settledMicros());
+      order.measureDispatch(sent, timeline);
+    }
+    if (order.finished()) {
+      order.judge(sent, slackMicros, violations);
+      orders.remove(order.number);
+    } else if (order.refused()) {
+      refusedOrders.add(order.number);
+      orders.remove(order.number);
+    }
+  }
+
+  private AuditedOrder order(long number) {
+    return orders.computeIfAbsent(number, (long key) -> new AuditedOrder(key));
+  }
+}

@@ -1,0 +1,178 @@
+package dev.semel.lab.chaos;
+
+import dev.semel.engine.report.DestinationReport;
+import dev.semel.lab.faults.FaultCounts;
+import dev.semel.lab.load.Workload;
+import dev.semel.lab.report.Report;
+import dev.semel.lab.services.RunningService;
+import dev.semel.lab.services.Service;
+import dev.semel.lab.testbed.Setup;
+import dev.semel.server.admin.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * All orders go to one group. The services accept its calls and hold their replies back, and then
+ * its primary dies. That each outcome handler runs once is shown by the audit's count of
+ * duplicates.
+ */
+final class InDoubt implements Scenario {
+  private static final int GROUP = 0;
+  private static final int LIMIT_MILLIS = 3000;
+  private static final List<Service> FIRST_CALLED = List.of(Service.PAYMENT, Service.STOCK);
+
+  private long expected;
+
+  @Override
+  public int usualRate() {
+    return 10_000;
+  }
+
+  @Override
+  public boolean sharesItsRun() {
+    return false;
+  }
+
+  @Override
+  public void prepare(Setup setup, Workload workload, boolean brief) {
+    workload.oneGroup = true;
+    workload.patience = Duration.ofMinutes(2);
+    setup.destinationSettings.clear();
+    setup.destinationSettings.addAll(List.of("concurrency = 250000", "timeout = \"60s\""));
+    // A reply that is lost would cost a whole timeout.
+    setup.serviceOptions.add("--conditions={\"lostRate\":0}");
+  }
+
+  @Override
+  public void play(ScenarioContext context) throws Exception {
+    timeATakeOver(context);
+    recover(context);
+
+    successorDiesMidway(context);
+    recover(context);
+
+    context.nodes.afflict(context.nodes.all(), (_, faults) -> faults.losesFences = true);
+    kill(context, buildDoubt(context));
+    awaitClosed(context, "they all close after a lost fence request");
+    context.claims.atLeast(
+        "fence requests were lost",
+        context.nodes.toll(context.nodes.all(), FaultCounts.LOST_FENCES),
+        1,
+        "requests");
+  }
+
+  @Override
+  public void judge(Report report, Claims claims) {
+    claims.atLeast("the ledgers show them in doubt", report.inDoubt().count(), expected, "effects");
+    claims.atMost("none is sent again", report.inDoubt().sentAgain(), 0, "effects");
+  }
+
+  /**
+   * No node reaches the stock service, so the successor settles only the charges before it dies.
+   */
+  private void successorDiesMidway(ScenarioContext context) throws Exception {
+    int primary = buildDoubt(context);
+    long charges =
+        Primaries.sum(context.clusterStatus(), "payment"::equals, DestinationReport::open);
+    context.nodes.afflict(
+        context.nodes.runningExcept(List.of(primary)),
+        (_, faults) -> faults.cutOffFrom.add("stock"));
+    kill(context, primary);
+    ClusterStatus midway =
+        context.await(
+            "the successor starts to settle",
+            clusterStatus ->
+                clusterStatus.serving()
+                    && Primaries.sum(clusterStatus, "payment"::equals, DestinationReport::inDoubt)
+                        < charges / 2);
+    int successor = primary(midway);
+    context.stage.mark("killed its successor, node " + successor);
+    context.nodes.kill(successor);
+    context.claims.atLeast("the successor died midway", inDoubt(midway), 1, "effects left");
+    context.nodes.clearFaults();
+    awaitClosed(context, "they all close after the successor's death");
+  }
+
+  /** The services say when what they had accepted is closed. Other calls are still to be made. */
+  private void timeATakeOver(ScenarioContext context) throws Exception {
+    int primary = buildDoubt(context);
+    Map<Service, Long> toClose = new EnumMap<>(Service.class);
+    for (Service service : Service.values()) {
+      RunningService.Counters counters = context.outside.counters(service);
+      toClose.put(service, counters.doubt().closed() + counters.held());
+    }
+    long killedNanos = kill(context, primary);
+    ScenarioContext.until("the services see them closed", () -> haveClosed(context, toClose));
+    context.claims.timed(
+        "they close quickly", ScenarioContext.millisSince(killedNanos), LIMIT_MILLIS, "ms");
+    awaitClosed(context, "they all close");
+    context.claims.timed(
+        "so do those never sent, which wait for their service",
+        ScenarioContext.millisSince(killedNanos),
+        2 * LIMIT_MILLIS,
+        "ms");
+  }
+
+  private static boolean haveClosed(ScenarioContext context, Map<Service, Long> toClose)
+      throws IOException {
+    for (Map.Entry<Service, Long> wanted : toClose.entrySet()) {
+      RunningService.Doubt doubt = context.outside.counters(wanted.getKey()).doubt();
+      if (doubt.open() > 0 || doubt.closed() < wanted.getValue()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the group's primary, once the services hold enough of its replies. */
+  private int buildDoubt(ScenarioContext context) throws Exception {
+    int wanted = context.sized(200_000, 400);
+    expected += wanted;
+    for (Service service : FIRST_CALLED) {
+      context.outside.set(service, "holdReplies", true);
+    }
+    ScenarioContext.until(
+        "the services hold " + wanted + " replies", () -> held(context) >= wanted);
+    return primary(context.await("the group has a primary", ClusterStatus::serving));
+  }
+
+  private static long kill(ScenarioContext context, int primary) throws Exception {
+    context.stage.mark("killed node " + primary + " with " + held(context) + " replies held");
+    long killedNanos = System.nanoTime();
+    context.nodes.kill(primary);
+    context.outside.heal();
+    return killedNanos;
+  }
+
+  private static void awaitClosed(ScenarioContext context, String claim) throws Exception {
+    context.await(claim, clusterStatus -> clusterStatus.serving() && inDoubt(clusterStatus) == 0);
+    context.claims.check(claim, true, "no primary reports an effect in doubt");
+  }
+
+  private static void recover(ScenarioContext context) throws Exception {
+    context.hold(3);
+    context.nodes.healAll();
+    context.awaitWhole();
+    context.hold(8);
+  }
+
+  private static long held(ScenarioContext context) throws IOException {
+    long held = 0;
+    for (Service service : FIRST_CALLED) {
+      held += context.outside.counters(service).held();
+    }
+    return held;
+  }
+
+  private static long inDoubt(ClusterStatus clusterStatus) {
+    return Primaries.sum(clusterStatus, _ -> true, DestinationReport::inDoubt);
+  }
+
+  private static int primary(ClusterStatus serving) {
+    return Objects.requireNonNull(serving.groups().get(GROUP).primary());
+  }
+}

@@ -1,0 +1,59 @@
+package dev.semel.lab.chaos;
+
+import dev.semel.cli.local.JavaProcess;
+import dev.semel.lab.load.Workload;
+import dev.semel.lab.report.Report;
+import dev.semel.lab.testbed.Setup;
+import dev.semel.server.admin.ClusterStatus;
+
+/** Each node in turn is told to stop, and is started again. */
+final class RollingRestart implements Scenario {
+  private static final String MARK = "stopping node ";
+
+  /** A stopped node refuses connections, and that is not the wait that is measured here. */
+  @Override
+  public void prepare(Setup setup, Workload workload, boolean brief) {
+    if (!brief) {
+      workload.askAnyNode = 0;
+    }
+  }
+
+  @Override
+  public void play(ScenarioContext context) throws Exception {
+    long led = 0;
+    long unplanned = 0;
+    for (int node : context.nodes.all()) {
+      ClusterStatus before = context.awaitWhole();
+      JavaProcess process = context.nodes.process(node);
+      int logged = process.output().length();
+      context.stage.mark(MARK + node);
+      context.nodes.stop(node);
+      context.awaitService("service goes on");
+      long handedOver =
+          process
+              .output()
+              .substring(logged)
+              .lines()
+              .filter(line -> line.contains("handing over"))
+              .count();
+      led += before.ledBy(node);
+      unplanned += Math.max(0, before.ledBy(node) - handedOver);
+      context.hold(2);
+      context.stage.mark("starting node " + node);
+      context.nodes.start(node);
+      long began = System.nanoTime();
+      context.awaitWhole();
+      context.claims.timed(
+          "it catches up in time", ScenarioContext.millisSince(began), 30_000, "ms");
+      context.hold(3);
+    }
+    context.claims.atLeast(
+        "the nodes were primaries", led, context.probe.groups().size(), "groups");
+    context.claims.atMost("each hands its groups over before it ends", unplanned, 0, "groups left");
+  }
+
+  @Override
+  public void judge(Report report, Claims claims) {
+    claims.timed("no customer waits long", Events.longestWait(report, MARK), 150, "ms");
+  }
+}

@@ -1,0 +1,120 @@
+package dev.semel.lab.cli;
+
+import dev.semel.cli.terminal.Columns;
+import dev.semel.lab.load.InterfaceBench;
+import dev.semel.lab.load.InterfaceBench.Errand;
+import dev.semel.lab.load.InterfaceBench.Path;
+import dev.semel.lab.load.Workload;
+import dev.semel.lab.testbed.Setup;
+import dev.semel.lab.testbed.Testbed;
+import dev.semel.server.admin.ClusterStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "ways",
+    description = {
+      "Times each way in, one after another, on five nodes with instant services.",
+      "Exits with 1 if any request failed."
+    })
+final class InterfaceBenchCommand implements Callable<Integer> {
+  private record Way(Errand errand, Path path) {}
+
+  private static final List<Way> WAYS =
+      List.of(
+          new Way(Errand.ORDER, Path.JAVA_CLIENT),
+          new Way(Errand.ORDER, Path.HTTP_1_AT_PRIMARY),
+          new Way(Errand.ORDER, Path.HTTP_1_FORWARDED),
+          new Way(Errand.ORDER, Path.HTTP_2_FORWARDED),
+          new Way(Errand.SETTLED_ORDER, Path.JAVA_CLIENT),
+          new Way(Errand.LARGE_ORDER, Path.JAVA_CLIENT),
+          new Way(Errand.LARGE_ORDER, Path.HTTP_1_FORWARDED),
+          new Way(Errand.READ, Path.JAVA_CLIENT),
+          new Way(Errand.READ, Path.HTTP_1_FORWARDED),
+          new Way(Errand.READ, Path.HTTP_2_FORWARDED));
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Requests a second (${DEFAULT-VALUE}).")
+  private int rate = 1000;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "For each way, after as long a warm-up of each (${DEFAULT-VALUE}).")
+  private int duration = 5;
+
+  @Option(
+      names = "--sync-delay",
+      paramLabel = "TIME",
+      converter = Workload.Time.class,
+      description = "Makes every sync of a node's log take at least this long (2ms).")
+  private Duration syncDelay = Duration.ofMillis(2);
+
+  @Option(
+      names = "--only",
+      paramLabel = "REQUEST",
+      split = ",",
+      description = "Only these, of ${COMPLETION-CANDIDATES}.")
+  private List<Errand> only = new ArrayList<>();
+
+  @Override
+  public Integer call() throws Exception {
+    Workload workload = new Workload();
+    workload.rate = rate;
+    workload.duration = duration;
+    Setup setup = new Setup();
+    setup.instantServices = true;
+    setup.syncDelay = syncDelay;
+    try (Testbed bed = Testbed.start(setup, workload);
+        InterfaceBench ways = new InterfaceBench(bed.cluster().urls())) {
+      timeAll(bed, ways, new Columns("", "", "", "", "", ""));
+      Columns table = new Columns("REQUEST", "WAY", "P50 MS", "P99 MS", "NODE CPU US", "FAILED");
+      long failures = timeAll(bed, ways, table);
+      spec.commandLine().getOut().printf("%d requests a second%n%s", rate, table);
+      return failures == 0 ? 0 : 1;
+    }
+  }
+
+  /** The CPU is all that the nodes used meanwhile, for an order its effects included. */
+  private long timeAll(Testbed bed, InterfaceBench ways, Columns table) throws Exception {
+    long failures = 0;
+    for (Way way : WAYS) {
+      if (!only.isEmpty() && !only.contains(way.errand)) {
+        continue;
+      }
+      ClusterStatus before = bed.cluster().await(ClusterStatus::healthy);
+      List<Integer> primaries = new ArrayList<>();
+      before.groups().forEach(it -> primaries.add(Objects.requireNonNull(it.primary()) - 1));
+      InterfaceBench.Timing timing = ways.time(way.path, way.errand, primaries, rate, duration);
+      long cpuMicros = cpuMicros(bed.cluster().await(ClusterStatus::healthy)) - cpuMicros(before);
+      table.add(
+          words(way.errand),
+          words(way.path),
+          String.format(Locale.ROOT, "%.2f", timing.medianMillis()),
+          String.format(Locale.ROOT, "%.2f", timing.p99Millis()),
+          cpuMicros / timing.requests(),
+          timing.failures());
+      failures += timing.failures();
+    }
+    return failures;
+  }
+
+  private static long cpuMicros(ClusterStatus clusterStatus) {
+    return clusterStatus.answers().values().stream()
+        .mapToLong(it -> it.counters().cpuMicros())
+        .sum();
+  }
+
+  private static String words(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

@@ -1,0 +1,70 @@
+package dev.semel.lab.faults;
+
+import dev.semel.rows.Change;
+import dev.semel.rows.Rows;
+import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Checkpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The state store, on the same slow or full disk as the log. */
+record FaultyStore(StateStore real, FaultInjector injector) implements StateStore {
+  /** About as many as a real flush makes, one after another. */
+  private static final int SYNCS_A_FLUSH = 7;
+
+  @Override
+  public void flush() {
+    try {
+      injector.checkSpace();
+    } catch (IOException full) {
+      throw new UncheckedIOException(full);
+    }
+    for (int i = 0; i < SYNCS_A_FLUSH && injector.faults().syncMillis > 0; i++) {
+      injector.awaitSync(System.nanoTime());
+    }
+    real.flush();
+  }
+
+  @Override
+  public Map<Integer, Checkpoint> checkpoints() {
+    return real.checkpoints();
+  }
+
+  @Override
+  public Rows rows(int group) {
+    return new FaultyRows(real.rows(group), injector);
+  }
+
+  @Override
+  public void write(int group, Checkpoint checkpoint, List<Change> changes, long horizonSeconds) {
+    real.write(group, checkpoint, changes, horizonSeconds);
+  }
+
+  @Override
+  public @Nullable Snapshot openSnapshot(int group) {
+    return real.openSnapshot(group);
+  }
+
+  @Override
+  public Install beginInstall(int group) {
+    return real.beginInstall(group);
+  }
+
+  @Override
+  public void drop(int group) {
+    real.drop(group);
+  }
+
+  @Override
+  public long bytesOnDisk() {
+    return real.bytesOnDisk();
+  }
+
+  @Override
+  public void close() {
+    real.close();
+  }
+}

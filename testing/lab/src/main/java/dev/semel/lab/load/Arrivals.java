@@ -1,0 +1,68 @@
+package dev.semel.lab.load;
+
+import dev.semel.lab.record.WallClock;
+import java.util.random.RandomGenerator;
+
+/**
+ * The open-loop Poisson schedule. It never waits for an answer, and never skips when it is late.
+ */
+final class Arrivals implements Shopper.Job {
+  private static final double READS_AN_ORDER = 0.25;
+  private static final double FIRST_SHARE_OF_RATE = 0.01;
+
+  private final Customers customers;
+  private final ShopperOperations operations;
+  private final RandomGenerator random;
+  private final double meanGapMicros;
+  private final long startMicros;
+  private final double rampMicros;
+  private final int warmUpSeconds;
+  private final LoadControls controls;
+  private double nextSinceStart;
+
+  Arrivals(
+      Workload workload,
+      LoadControls controls,
+      long startMicros,
+      Customers customers,
+      ShopperOperations operations,
+      RandomGenerator random) {
+    this.customers = customers;
+    this.operations = operations;
+    this.random = random;
+    this.startMicros = startMicros;
+    this.meanGapMicros = 1e6 / (workload.rate * (1 + READS_AN_ORDER));
+    this.rampMicros = workload.warmUp * 1e6 * 2 / 3;
+    this.warmUpSeconds = workload.warmUp;
+    this.controls = controls;
+  }
+
+  @Override
+  public boolean step() {
+    double lengthMicros = (warmUpSeconds + controls.durationSeconds) * 1e6;
+    double gapMicros = meanGapMicros / controls.pace;
+    double due = Math.min((double) (WallClock.micros() - startMicros), lengthMicros);
+    for (; nextSinceStart < due; nextSinceStart += gapMicros * random.nextExponential()) {
+      if (nextSinceStart < rampMicros && random.nextDouble() > shareOfRate()) {
+        continue;
+      }
+      int customer = customers.draw(random);
+      if (customer == Customers.SOMEONE_ELSES) {
+        continue;
+      }
+      long scheduledMicros = startMicros + (long) nextSinceStart;
+      if (random.nextDouble(1 + READS_AN_ORDER) < 1) {
+        operations.place(customer, scheduledMicros);
+      } else {
+        operations.read(customer, scheduledMicros);
+      }
+    }
+    return nextSinceStart >= lengthMicros && operations.finished();
+  }
+
+  /** Slow at first, while the JVMs still interpret. */
+  private double shareOfRate() {
+    double progress = nextSinceStart / rampMicros;
+    return Math.max(FIRST_SHARE_OF_RATE, progress * progress);
+  }
+}

@@ -1,0 +1,199 @@
+package dev.semel.lab.services;
+
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.server.HttpHandler;
+import dev.semel.http.server.Responder;
+import dev.semel.lab.record.LedgerRecord;
+import dev.semel.lab.record.WallClock;
+import dev.semel.lab.services.Conditions.Outage;
+import dev.semel.receiver.Answer;
+import dev.semel.receiver.Answer.Refusal;
+import dev.semel.receiver.Call;
+import dev.semel.receiver.Journal;
+import dev.semel.receiver.Receiver;
+import dev.semel.receiver.http.BadRequest;
+import dev.semel.receiver.http.FencedHttp;
+import io.netty.channel.EventLoop;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a service's requests: applies its faults, asks the receiver, and writes the ledger. */
+final class ServiceHandler implements HttpHandler {
+  private static final HttpResponse UNAVAILABLE = HttpResponse.text(503, "try again\n");
+  private static final HttpResponse THROTTLED =
+      new HttpResponse(429, Headers.of("retry-after", "1"), new byte[0]);
+
+  /** What belongs to one event loop. */
+  private record Clerk(SplittableRandom random, DelayedReplies replies) {}
+
+  /** A call as it arrived, with the delay that was drawn for its reply. */
+  private record Arrival(Call call, RequestedAction job, int delayMillis) {
+    LedgerRecord line(long micros, LedgerRecord.Answer answer) {
+      return new LedgerRecord(
+          micros,
+          delayMillis,
+          call.source().group(),
+          call.view(),
+          answer,
+          job.action(),
+          job.order(),
+          job.customer(),
+          job.amount());
+    }
+  }
+
+  private final Service service;
+  private final FencedHttp protocol;
+  private final Journal journal;
+  private final Ledger ledger;
+  private final Receiver receiver;
+  private final TakeOvers takeOvers;
+  private final SplittableRandom seeds;
+  private final Map<EventLoop, Clerk> clerks = new ConcurrentHashMap<>();
+  private volatile Conditions conditions;
+
+  ServiceHandler(ServiceSettings settings, Journal journal, Ledger ledger) {
+    this.service = settings.service();
+    this.protocol = settings.protocol();
+    this.conditions = settings.conditions();
+    this.seeds = new SplittableRandom(settings.seed());
+    this.journal = journal;
+    this.ledger = ledger;
+    this.receiver = Receiver.open(journal);
+    this.takeOvers = new TakeOvers(receiver, ledger);
+    // The store's identity names the ledger, so it must be durable before anybody sees that name.
+    CompletableFuture<Void> synced = new CompletableFuture<>();
+    journal.whenDurable(() -> synced.complete(null));
+    synced.orTimeout(1, TimeUnit.MINUTES).join();
+  }
+
+  synchronized Conditions changeConditions(String json) {
+    Conditions changed = conditions.with(json);
+    conditions = changed;
+    return changed;
+  }
+
+  String storeIdentity() {
+    return receiver.identity();
+  }
+
+  RunningService.Doubt doubt() {
+    synchronized (ledger) {
+      return takeOvers.doubt();
+    }
+  }
+
+  int heldReplies() {
+    return clerks.values().stream().mapToInt(clerk -> clerk.replies().heldCount()).sum();
+  }
+
+  @Override
+  public void handle(HttpRequest request, Responder responder) {
+    Conditions now = conditions;
+    if (now.outage() == Outage.SILENT) {
+      return;
+    }
+    Call call;
+    try {
+      call = protocol.read(request.path(), request.headers()::get, request.body());
+    } catch (BadRequest e) {
+      responder.respond(PendingReply.response(e.reply()));
+      return;
+    }
+    if (call instanceof Call.Effect effect) {
+      RequestedAction job = RequestedAction.read(service.actionAt(request.path()), request.body());
+      onEffect(effect, job, now, responder);
+    } else if (now.outage() == Outage.UNAVAILABLE) {
+      responder.respond(UNAVAILABLE);
+    } else {
+      decide(
+          new Arrival(call, RequestedAction.NONE, 0),
+          now,
+          answer -> responder.respond(PendingReply.response(FencedHttp.reply(call, answer))));
+    }
+  }
+
+  private void onEffect(
+      Call.Effect call, RequestedAction job, Conditions now, Responder responder) {
+    Clerk clerk = clerk(responder.loop());
+    HttpResponse fault = fault(call, now, clerk.random());
+    if (fault != null) {
+      synchronized (ledger) {
+        ledger.add(
+            new Arrival(call, job, 0).line(WallClock.micros(), LedgerRecord.Answer.UNAVAILABLE));
+        journal.whenDurable(() -> responder.respond(fault));
+      }
+      return;
+    }
+    Arrival arrival = new Arrival(call, job, now.drawDelayMillis(clerk.random()));
+    PendingReply reply = new PendingReply(responder);
+    Answer answer = decide(arrival, now, reply);
+    boolean lost =
+        answer instanceof Answer.Accepted && clerk.random().nextDouble() < now.lostRate();
+    if (!lost) {
+      reply.word(FencedHttp.reply(call, answer));
+      clerk.replies().add(reply, arrival.delayMillis());
+    }
+  }
+
+  /** The response with which the conditions turn this call away, if they do. */
+  private @Nullable HttpResponse fault(Call.Effect call, Conditions now, SplittableRandom random) {
+    if (now.outage() == Outage.THROTTLED) {
+      return THROTTLED;
+    }
+    boolean fails =
+        now.outage() == Outage.UNAVAILABLE
+            || random.nextDouble() < now.errorRate()
+            || now.isStuck(call.source().group(), call.id().sequence());
+    return fails ? UNAVAILABLE : null;
+  }
+
+  private Answer decide(Arrival arrival, Conditions now, Consumer<Answer> reply) {
+    Call call = arrival.call();
+    synchronized (ledger) {
+      TakeOvers.Watch watch = takeOvers.of(call.source());
+      long[] inDoubt = watch.inDoubtAt(call);
+      // The audit dates an acceptance by this time, so no wait for the lock may follow it.
+      long micros = WallClock.micros();
+      Answer answer = receiver.transact(call, () -> arrival.job().outcome(now), reply);
+      LedgerRecord.Answer kind = inLedgerTerms(answer);
+      if (kind != LedgerRecord.Answer.STALE_VIEW && kind != LedgerRecord.Answer.UNAVAILABLE) {
+        watch.onAdmitted(call, inDoubt, micros);
+      }
+      if (call instanceof Call.Effect || kind == LedgerRecord.Answer.STALE_VIEW) {
+        ledger.add(arrival.line(micros, kind));
+      }
+      return answer;
+    }
+  }
+
+  private static LedgerRecord.Answer inLedgerTerms(Answer answer) {
+    return switch (answer) {
+      case Answer.Accepted accepted ->
+          accepted.outcome().status() < 300
+              ? LedgerRecord.Answer.DONE
+              : LedgerRecord.Answer.DECLINED;
+      case Answer.StaleView _ -> LedgerRecord.Answer.STALE_VIEW;
+      case Refusal.LEASE_EXPIRED -> LedgerRecord.Answer.LEASE_EXPIRED;
+      case Refusal.WRONG_STORE, Refusal.RESTORED, Refusal.UNAVAILABLE ->
+          LedgerRecord.Answer.UNAVAILABLE;
+      default -> LedgerRecord.Answer.REPEAT;
+    };
+  }
+
+  private Clerk clerk(EventLoop loop) {
+    Clerk clerk = clerks.get(loop);
+    return clerk != null ? clerk : clerks.computeIfAbsent(loop, this::newClerk);
+  }
+
+  private synchronized Clerk newClerk(EventLoop loop) {
+    return new Clerk(seeds.split(), new DelayedReplies(loop, () -> conditions.holdReplies()));
+  }
+}

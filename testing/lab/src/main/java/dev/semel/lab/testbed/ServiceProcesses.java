@@ -1,0 +1,108 @@
+package dev.semel.lab.testbed;
+
+import dev.semel.cli.local.JavaProcess;
+import dev.semel.lab.audit.RecordSource;
+import dev.semel.lab.services.Service;
+import dev.semel.lab.services.ServiceCommand;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import picocli.CommandLine;
+
+/** Service processes on this machine, each with its data and its log in one folder. */
+public final class ServiceProcesses implements AutoCloseable {
+  public static final List<String> JVM_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:+UseTransparentHugePages",
+          // A heap that grows or shrinks stalls a service for seconds, in page faults.
+          "-Xmn512m",
+          "-XX:ParallelGCThreads=4",
+          "-XX:CICompilerCount=4",
+          "-Xms2g",
+          "-Xmx2g",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+ExitOnOutOfMemoryError");
+
+  /** A service's two addresses, as HOST:PORT. */
+  public record Addresses(String calls, String records) {}
+
+  private record Running(JavaProcess process, RecordSource records) {}
+
+  private final Path folder;
+  private final List<String> jvmOptions;
+  private final Map<Service, Running> running = new ConcurrentSkipListMap<>();
+
+  public ServiceProcesses(Path folder, List<String> jvmOptions) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.jvmOptions = jvmOptions;
+  }
+
+  /** A service process's entry point. */
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new ServiceCommand()).execute(args));
+  }
+
+  /** Starts one, with further options of {@link ServiceCommand}. */
+  public void start(Service service, Addresses addresses, List<String> options) throws IOException {
+    String name = service.destination();
+    List<String> arguments = new ArrayList<>(options);
+    arguments.add("--name=" + name);
+    arguments.add("--listen=" + addresses.calls);
+    arguments.add("--records=" + addresses.records);
+    arguments.add("--data=" + folder.resolve(name));
+    JavaProcess process =
+        new JavaProcess(
+            jvmOptions, ServiceProcesses.class, arguments, folder.resolve(name + ".log"));
+    running.put(
+        service, new Running(process, new RecordSource(URI.create("http://" + addresses.records))));
+  }
+
+  /** Waits until each answers, or throws with the output of one that has exited. */
+  public void awaitAll() throws IOException, InterruptedException {
+    for (Running service : running.values()) {
+      await(service.process, service.records);
+    }
+  }
+
+  /** To kill, pause or restart. */
+  public JavaProcess process(Service service) {
+    return Objects.requireNonNull(running.get(service)).process;
+  }
+
+  /** Where it serves its ledger, its counters and its conditions. */
+  public RecordSource records(Service service) {
+    return Objects.requireNonNull(running.get(service)).records;
+  }
+
+  public List<RecordSource> allRecords() {
+    return running.values().stream().map(Running::records).toList();
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(service -> service.process.kill());
+  }
+
+  /** Waits until a child process serves its records, for as long as it lives. */
+  static void await(JavaProcess process, RecordSource records)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        records.streams();
+        return;
+      } catch (IOException notYet) {
+        if (!process.process().isAlive()) {
+          throw new IOException("a process has exited, saying:\n" + process.output(), notYet);
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package dev.semel.lab.testbed;
+
+import dev.semel.cli.local.JavaProcess;
+import dev.semel.cli.local.LocalCluster;
+import dev.semel.http.Tls;
+import dev.semel.lab.faults.FaultFiles;
+import dev.semel.lab.load.Workload;
+import dev.semel.lab.services.Service;
+import dev.semel.server.admin.ClusterAdmin;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.config.FreePorts;
+import dev.semel.server.security.Authority;
+import dev.semel.server.security.Credentials;
+import dev.semel.storage.Folders;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes that run Larkfield, and its five services, as processes on loopback. Closing it, or this
+ * JVM's exit, kills them.
+ */
+public final class Testbed implements AutoCloseable {
+  /** The calls that one event loop of a service takes in a second with ease. */
+  private static final int CALLS_A_SERVICE_LOOP = 70_000;
+
+  private static final double NOTIFICATIONS_AN_ORDER = 2.3;
+  private static final String CERTS = "certs";
+
+  private final Setup setup;
+  private final Path folder;
+  private final LocalCluster cluster;
+  private final ServiceProcesses services;
+  private final List<JavaProcess> others = new CopyOnWriteArrayList<>();
+  private final Thread onExit = new Thread(this::shutDown);
+  private volatile boolean keepFolder;
+
+  private Testbed(Setup setup) throws IOException {
+    this.setup = setup;
+    keepFolder = setup.folder != null;
+    folder = setup.folder == null ? Files.createTempDirectory("larkfield-") : fresh(setup.folder);
+    List<String> nodeOptions = new ArrayList<>(jvmOptions(JavaProcess.NODE_OPTIONS));
+    nodeOptions.add("-D" + LabNode.SYNC_DELAY_PROPERTY + "=" + setup.syncDelay.toMillis() + "ms");
+    cluster = new LocalCluster(folder, setup.nodeMain, nodeOptions);
+    services = new ServiceProcesses(folder, jvmOptions(ServiceProcesses.JVM_OPTIONS));
+    Runtime.getRuntime().addShutdownHook(onExit);
+  }
+
+  /**
+   * Starts everything, with the groups and retention of the workload, and waits until it serves.
+   */
+  public static Testbed start(Setup setup, Workload workload) throws Exception {
+    workload.check();
+    if (setup.nodes < 1) {
+      throw new IllegalArgumentException("--nodes must be positive");
+    }
+    Testbed bed = new Testbed(setup);
+    try {
+      bed.startProcesses(workload);
+      return bed;
+    } catch (Exception e) {
+      bed.close();
+      throw e;
+    }
+  }
+
+  /** The nodes, numbered from 1: {@code start(id)}, {@code node(id).kill()}, and so on. */
+  public LocalCluster cluster() {
+    return cluster;
+  }
+
+  public ServiceProcesses services() {
+    return services;
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  /** The running node that leads the most groups. */
+  int busiestNode() throws IOException {
+    try (ClusterAdmin operator = new ClusterAdmin(cluster.file())) {
+      ClusterStatus clusterStatus = operator.clusterStatus();
+      return Collections.max(
+          clusterStatus.answers().keySet(), Comparator.comparingLong(clusterStatus::ledBy));
+    }
+  }
+
+  /** Where a node's faults are set, whether or not it runs. */
+  public FaultFiles faults(int node) {
+    return new FaultFiles(cluster.data(node));
+  }
+
+  /** Leaves the data and logs in place at the end, for a look at what went wrong. */
+  public void keepFolder(PrintWriter out) {
+    keepFolder = true;
+    out.println("Data and logs are kept in " + folder);
+  }
+
+  @Override
+  public void close() {
+    shutDown();
+    Runtime.getRuntime().removeShutdownHook(onExit);
+  }
+
+  /** Starts a further process that ends with the rest. */
+  JavaProcess startProcess(String name, List<String> options, Class<?> main, List<String> arguments)
+      throws IOException {
+    JavaProcess process =
+        new JavaProcess(jvmOptions(options), main, arguments, folder.resolve(name + ".log"));
+    others.add(process);
+    return process;
+  }
+
+  @Nullable Path certificates() {
+    return setup.tls ? folder.resolve(CERTS) : null;
+  }
+
+  private void startProcesses(Workload workload) throws Exception {
+    Map<Service, ServiceProcesses.Addresses> addresses = new EnumMap<>(Service.class);
+    for (Service service : Service.values()) {
+      addresses.put(service, new ServiceProcesses.Addresses(freeAddress(), freeAddress()));
+    }
+    cluster.configure(clusterSettings(workload, addresses), 0);
+    for (int id = 1; id <= setup.nodes; id++) {
+      int port = id == 1 && setup.firstPort != 0 ? setup.firstPort : FreePorts.next();
+      cluster.declare(id, port, setup.zones == 0 ? "" : "zone-" + id % setup.zones);
+    }
+    List<String> options = new ArrayList<>(List.of("--seed=" + workload.seed));
+    options.addAll(setup.serviceOptions);
+    if (setup.instantServices) {
+      options.add("--instant");
+    }
+    if (setup.tls) {
+      options.addAll(secureServices());
+    }
+    for (Map.Entry<Service, ServiceProcesses.Addresses> service : addresses.entrySet()) {
+      double calls =
+          workload.rate * (service.getKey() == Service.NOTIFICATION ? NOTIFICATIONS_AN_ORDER : 1);
+      List<String> own = new ArrayList<>(options);
+      own.add("--threads=" + (int) Math.ceil(calls / CALLS_A_SERVICE_LOOP));
+      services.start(service.getKey(), service.getValue(), own);
+    }
+    setup.starter.start(cluster);
+    services.awaitAll();
+  }
+
+  /** The services share the first node's certificate, which is made out to the loopback address. */
+  private List<String> secureServices() throws Exception {
+    ClusterFile file = cluster.file();
+    Credentials credentials = Objects.requireNonNull(file.credentials());
+    Authority.complete(credentials, file.nodes());
+    Tls tls = credentials.serverTls(1);
+    return List.of(
+        "--certificate=" + tls.certificate(),
+        "--key=" + tls.key(),
+        "--token-file=" + credentials.folder().resolve("client.token"));
+  }
+
+  private String clusterSettings(
+      Workload workload, Map<Service, ServiceProcesses.Addresses> addresses) {
+    String retention = '"' + Long.toString(workload.retention.toSeconds()) + "s\"";
+    List<String> lines = new ArrayList<>(setup.settings);
+    lines.add("groups = " + workload.groups);
+    lines.add("idempotency-retention = " + retention);
+    lines.add("\n[settings.larkfield]\nretention = " + retention);
+    if (setup.tls) {
+      lines.add("\n[security]\ndirectory = \"" + CERTS + '"');
+    }
+    addresses.forEach(
+        (service, address) -> {
+          lines.add("\n[destinations." + service.destination() + "]\nkind = \"fenced\"");
+          lines.add("url = \"" + (setup.tls ? "https://" : "http://") + address.calls() + '"');
+          lines.addAll(setup.destinationSettings);
+          if (setup.tls) {
+            lines.add("tls.authority = \"" + CERTS + "/ca.pem\"");
+            lines.add("headers.authorization = \"Bearer ${file:" + CERTS + "/client.token}\"");
+          }
+        });
+    return String.join("\n", lines) + "\n";
+  }
+
+  static String freeAddress() throws IOException {
+    return "127.0.0.1:" + FreePorts.next();
+  }
+
+  private List<String> jvmOptions(List<String> forSpeed) {
+    return setup.light ? JavaProcess.LIGHT_OPTIONS : forSpeed;
+  }
+
+  private static Path fresh(Path folder) throws IOException {
+    try (Stream<Path> entries = Files.list(Files.createDirectories(folder))) {
+      if (entries.findAny().isPresent()) {
+        throw new IllegalArgumentException("--data must be a new or empty folder: " + folder);
+      }
+    }
+    return folder.toAbsolutePath();
+  }
+
+  private synchronized void shutDown() {
+    others.forEach(JavaProcess::kill);
+    cluster.close();
+    services.close();
+    if (keepFolder || !Files.exists(folder)) {
+      return;
+    }
+    try {
+      Folders.delete(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.semel.lab.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.semel.server.config.FreePorts;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+  private final StringWriter output = new StringWriter();
+
+  @TempDir Path folder;
+
+  @Test
+  void runOverTlsWithAKilledNodeIsCleanAndFullyReported() throws IOException {
+    Path file = folder.resolve("report.json");
+    Path plot = folder.resolve("plot.svg");
+    int exit =
+        larkfield(
+            "bench --light --tls --nodes=3 --groups=4 --rate=100 --warm-up=2 --duration=8 --customers=500"
+                + " --preload --shoppers=2 --ask-any-node=0.2 --sync-delay=2ms --fault=kill",
+            "--report=" + file,
+            "--plot=" + plot);
+
+    assertThat(exit).as(output.toString()).isZero();
+    JsonNode report = new ObjectMapper().readTree(file.toFile());
+    String figures =
+        "seed offered_orders_per_s settled_orders_per_s calls_per_s wait_ms/p50 wait_ms/p99"
+            + " wait_ms/p999 wait_ms/max dispatch_ms/p50 dispatch_ms/p99 node_cpu_us_per_order"
+            + " wire_bytes_per_order max_rss_bytes max_log_bytes max_disk_bytes view_changes"
+            + " in_doubt/count in_doubt/settle_ms audit/orders audit/calls";
+    assertThat(figures.split(" ")).allMatch(field -> report.at("/" + field).asDouble() > 0);
+    assertThat(report.at("/audit/read_back")).isEqualTo(report.at("/audit/orders"));
+    assertThat(report.at("/not_held_because").toString()).contains("without a hand-over");
+    assertThat(plot).content().contains("killed");
+  }
+
+  @Test
+  void wrongOptionIsNamedBeforeAnythingStarts() {
+    assertThat(larkfield("bench --rate=0")).isEqualTo(2);
+    assertThat(output.toString()).contains("--rate must be positive");
+  }
+
+  @Test
+  void auditWithoutItsRecordsFails() throws IOException {
+    String nobody = "127.0.0.1:" + FreePorts.next();
+    assertThat(larkfield("audit --patience=100ms", "--load=" + nobody, "--services=" + nobody))
+        .isEqualTo(1);
+    assertThat(output.toString()).contains("does not answer");
+  }
+
+  @Test
+  void loadWithoutAClusterGivesUp() throws IOException {
+    String nodes = "--nodes=http://127.0.0.1:" + FreePorts.next();
+    String records = "--records=127.0.0.1:" + FreePorts.next();
+    assertThat(larkfield("load --deadline=1s", nodes, records, "--data=" + folder)).isEqualTo(1);
+    assertThat(output.toString()).contains("the load cannot go on");
+  }
+
+  private int larkfield(String words, String... more) {
+    PrintWriter out = new PrintWriter(output, true);
+    String[] arguments =
+        Stream.concat(Stream.of(words.split(" ")), Stream.of(more)).toArray(String[]::new);
+    return Lab.commandLine().setOut(out).setErr(out).execute(arguments);
+  }
+}

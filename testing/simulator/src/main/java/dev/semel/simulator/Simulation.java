@@ -1,0 +1,196 @@
+package dev.semel.simulator;
+
+import dev.semel.engine.Engine;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.report.Counters;
+import dev.semel.engine.report.PrimaryReport;
+import dev.semel.simulator.check.AcknowledgementsKept;
+import dev.semel.simulator.check.AnsweredOnce;
+import dev.semel.simulator.check.CommittedLogs;
+import dev.semel.simulator.check.Durability;
+import dev.semel.simulator.check.ExactlyOnce;
+import dev.semel.simulator.check.Expiry;
+import dev.semel.simulator.check.Idempotency;
+import dev.semel.simulator.check.Linearizability;
+import dev.semel.simulator.check.LogBeforeStore;
+import dev.semel.simulator.check.NothingInvented;
+import dev.semel.simulator.check.NothingSentAgain;
+import dev.semel.simulator.check.OldViewsRejected;
+import dev.semel.simulator.check.OperatorInformed;
+import dev.semel.simulator.check.OutcomesOnce;
+import dev.semel.simulator.check.PromptRefusal;
+import dev.semel.simulator.check.Rejoining;
+import dev.semel.simulator.check.RestoreNoticed;
+import dev.semel.simulator.check.StoredState;
+import dev.semel.simulator.check.TrueOutcomes;
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.ClusterShape;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.fault.Nemesis;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.workload.ChainApp;
+import dev.semel.simulator.workload.Clients;
+import dev.semel.simulator.workload.FakeClient;
+import dev.semel.simulator.workload.FakeOperator;
+import dev.semel.simulator.workload.StatusWatcher;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: load under faults, then, once they have healed, everything must finish. */
+public final class Simulation {
+  private static final long PATIENCE_NANOS = 90 * World.SECOND;
+  private static final long LOOK_NANOS = 100 * World.MILLI;
+
+  /** Far more than any sound run takes. A run that gets here is spinning. */
+  private static final long MAX_STEPS = 5_000_000;
+
+  private final World world;
+  private final History history;
+  private final List<Counters> counters = new ArrayList<>();
+  private final Cluster cluster;
+  private final Clients clients;
+  private final FakeOperator operator;
+  private final StatusWatcher watcher;
+  private final Nemesis nemesis;
+
+  private Simulation(World world) {
+    this.world = world;
+    ClusterShape shape = ClusterShape.draw(world.prng());
+    world.trace(shape::toString);
+    Catalogues catalogues = new Catalogues();
+    history = new History(world);
+    FakeServices services = new FakeServices(world, history, catalogues);
+    cluster =
+        new Cluster(world, history, shape, () -> newEngine(catalogues, services, shape), services);
+    CommittedLogs logs = new CommittedLogs(world, history, catalogues, cluster.founders());
+    FakeClient client =
+        new FakeClient(world, history, catalogues, cluster.machines(), shape.groups());
+    clients = new Clients(world, catalogues, client);
+    operator = new FakeOperator(world, history, client, services.ledger());
+    watcher = new StatusWatcher(world, history, client, this::primaries);
+    nemesis = new Nemesis(world, history, cluster, logs, services, clients);
+    List.of(
+            logs,
+            new StoredState(logs),
+            new LogBeforeStore(world, cluster),
+            new AcknowledgementsKept(logs),
+            new Durability(),
+            new Linearizability(),
+            new PromptRefusal(world),
+            new ExactlyOnce(),
+            new NothingSentAgain(),
+            new OldViewsRejected(world, logs, services::hasClock),
+            new NothingInvented(),
+            new Idempotency(world, shape.limits().idempotencyRetention().toNanos()),
+            new Rejoining(cluster, logs),
+            new OutcomesOnce(world),
+            new TrueOutcomes(world),
+            new OperatorInformed(),
+            new RestoreNoticed(),
+            new Expiry(world),
+            new AnsweredOnce(world))
+        .forEach(history::add);
+  }
+
+  /** Runs a seed. The trace, if there is one, gets a line for each thing that happens. */
+  public static Verdict run(long seed, @Nullable PrintWriter trace) {
+    World world = new World(seed, trace);
+    Violation violation = null;
+    try {
+      new Simulation(world).play();
+    } catch (Violation | RuntimeException thrown) {
+      violation = Violation.of(thrown);
+    }
+    return new Verdict(
+        seed, violation, world.steps(), world.now(), world.digest(), world.coverage());
+  }
+
+  private void play() {
+    cluster.machines().forEach(Machine::start);
+    clients.start((double) world.prng().scaled(10, 100));
+    operator.start();
+    watcher.start();
+    nemesis.start();
+    await("faults stop", () -> unless(nemesis.hasStopped(), "they go on"));
+    clients.finish();
+    await("P7 an old disk is given up", () -> unless(nemesis.hasHealed(), "it is still in use"));
+
+    world.trace(() -> "HEALED");
+    operator.calmDown();
+    watcher.calmDown();
+    cluster.machines().forEach(machine -> machine.follow(cluster.assignment()));
+    awaitService("progress once faults stop", history::unfinished);
+
+    if (world.prng().nextBoolean()) {
+      nemesis.besiege();
+      clients.finish();
+      awaitService("progress with a connected majority", List::of);
+    }
+    count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
+    count(Rare.EFFECT_RECOVERED_FROM_RECEIVER, Counters.Event.EFFECT_RECOVERED);
+  }
+
+  private List<PrimaryReport> primaries() {
+    return cluster.machines().stream()
+        .flatMap(machine -> Cluster.statusOf(machine).stream())
+        .flatMap(group -> Stream.ofNullable(group.report()))
+        .toList();
+  }
+
+  private Engine newEngine(Catalogues catalogues, FakeServices services, ClusterShape shape) {
+    List<Destination> destinations = services.configure(shape.destinations());
+    ChainApp app = new ChainApp(world, catalogues, destinations);
+    Engine engine = new Engine(List.of(app), Map.of(), destinations, shape.limits());
+    counters.add(engine.counters());
+    return engine;
+  }
+
+  private void count(Rare branch, Counters.Event event) {
+    counters.forEach(each -> world.coverage().add(branch, each.get(event)));
+  }
+
+  /** Waits until clients have their last answers, no effect is open, and nothing else is left. */
+  private void awaitService(String rule, Supplier<List<String>> alsoOutstanding) {
+    long sinceNanos = world.now();
+    await(
+        rule,
+        () -> {
+          List<String> all = new ArrayList<>(alsoOutstanding.get());
+          all.addAll(unless(clients.isFinished(), "a last command or read has not succeeded"));
+          all.addAll(operator.openSince(sinceNanos));
+          return all;
+        });
+  }
+
+  private static List<String> unless(boolean done, String outstanding) {
+    return done ? List.of() : List.of(outstanding);
+  }
+
+  /** Steps until nothing is outstanding. The checkers have their say after every step. */
+  private void await(String rule, Supplier<List<String>> outstanding) {
+    long deadlineNanos = world.now() + PATIENCE_NANOS;
+    for (List<String> left = outstanding.get(); !left.isEmpty(); left = outstanding.get()) {
+      if (world.now() > deadlineNanos) {
+        cluster.machines().forEach(m -> world.trace(() -> m + " " + Cluster.statusOf(m)));
+        throw new Violation(rule, String.join("; ", left));
+      }
+      for (long untilNanos = world.now() + LOOK_NANOS; world.now() < untilNanos; ) {
+        world.step();
+        history.throwIfViolated();
+        if (world.steps() > MAX_STEPS) {
+          throw new Violation("no node spins", String.join("; ", left));
+        }
+      }
+    }
+  }
+}

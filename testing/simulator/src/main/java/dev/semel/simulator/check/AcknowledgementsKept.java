@@ -1,0 +1,82 @@
+package dev.semel.simulator.check;
+
+import dev.semel.simulator.check.CommittedLogs.Point;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Violation;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A member with an intact disk never reports a log that lacks a committed entry which it has
+ * acknowledged. Other copies usually hide such a loss, until the one time that they do not.
+ *
+ * <p>Only acknowledgements from the view of the commit on are binding. Before that, a rival primary
+ * may rightly overwrite an entry that a later one brings back.
+ */
+public final class AcknowledgementsKept implements Checker {
+  private record Seat(int group, int epoch, Member member) {}
+
+  private final CommittedLogs logs;
+
+  /** The highest op acknowledged in each view. */
+  private final Map<Seat, NavigableMap<Long, Long>> acknowledged = new HashMap<>();
+
+  /** For each group, the highest view that is known to have had a primary. */
+  private final Map<Integer, Long> latestViews = new HashMap<>();
+
+  /** For each group, what its latest view was as each op committed. */
+  private final Map<Integer, List<Long>> commitViews = new HashMap<>();
+
+  public AcknowledgementsKept(CommittedLogs logs) {
+    this.logs = logs;
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Learnt learnt) {
+      List<Long> views = commitViews.computeIfAbsent(learnt.group(), _ -> new ArrayList<>());
+      if (learnt.entry().op() > views.size()) {
+        views.add(latestViews.getOrDefault(learnt.group(), 0L));
+      }
+    } else if (event instanceof Event.Said said) {
+      switch (said.message()) {
+        case Message.Prepare prepare -> latestViews.merge(said.group(), prepare.view(), Math::max);
+        case Message.PrepareOk ok -> {
+          latestViews.merge(said.group(), ok.view(), Math::max);
+          opsOf(said).merge(ok.view(), ok.op(), Math::max);
+        }
+        case Message.PrepareNack nack -> check(said, nack.end().op());
+        case Message.DoViewChange report -> check(said, report.op());
+        default -> {}
+      }
+    }
+  }
+
+  private void check(Event.Said said, long lastOp) {
+    List<Long> views = commitViews.getOrDefault(said.group(), List.of());
+    if (lastOp >= views.size()) {
+      return;
+    }
+    Point before = logs.of(said.group()).get((int) lastOp);
+    // A newcomer has no vote, and may give its copy up.
+    if (before.members().epoch() == Members.epochOf(said.message().view())
+        && before.members().contains(said.member())
+        && opsOf(said).tailMap(views.get((int) lastOp)).values().stream()
+            .anyMatch(op -> op > lastOp)) {
+      throw new Violation("an acknowledged entry is kept", said + " lacks op " + (lastOp + 1));
+    }
+  }
+
+  private NavigableMap<Long, Long> opsOf(Event.Said said) {
+    Seat seat = new Seat(said.group(), Members.epochOf(said.message().view()), said.member());
+    return acknowledged.computeIfAbsent(seat, _ -> new TreeMap<>());
+  }
+}

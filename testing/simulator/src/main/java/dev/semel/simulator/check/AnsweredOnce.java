@@ -1,0 +1,93 @@
+package dev.semel.simulator.check;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.simulator.history.Attempt;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.ClientCommand;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A live node answers each request once, and "certainly not applied" is true when it says so. */
+public final class AnsweredOnce implements Checker {
+  private final World world;
+  private final Map<Integer, Attempt> open = new LinkedHashMap<>();
+
+  /** For each order: the attempts that may have been applied, less the times that it ran. */
+  private final Map<ClientCommand, Integer> slack = new HashMap<>();
+
+  public AnsweredOnce(World world) {
+    this.world = world;
+  }
+
+  @Override
+  public void observe(Event event) {
+    switch (event) {
+      case Event.Asked(Attempt attempt) -> {
+        open.put(attempt.number(), attempt);
+        adjust(attempt.order(), 1);
+      }
+      case Event.Answered answered -> onAnswered(answered.attempt(), answered.reply());
+      case Event.Ended(int node) -> open.values().removeIf(attempt -> attempt.node() == node);
+      case Event.Committed(Decision decision)
+          when decision.cause() instanceof Decision.Command command -> {
+        world.reached(Rare.COMMAND_COMMITTED);
+        adjust(command.order(), -1);
+      }
+      default -> {}
+    }
+  }
+
+  /** The operator never stops asking, so only clients' requests must all have ended. */
+  @Override
+  public @Nullable String unfinished() {
+    return open.values().stream()
+        .filter(attempt -> !(attempt.request() instanceof GroupRequest.Operation))
+        .findFirst()
+        .map(attempt -> attempt + " has no answer")
+        .orElse(null);
+  }
+
+  private void onAnswered(Attempt attempt, GroupReply reply) {
+    if (open.remove(attempt.number()) == null) {
+      throw new Violation("a request is answered once", attempt + " got " + reply);
+    }
+    switch (reply) {
+      case GroupReply.NotPrimary _ -> adjust(attempt.order(), -1);
+      case GroupReply.Failure failure -> onFailure(attempt, failure);
+      case GroupReply.Done _ when attempt.order() == null -> world.reached(Rare.READ_ANSWERED);
+      default -> {}
+    }
+  }
+
+  private void onFailure(Attempt attempt, GroupReply.Failure failure) {
+    switch (failure.problem()) {
+      case OVERLOADED -> world.reached(Rare.OVERLOAD_REFUSED);
+      case KEY_REUSED -> world.reached(Rare.KEY_REUSE_REFUSED);
+      case NO_MAJORITY -> {}
+      default -> {
+        if (!(attempt.request() instanceof GroupRequest.Operation)) {
+          throw new Violation("a sound request does not fail", attempt + " got " + failure);
+        }
+      }
+    }
+    if (failure.maybeApplied()) {
+      world.reached(Rare.COMMAND_IN_DOUBT);
+    } else {
+      adjust(attempt.order(), -1);
+    }
+  }
+
+  private void adjust(@Nullable ClientCommand order, int change) {
+    if (order != null && slack.merge(order, change, Integer::sum) < 0) {
+      throw new Violation("a refused attempt is not applied", order + " ran all the same");
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.semel.simulator.check;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.semel.engine.Engine;
+import dev.semel.engine.StoreChanges;
+import dev.semel.rows.Change;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.workload.ChainApp;
+import dev.semel.simulator.world.GroupImage;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Agreement: all replicas commit the same entry at each op. It keeps that one true log of each
+ * group, with the state after every entry, and tells the other checkers which decisions are in it.
+ */
+public final class CommittedLogs implements Checker {
+  /** A group just after an entry, first known to be committed at {@code nanos}. */
+  public record Point(long op, long entryView, Members members, GroupImage table, long nanos) {}
+
+  private final World world;
+  private final History history;
+  private final Catalogues catalogues;
+  private final List<List<Point>> points = new ArrayList<>();
+  private final List<List<Entry>> entries = new ArrayList<>();
+  private final Set<Decision> committed = new HashSet<>();
+
+  public CommittedLogs(
+      World world, History history, Catalogues catalogues, List<Members> founders) {
+    this.world = world;
+    this.history = history;
+    this.catalogues = catalogues;
+    for (Members members : founders) {
+      points.add(new ArrayList<>(List.of(new Point(0, 0, members, GroupImage.EMPTY, 0))));
+      entries.add(new ArrayList<>());
+    }
+  }
+
+  /** The group's history so far, indexed by op. */
+  public List<Point> of(int group) {
+    return points.get(group);
+  }
+
+  /** The group's committed entries after {@code op}. */
+  public List<Entry> entriesAfter(int group, long op) {
+    return entries.get(group).subList((int) op, entries.get(group).size());
+  }
+
+  public int groups() {
+    return points.size();
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (!(event instanceof Event.Learnt(int _, int group, Entry entry))) {
+      return;
+    }
+    List<Entry> log = entries.get(group);
+    if (entry.op() > log.size()) {
+      extend(group, entry);
+      return;
+    }
+    Entry first = log.get((int) entry.op() - 1);
+    if (first.view() != entry.view() || !Arrays.equals(first.body(), entry.body())) {
+      throw new Violation(
+          "committed logs agree", "%s, but stamp %x was".formatted(event, first.view()));
+    }
+  }
+
+  private void extend(int group, Entry entry) {
+    Point last = of(group).getLast();
+    if (entry.op() != last.op() + 1 || entry.previousView() != last.entryView()) {
+      throw new Violation(
+          "committed logs agree", "group " + group + " op " + entry.op() + " follows another log");
+    }
+    if (Members.epochOf(entry.view()) != last.members().epoch()
+        && !trailsReconfiguration(entry, last)) {
+      throw new Violation(
+          "an entry is committed by the members of its epoch",
+          "group " + group + " op " + entry.op() + " under " + last.members());
+    }
+    StoreChanges changes = Engine.fold(last.table(), List.of(entry));
+    GroupImage table = last.table().with(changes.changes(), changes.watermarkSeconds());
+    Members members = last.members().after(entry);
+    entries.get(group).add(entry);
+    of(group).add(new Point(entry.op(), entry.view(), members, table, world.now()));
+    count(entry, last.members(), members);
+    for (Change change : changes.changes()) {
+      byte[] value = change.value();
+      if (value != null && new String(change.key(), ISO_8859_1).endsWith(ChainApp.HEAD)) {
+        announce(catalogues.decisions().named(value));
+      }
+    }
+  }
+
+  /** View starts that directly follow a reconfiguration may stay in the next epoch's log. */
+  private static boolean trailsReconfiguration(Entry entry, Point last) {
+    return entry.kind() == Entry.Kind.VIEW_START
+        && entry.view() > last.entryView()
+        && Members.epochOf(entry.view()) < last.members().epoch();
+  }
+
+  /** One entry may hold several decisions of a key, of which only the last shows in its head. */
+  private void announce(Decision decision) {
+    Decision parent = decision.parent();
+    if (parent != null && !committed.contains(parent)) {
+      announce(parent);
+    }
+    committed.add(decision);
+    history.record(new Event.Committed(decision));
+  }
+
+  private void count(Entry entry, Members before, Members after) {
+    if (entry.followsRestore()) {
+      world.reached(Rare.RESTORED_FROM_COPIES);
+    }
+    if (entry.kind() == Entry.Kind.VIEW_START) {
+      world.reached(Rare.VIEW_STARTED);
+    }
+    for (int slot = 0; slot < before.size(); slot++) {
+      if (!before.slots().get(slot).equals(after.slots().get(slot))) {
+        boolean sameNode = before.slots().get(slot).node() == after.slots().get(slot).node();
+        world.reached(sameNode ? Rare.MEMBER_SWAPPED : Rare.MEMBER_MOVED);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.semel.simulator.check;
+
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.ObservedCall;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.Violation;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P3: a service acts on each effect at most once, whatever its ID and whatever the operator does.
+ * In the end it acts on every one that committed, unless it refuses or an operator closes it.
+ */
+public final class ExactlyOnce implements Checker {
+  private final Map<Integer, EmittedEffect> owed = new LinkedHashMap<>();
+  private final Map<Integer, ObservedCall> acted = new HashMap<>();
+  private boolean clocksAreRight = true;
+
+  @Override
+  public void observe(Event event) {
+    switch (event) {
+      case Event.Committed(Decision decision) -> {
+        decision.intents().forEach(intent -> owed.put(intent.number(), intent));
+        if (decision.cause() instanceof Decision.Outcome outcome && !outcome.succeeded()) {
+          owed.remove(outcome.intent().number());
+        }
+      }
+      case Event.Acted(ObservedCall call, int _, boolean _) -> onActed(call);
+      case Event.Deciding(int intent, GroupRequest.ResolveEffect _) -> owed.remove(intent);
+      case Event.Deciding(int intent, GroupRequest.DiscardEffect _) -> owed.remove(intent);
+      case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
+      case Event.ClockJumped _ -> clocksAreRight = false;
+      default -> {}
+    }
+  }
+
+  @Override
+  public @Nullable String unfinished() {
+    return owed.isEmpty() ? null : "P3 nothing has acted on " + owed.values().iterator().next();
+  }
+
+  private void onActed(ObservedCall call) {
+    owed.remove(call.intent());
+    ObservedCall first = acted.putIfAbsent(call.intent(), call);
+    // A key's lifetime is judged by the wall clock, which is the stated limit of that kind.
+    if (first != null && (call.provider() != Provider.CARDS || clocksAreRight)) {
+      throw new Violation("P3 an effect happens at most once", call + " repeats " + first);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package dev.semel.simulator.check;
+
+import dev.semel.rows.Row;
+import dev.semel.simulator.check.CommittedLogs.Point;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Violation;
+import dev.semel.vsr.log.Checkpoint;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Every checkpoint and snapshot is exactly the committed log, applied up to its op. */
+public final class StoredState implements Checker {
+  private final CommittedLogs logs;
+
+  public StoredState(CommittedLogs logs) {
+    this.logs = logs;
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (!(event instanceof Event.Stored stored)) {
+      return;
+    }
+    Checkpoint checkpoint = stored.checkpoint();
+    List<Point> log = logs.of(stored.group());
+    Point point = log.get((int) Math.min(checkpoint.op(), log.size() - 1));
+    if (!checkpoint.equals(new Checkpoint(point.op(), point.entryView(), point.members()))) {
+      throw new Violation("a checkpoint lies on the committed log", stored.toString());
+    }
+    long horizonSeconds = point.table().horizonSeconds();
+    List<Row> wanted = point.table().liveAt(horizonSeconds);
+    List<Row> found = stored.table().liveAt(horizonSeconds);
+    for (int i = 0; i < Math.max(wanted.size(), found.size()); i++) {
+      if (i == wanted.size() || i == found.size() || !isSame(wanted.get(i), found.get(i))) {
+        throw new Violation(
+            "stored rows are those of the committed log",
+            stored + " has " + describe(found, i) + " in place of " + describe(wanted, i));
+      }
+    }
+  }
+
+  private static boolean isSame(Row a, Row b) {
+    return a.bucket() == b.bucket()
+        && Arrays.equals(a.key(), b.key())
+        && Arrays.equals(a.value(), b.value());
+  }
+
+  private static String describe(List<Row> rows, int index) {
+    if (index == rows.size()) {
+      return "nothing";
+    }
+    Row row = rows.get(index);
+    HexFormat hex = HexFormat.of();
+    return hex.formatHex(row.key()) + "=" + hex.formatHex(row.value()) + "@" + row.bucket();
+  }
+}

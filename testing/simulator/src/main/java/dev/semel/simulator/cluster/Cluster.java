@@ -1,0 +1,158 @@
+package dev.semel.simulator.cluster;
+
+import dev.semel.engine.Engine;
+import dev.semel.host.Host;
+import dev.semel.host.port.Assignment;
+import dev.semel.host.port.Network;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.world.FakeNetwork;
+import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The machines, the network between them, and the latest cluster map. */
+public final class Cluster {
+  /** Sees each message but heartbeats, just before it is sent. */
+  public interface Tap {
+    void onPart(Machine from, Machine to, FrameInspector.Part part);
+  }
+
+  static final long IDENTITY = 0x5e3e1;
+
+  final World world;
+  final History history;
+  final ClusterShape shape;
+  final Supplier<Engine> engines;
+  final FakeServices services;
+  private final FakeNetwork network;
+  private final List<Machine> machines = new ArrayList<>();
+  private final List<Tap> taps = new ArrayList<>();
+  private final List<Members> founders;
+  private Assignment assignment;
+  private boolean mayDiverge;
+
+  public Cluster(
+      World world,
+      History history,
+      ClusterShape shape,
+      Supplier<Engine> engines,
+      FakeServices services) {
+    this.world = world;
+    this.history = history;
+    this.shape = shape;
+    this.engines = engines;
+    this.services = services;
+    network = new FakeNetwork(world, shape.networkNanos(), this::deliver);
+    List<Member> members =
+        IntStream.rangeClosed(1, shape.nodes())
+            .mapToObj(node -> new Member(node, world.prng().nextLong() | 1))
+            .toList();
+    founders =
+        Stream.generate(() -> world.prng().shuffled(members).subList(0, shape.groupSize()))
+            .limit(shape.groups())
+            .map(slots -> new Members(0, slots))
+            .toList();
+    assignment = new Assignment(1, founders.stream().map(Cluster::nodesOf).toList(), Set.of());
+    members.forEach(member -> machines.add(new Machine(this, member, founders, assignment)));
+  }
+
+  public ClusterShape shape() {
+    return shape;
+  }
+
+  public FakeNetwork network() {
+    return network;
+  }
+
+  public List<Machine> machines() {
+    return machines;
+  }
+
+  public Machine machine(int node) {
+    return machines.get(node - 1);
+  }
+
+  public List<Members> founders() {
+    return founders;
+  }
+
+  public Assignment assignment() {
+    return assignment;
+  }
+
+  /** Changes the map at one machine. The others learn of it from heartbeats. */
+  public void assign(List<List<Integer>> groups, Set<Integer> draining) {
+    assignment = new Assignment(assignment.version() + 1, groups, draining);
+    world.trace(assignment::toString);
+    world.prng().pick(machines).follow(assignment);
+  }
+
+  /** For scripts that go beyond what is promised, to see a group stop for a lost commit. */
+  public void allowDivergence() {
+    mayDiverge = true;
+  }
+
+  boolean mayDiverge() {
+    return mayDiverge;
+  }
+
+  /** Adds a tap, and returns what removes it. */
+  public Runnable tap(Tap tap) {
+    taps.add(tap);
+    return () -> taps.remove(tap);
+  }
+
+  /** What a machine says of its replicas; nothing while it is down. */
+  public static List<GroupStatus> statusOf(Machine machine) {
+    Host host = machine.process() == null ? null : machine.process().host();
+    return host == null ? List.of() : host.status().groups();
+  }
+
+  void send(Machine from, int to, int track, byte[] frame) {
+    if (track != Network.HEARTBEAT_TRACK) {
+      for (FrameInspector.Part part : FrameInspector.read(frame)) {
+        taps.forEach(tap -> tap.onPart(from, machine(to), part));
+        if (part.message() instanceof Message message && !from.isTampered()) {
+          history.record(new Event.Said(from.member(), part.group(), message));
+        }
+      }
+    }
+    network.send(from.node(), to, track, frame);
+  }
+
+  void announceDisconnect(int node) {
+    for (Machine peer : machines) {
+      if (!network.isCut(node, peer.node(), Network.HEARTBEAT_TRACK)) {
+        world.after(shape.networkNanos(), () -> call(peer, host -> host.onDisconnected(node)));
+      }
+    }
+  }
+
+  private void deliver(int from, int to, int track, byte[] frame) {
+    if (track != Network.HEARTBEAT_TRACK) {
+      world.trace(() -> from + " -> " + to + " " + FrameInspector.read(frame));
+    }
+    call(machine(to), host -> host.receive(frame));
+  }
+
+  private static void call(Machine machine, Consumer<Host> action) {
+    if (machine.process() != null) {
+      machine.process().withHost(action);
+    }
+  }
+
+  private static List<Integer> nodesOf(Members members) {
+    return members.slots().stream().map(Member::node).toList();
+  }
+}

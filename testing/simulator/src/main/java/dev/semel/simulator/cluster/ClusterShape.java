@@ -1,0 +1,99 @@
+package dev.semel.simulator.cluster;
+
+import static dev.semel.simulator.world.World.MILLI;
+
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Limits;
+import dev.semel.host.port.HostSettings;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.world.Prng;
+import dev.semel.storage.wal.SharedLog;
+import dev.semel.vsr.port.ReplicaSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A seed's cluster. Every size is tiny, so that a few hundred commands fill segments, outrun
+ * windows, spill effects, need snapshots and expire.
+ *
+ * @param missChance how often a row is not in memory
+ */
+public record ClusterShape(
+    int nodes,
+    int groups,
+    int loops,
+    long networkNanos,
+    long syncNanos,
+    double missChance,
+    HostSettings host,
+    Limits limits,
+    List<Destination> destinations) {
+
+  public static ClusterShape draw(Prng prng) {
+    return new ClusterShape(
+        prng.oneOf(3, 5, 5, 5, 5, 5, 6, 6, 6, 7, 8),
+        prng.oneOf(1, 1, 1, 2, 2, 3),
+        prng.oneOf(1, 1, 2),
+        prng.millis(0.05, 5),
+        prng.millis(0.2, 30),
+        prng.oneOf(0.0, 0.05, 0.5, 1.0),
+        drawHost(prng),
+        drawLimits(prng),
+        Stream.of(Provider.values())
+            .filter(provider -> provider == Provider.PAYMENT || prng.chance(0.6))
+            .map(provider -> drawDestination(provider, prng))
+            .toList());
+  }
+
+  public int groupSize() {
+    return Math.min(5, nodes);
+  }
+
+  public List<Provider> providers() {
+    return destinations.stream().map(destination -> Provider.named(destination.name())).toList();
+  }
+
+  private static HostSettings drawHost(Prng prng) {
+    return new HostSettings(
+        new ReplicaSettings(
+            prng.millis(400, 1000), (int) prng.scaled(400, 100_000), prng.millis(4_000, 30_000)),
+        new SharedLog.Sizes(LogImage.BLOCK_BYTES, 1024, 8192, (int) prng.scaled(256, 8192)),
+        prng.millis(0.1, 20),
+        prng.between(150, 400) * MILLI,
+        prng.millis(100, 3000),
+        prng.scaled(8_000, 200_000),
+        prng.oneOf(0L, 0L, 10_000L, 1_000_000L),
+        1 << 20,
+        (int) prng.scaled(500, 20_000),
+        prng.scaled(200_000, 100_000_000),
+        10);
+  }
+
+  private static Limits drawLimits(Prng prng) {
+    Limits usual = Limits.DEFAULT;
+    Duration retention = Duration.ofSeconds(prng.oneOf(1, 2, 4, 3600));
+    int waitingRequests = (int) prng.scaled(16, 2000);
+    long uncommittedBytes = prng.scaled(2_000, 1_000_000);
+    int window = (int) prng.scaled(2, 100);
+    long cachedBytes = prng.oneOf(0L, 500L, 100_000L);
+    return new Limits(
+        retention,
+        usual.bodyBytes(),
+        usual.decisionBytes(),
+        usual.effectsPerHandler(),
+        waitingRequests,
+        uncommittedBytes,
+        window,
+        cachedBytes,
+        96 * cachedBytes);
+  }
+
+  private static Destination drawDestination(Provider provider, Prng prng) {
+    return FakeServices.declare(provider)
+        .withConcurrency((int) prng.scaled(2, 100))
+        .withCallsPerSecond(prng.chance(0.2) ? prng.between(30, 300) : Destination.UNLIMITED)
+        .withBacklogQuota(prng.scaled(20, 2000));
+  }
+}

@@ -1,0 +1,221 @@
+package dev.semel.simulator.cluster;
+
+import dev.semel.host.disk.DiskOrigin;
+import dev.semel.host.disk.DurablePosition;
+import dev.semel.host.port.Assignment;
+import dev.semel.host.port.Bootstrap;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.workload.FakeClient;
+import dev.semel.simulator.world.Drive;
+import dev.semel.simulator.world.FakeFolder;
+import dev.semel.simulator.world.FakeStore;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its drive, its data, its wall clock, and the process that it may be running. */
+public final class Machine implements FakeClient.Door {
+  private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
+
+  final Cluster cluster;
+  private final World world;
+  private final int node;
+  private final Drive drive;
+  private FakeDataFolder data;
+  private Bootstrap bootstrap;
+  private Member member;
+  private Assignment assignment;
+  private long wallErrorMillis;
+  private @Nullable NodeProcess process;
+
+  /** The data has been harmed, so the node has the right to give it up. */
+  private boolean tampered;
+
+  /** The files show that they are copies. A node renews its stamp once its log records that. */
+  private boolean copied;
+
+  private boolean destroyed;
+
+  Machine(Cluster cluster, Member founder, List<Members> founders, Assignment assignment) {
+    this.cluster = cluster;
+    this.world = cluster.world;
+    this.node = founder.node();
+    this.member = founder;
+    this.assignment = assignment;
+    this.bootstrap = new Bootstrap(founder.disk(), founders);
+    this.drive = new Drive(world, cluster.shape.syncNanos());
+    this.data = blankData();
+  }
+
+  @Override
+  public int node() {
+    return node;
+  }
+
+  @Override
+  public boolean knock(Consumer<FakeClient.Handler> submit) {
+    return process != null && process.withHost(host -> submit.accept(host::submit));
+  }
+
+  /** The identity that its data has, or will get. */
+  public Member member() {
+    return member;
+  }
+
+  public Drive drive() {
+    return drive;
+  }
+
+  public FakeDataFolder data() {
+    return data;
+  }
+
+  public @Nullable NodeProcess process() {
+    return process;
+  }
+
+  public boolean isTampered() {
+    return tampered;
+  }
+
+  public boolean isDestroyed() {
+    return destroyed;
+  }
+
+  /** Starts a process, unless one is running. */
+  public void start() {
+    if (process == null && !destroyed) {
+      world.trace(() -> "node " + node + " starts as " + member);
+      process = new NodeProcess(this, bootstrap, assignment);
+    }
+  }
+
+  /** Ends the process. The kernel lives on: it keeps unsynced writes and closes connections. */
+  public void kill() {
+    if (endProcess()) {
+      world.reached(Rare.PROCESS_KILLED);
+      cluster.announceDisconnect(node);
+    }
+  }
+
+  public void cutPower() {
+    endProcess();
+    world.reached(Rare.POWER_CUT);
+    world.trace(() -> "node " + node + " loses power");
+    data.log().losePower();
+  }
+
+  /** It never runs again. */
+  public void destroy() {
+    cutPower();
+    destroyed = true;
+  }
+
+  /** Kills the process and leaves it an empty data folder. */
+  public void wipe() {
+    kill();
+    data = blankData();
+    bootstrap = new Bootstrap(world.prng().nextLong() | 1, List.of());
+    member = new Member(node, bootstrap.disk());
+    tampered = false;
+    copied = false;
+  }
+
+  /** Kills the process and gives it harmed data, of the same identity. */
+  public void tamper(FakeDataFolder harmed) {
+    kill();
+    data = harmed;
+    tampered = true;
+  }
+
+  /**
+   * Kills the process and gives it a copy of its data, made file by file.
+   *
+   * @param old whether the copy may lack writes, so that peers have the right to expose it
+   */
+  public void putBack(FakeDataFolder copy, boolean old) {
+    kill();
+    data = copy;
+    copied = true;
+    tampered |= old;
+  }
+
+  /** Flips a bit in the store under the running process. */
+  public void rotStore() {
+    data.store().rot();
+    tampered = true;
+  }
+
+  public void setWallError(long millis) {
+    wallErrorMillis = millis;
+    cluster.history.record(new Event.ClockJumped(node));
+  }
+
+  /** Takes a version of the cluster map, as the node around a host would. */
+  public void follow(Assignment newer) {
+    if (newer.version() > assignment.version()) {
+      assignment = newer;
+      if (process != null) {
+        process.withHost(host -> host.follow(assignment));
+      }
+    }
+  }
+
+  Assignment assignment() {
+    return assignment;
+  }
+
+  DiskOrigin origin() {
+    return new DiskOrigin(copied, DurablePosition.NONE);
+  }
+
+  public long wallMillis() {
+    return WALL_ORIGIN_MILLIS + world.now() / World.MILLI + wallErrorMillis;
+  }
+
+  /** What a node does when its host has given up on the disk. */
+  void replaceData(String why) {
+    if (!tampered) {
+      cluster.history.fail(
+          new Violation("P7 an intact disk keeps its identity", this + ": " + why));
+    }
+    world.reached(why.contains("old copy") ? Rare.OLD_DISK_CAUGHT : Rare.DAMAGED_DISK_CAUGHT);
+    wipe();
+    start();
+  }
+
+  /** What a supervisor does when a node has halted. */
+  void restartLater() {
+    world.reached(Rare.HALTED_BY_FAILED_WRITE);
+    kill();
+    world.after(world.prng().millis(50, 1000), this::start);
+  }
+
+  private boolean endProcess() {
+    if (process == null) {
+      return false;
+    }
+    copied &= !process.hasBooted();
+    process.life().end();
+    process = null;
+    drive.setTrap(0, null);
+    data.store().loseUnflushed();
+    cluster.history.record(new Event.Ended(node));
+    return true;
+  }
+
+  private FakeDataFolder blankData() {
+    return new FakeDataFolder(
+        new FakeFolder(world, drive), new FakeStore(world, drive, cluster.shape.missChance()));
+  }
+
+  @Override
+  public String toString() {
+    return "node " + node;
+  }
+}

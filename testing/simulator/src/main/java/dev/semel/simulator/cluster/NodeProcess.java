@@ -1,0 +1,206 @@
+package dev.semel.simulator.cluster;
+
+import static dev.semel.simulator.world.World.MICRO;
+import static dev.semel.simulator.world.World.MILLI;
+
+import dev.semel.engine.port.Sender;
+import dev.semel.host.Host;
+import dev.semel.host.disk.DurablePosition;
+import dev.semel.host.port.Assignment;
+import dev.semel.host.port.Bootstrap;
+import dev.semel.host.port.HostListener;
+import dev.semel.host.port.HostPorts;
+import dev.semel.host.port.Loop;
+import dev.semel.host.port.Network;
+import dev.semel.host.wire.Heartbeat;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.FakeProcess;
+import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.wal.SharedLog;
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One process on a machine: the shipped host, and the little that a node does around it. */
+public final class NodeProcess implements HostListener {
+  private final Machine machine;
+  private final Cluster cluster;
+  private final World world;
+  private final Prng prng;
+  private final FakeProcess life;
+
+  /** Stands for the threads that read sockets. */
+  private final Loop sockets;
+
+  private final Map<Integer, byte[]> lastHeartbeats = new HashMap<>();
+  private @Nullable Host host;
+
+  NodeProcess(Machine machine, Bootstrap bootstrap, Assignment assignment) {
+    this.machine = machine;
+    cluster = machine.cluster;
+    world = cluster.world;
+    prng = world.prng();
+    life = new FakeProcess(world, this::onFatal);
+    sockets = newLoop();
+    sockets.execute(() -> open(bootstrap, assignment));
+  }
+
+  public FakeProcess life() {
+    return life;
+  }
+
+  /** Null while it boots. */
+  public @Nullable Host host() {
+    return host;
+  }
+
+  /** Whether the record of its boot is durable. */
+  public boolean hasBooted() {
+    return host != null && !host.position().equals(DurablePosition.NONE);
+  }
+
+  /** Whether it has got as far as sending heartbeats. */
+  public boolean hasSpoken() {
+    return !lastHeartbeats.isEmpty();
+  }
+
+  public @Nullable Heartbeat lastHeartbeatTo(int node) {
+    byte[] frame = lastHeartbeats.get(node);
+    return frame == null ? null : (Heartbeat) FrameInspector.read(frame).getFirst().message();
+  }
+
+  public void pause(long nanos) {
+    life.pause(nanos);
+    cluster.history.record(new Event.Paused(machine.node(), life.pausedUntilNanos()));
+  }
+
+  /** Calls the host from one of the process's threads. Returns false if there is none yet. */
+  public boolean withHost(Consumer<Host> action) {
+    Host running = host;
+    if (running != null) {
+      sockets.execute(() -> action.accept(running));
+    }
+    return running != null;
+  }
+
+  @Override
+  public void onCommit(int group, Entry entry) {
+    if (life.isAlive()) {
+      cluster.history.record(new Event.Learnt(machine.node(), group, entry));
+    }
+  }
+
+  @Override
+  public void onDiverged(int group, Divergence proof) {
+    if (life.isAlive() && !cluster.mayDiverge()) {
+      cluster.history.fail(
+          new Violation("no group stops for a lost commit", "group " + group + ": " + proof));
+    }
+  }
+
+  @Override
+  public void onBadDisk(String why) {
+    world.trace(() -> machine + " gives up its disk: " + why);
+    withHost(Host::close);
+    sockets.schedule(prng.millis(1, 50), () -> machine.replaceData(why));
+  }
+
+  @Override
+  public void onFatal(Throwable cause) {
+    if (!life.isAlive()) {
+      return;
+    }
+    if ((cause instanceof IOException || cause instanceof UncheckedIOException)
+        && machine.drive().isFailing()) {
+      machine.restartLater();
+    } else {
+      cluster.history.fail(Violation.of(cause));
+    }
+  }
+
+  @Override
+  public void onNewerAssignment(int node, long version) {
+    Assignment theirs = cluster.machine(node).assignment();
+    sockets.schedule(prng.millis(1, 300), () -> machine.follow(theirs));
+  }
+
+  private void open(Bootstrap bootstrap, Assignment assignment) {
+    try {
+      host =
+          Host.open(
+              Cluster.IDENTITY,
+              machine.node(),
+              bootstrap,
+              machine.origin(),
+              assignment,
+              cluster.engines.get(),
+              cluster.shape.host(),
+              ports());
+      host.follow(machine.assignment());
+    } catch (DamagedDisk damage) {
+      onBadDisk(String.valueOf(damage.getMessage()));
+    } catch (IOException failure) {
+      onFatal(failure);
+    }
+  }
+
+  private HostPorts ports() {
+    int node = machine.node();
+    List<Loop> loops = Stream.generate(this::newLoop).limit(cluster.shape.loops()).toList();
+    List<Sender> senders = loops.stream().map(loop -> cluster.services.sender(node, loop)).toList();
+    return new HostPorts(
+        loops,
+        senders,
+        newLoop(),
+        newPool(),
+        newPool(),
+        newPool(),
+        newPool(),
+        this::send,
+        new SharedLog.Ports(
+            machine.data().log().open(life), newLoop(), newLoop(), life::nanos, prng),
+        machine
+            .data()
+            .store()
+            .open(
+                life,
+                (group, checkpoint, table, snapshot) ->
+                    cluster.history.record(
+                        new Event.Stored(node, group, checkpoint, table, snapshot))),
+        machine::wallMillis,
+        () -> cluster.services.unreachableFrom(node),
+        this);
+  }
+
+  private void send(int node, int track, byte[] frame) {
+    if (life.isAlive()) {
+      if (track == Network.HEARTBEAT_TRACK) {
+        lastHeartbeats.put(node, frame);
+      }
+      cluster.send(machine, node, track, frame);
+    }
+  }
+
+  /** A thread that is usually prompt, and now and then loses its core for a while. */
+  private Loop newLoop() {
+    return life.thread(() -> prng.nextLong(prng.chance(0.002) ? 15 * MILLI : 50 * MICRO));
+  }
+
+  /** Threads that wait for the drive, and so finish their tasks in any order. */
+  private Executor newPool() {
+    List<Loop> threads =
+        Stream.generate(() -> life.thread(machine.drive()::syncNanos)).limit(3).toList();
+    return task -> prng.pick(threads).execute(task);
+  }
+}

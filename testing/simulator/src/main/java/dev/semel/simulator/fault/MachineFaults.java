@@ -1,0 +1,127 @@
+package dev.semel.simulator.fault;
+
+import dev.semel.host.Host;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.cluster.NodeProcess;
+import dev.semel.simulator.world.Rare;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Crashes, pauses, wrong clocks, and drives that are slow or full. None harms synced data. */
+record MachineFaults(FaultContext context) {
+  List<Fault> all() {
+    return List.of(
+        new Fault("kill", victim -> stop(victim, Machine::kill)),
+        new Fault("cut power", victim -> stop(victim, Machine::cutPower)),
+        new Fault("cut power of some", victim -> cutPower(victim, context.prng.between(2, 4))),
+        new Fault("cut power of all", this::cutPowerOfAll),
+        new Fault("stop inside a disk call", this::trap),
+        new Fault("pause", this::pause),
+        new Fault("hand over and restart", this::rollingRestart),
+        new Fault("jump the clock", this::jumpClock),
+        new Fault("slow disks", victim -> some(victim).forEach(this::slowDisk)),
+        new Fault("stall disks", victim -> some(victim).forEach(this::stallDisk)),
+        new Fault("stall disks, then cut power", this::stallThenCutPower),
+        new Fault("change sides in a power cut", this::changeSides),
+        new Fault("fill disks", victim -> some(victim).forEach(this::fillDisk)),
+        new Fault("fail writes", this::failWrites));
+  }
+
+  private void stop(Machine victim, Consumer<Machine> how) {
+    if (context.mayHarm(victim)) {
+      how.accept(victim);
+      context.after(
+          context.prng.chance(0.4) ? context.prng.millis(1, 50) : context.span(), victim::start);
+    }
+  }
+
+  private void cutPower(Machine victim, int count) {
+    context.around(victim, count).forEach(machine -> stop(machine, Machine::cutPower));
+  }
+
+  private void cutPowerOfAll(Machine victim) {
+    context.world.reached(Rare.POWER_CUT_OF_ALL);
+    cutPower(victim, Integer.MAX_VALUE);
+  }
+
+  private void trap(Machine victim) {
+    Consumer<Machine> how = context.prng.oneOf(Machine::kill, Machine::cutPower);
+    victim.drive().setTrap((int) context.prng.scaled(1, 60), () -> stop(victim, how));
+    context.after(context.span(), () -> victim.drive().setTrap(0, null));
+  }
+
+  private void pause(Machine victim) {
+    NodeProcess process = victim.process();
+    if (process != null && context.mayHarm(victim)) {
+      long nanos = context.span();
+      process.pause(nanos);
+      context.after(nanos, () -> {});
+    }
+  }
+
+  private void rollingRestart(Machine victim) {
+    NodeProcess process = victim.process();
+    if (process != null && context.mayHarm(victim)) {
+      process.withHost(Host::handOverAll);
+      context.after(context.prng.millis(20, 500), () -> stop(victim, Machine::kill));
+    }
+  }
+
+  private void jumpClock(Machine victim) {
+    long millis = context.prng.scaled(100, Duration.ofDays(30).toMillis());
+    victim.setWallError(context.prng.nextBoolean() ? millis : -millis);
+  }
+
+  private void slowDisk(Machine victim) {
+    victim.drive().slowBy(context.prng.millis(20, 600));
+    context.after(context.span(), () -> victim.drive().slowBy(0));
+  }
+
+  private void stallDisk(Machine victim) {
+    long nanos = context.span();
+    victim.drive().stall(nanos);
+    context.after(nanos, () -> {});
+  }
+
+  /** Whatever a node promises meanwhile without its disk, it forgets. */
+  private void stallThenCutPower(Machine victim) {
+    long nanos = context.span();
+    for (Machine machine : some(victim)) {
+      machine.drive().stall(nanos);
+      context.after(nanos - 1, () -> stop(machine, Machine::cutPower));
+    }
+  }
+
+  /** Two nodes help to replace the victim without their disks, forget it, and wake at its side. */
+  private void changeSides(Machine victim) {
+    List<Machine> three = context.around(victim, 3);
+    List<Machine> turncoats = three.subList(1, 3).stream().filter(context::mayHarm).toList();
+    long nanos = context.prng.millis(300, 1_000);
+    context.split(List.of(victim), nanos);
+    turncoats.forEach(machine -> machine.drive().stall(nanos));
+    context.after(
+        nanos - 1,
+        () -> {
+          context.split(three, context.prng.millis(1_000, 3_000));
+          turncoats.forEach(machine -> stop(machine, Machine::cutPower));
+        });
+  }
+
+  private void fillDisk(Machine victim) {
+    victim.drive().setNearlyFull(true);
+    context.after(context.span(), () -> victim.drive().setNearlyFull(false));
+  }
+
+  private void failWrites(Machine victim) {
+    if (context.mayHarm(victim)) {
+      victim.drive().setFailing(true);
+      context.after(context.span(), () -> victim.drive().setFailing(false));
+    }
+  }
+
+  private List<Machine> some(Machine victim) {
+    int count = context.prng.oneOf(1, 1, 2, 3, 4, Integer.MAX_VALUE);
+    return context.around(victim, count).stream().filter(context::mayHarm).toList();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.semel.simulator.fault;
+
+import dev.semel.host.port.Network;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.FakeNetwork.Hazard;
+import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Members;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Faults that never heal, and touch only a minority. The rest are up and connected, so they must
+ * keep serving however the minority meddles. A healed cluster would hide such a stall.
+ */
+record PermanentFaults(FaultContext context) {
+  private static final long FOREVER_NANOS = 3600 * World.SECOND;
+
+  void lay(Machine victim) {
+    int most = context.cluster.shape().groupSize() / 2;
+    int heir = context.prng.chance(0.7) ? heirOf(victim) : victim.node();
+    // A machine with harm that is yet to be found may drop out at any time, so it is one of them.
+    List<Machine> outsiders =
+        context.around(victim, Integer.MAX_VALUE).stream()
+            .sorted(
+                Comparator.comparing((Machine machine) -> !machine.isTampered())
+                    .thenComparing(machine -> !machine.equals(victim))
+                    .thenComparing(machine -> machine.node() != heir))
+            .toList();
+    int count = outsiders.get(most - 1).isTampered() ? most : context.prng.oneOf(1, most, most);
+    for (Machine outsider : outsiders.subList(0, count)) {
+      // The first is usually a primary. Its death starts a view change for the other to spoil.
+      if (context.prng.chance(outsider.equals(victim) ? 0.4 : 0.05)) {
+        note(outsider, "is dead").cutPower();
+      } else if (context.prng.chance(0.1)) {
+        note(outsider, "has a stalled disk").drive().stall(FOREVER_NANOS);
+      } else {
+        cutSomeLinks(outsider);
+      }
+    }
+  }
+
+  /** The node that is next in line for a group that the machine leads; else the machine's own. */
+  private static int heirOf(Machine machine) {
+    for (GroupStatus group : Cluster.statusOf(machine)) {
+      if (group.report() != null) {
+        return new Members(group.epoch(), group.members())
+            .primaryOf(group.report().view() + 1)
+            .node();
+      }
+    }
+    return machine.node();
+  }
+
+  private void cutSomeLinks(Machine outsider) {
+    double chance = context.prng.oneOf(0.25, 0.5, 0.75, 1.0, 1.0);
+    double heartbeatChance = context.prng.oneOf(0.0, 0.0, 0.6, 0.6, 1.0);
+    for (Machine other : context.cluster.machines()) {
+      if (other.equals(outsider) || !context.prng.chance(chance)) {
+        continue;
+      }
+      boolean heartbeatsPass = context.prng.chance(heartbeatChance);
+      int ways = context.prng.nextInt(4);
+      if (ways != 0) {
+        cut(outsider, other, heartbeatsPass);
+      }
+      if (ways != 1) {
+        cut(other, outsider, heartbeatsPass);
+      }
+    }
+  }
+
+  private void cut(Machine sender, Machine recipient, boolean heartbeatsPass) {
+    note(sender, "cannot send to " + recipient + (heartbeatsPass ? ", except heartbeats" : ""));
+    context
+        .cluster
+        .network()
+        .add(
+            Hazard.cut(
+                (from, to, track) ->
+                    from == sender.node()
+                        && to == recipient.node()
+                        && !(heartbeatsPass && track == Network.HEARTBEAT_TRACK)));
+  }
+
+  private Machine note(Machine machine, String what) {
+    context.world.trace(() -> "FAULT for ever: " + machine + " " + what);
+    return machine;
+  }
+}

@@ -1,0 +1,18 @@
+package dev.semel.simulator.history;
+
+import dev.semel.engine.request.GroupRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to one node.
+ *
+ * @param order null unless the request is a command
+ */
+public record Attempt(
+    int number, int node, int group, GroupRequest request, @Nullable ClientCommand order) {
+  @Override
+  public String toString() {
+    Object what = order == null ? request : order;
+    return "attempt " + number + " at node " + node + " group " + group + " " + what;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.semel.simulator.service;
+
+import dev.semel.engine.port.ReplyRules;
+import dev.semel.engine.port.ReplyRules.Match;
+import dev.semel.engine.port.ReplyRules.Meaning;
+import dev.semel.engine.port.ReplyRules.Rule;
+import dev.semel.simulator.world.Prng;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The habits of one third party in one run.
+ *
+ * @param declineStatus 200 means that only a field of the body tells a decline from a success
+ * @param marksReplays whether a header says that a verdict is repeated from memory
+ * @param conflictsOnDuplicate whether the repeat of a call that succeeded gets 409
+ * @param busyStatus what a repeat gets while the first call runs
+ * @param rejectChance how often a check of the request fails; it comes before the key is looked up
+ * @param slowestMillis the longest that it takes to act
+ */
+record Dialect(
+    int declineStatus,
+    boolean marksReplays,
+    boolean conflictsOnDuplicate,
+    int busyStatus,
+    double rejectChance,
+    int slowestMillis) {
+
+  static Dialect draw(Prng prng) {
+    boolean conflictsOnDuplicate = prng.chance(0.3);
+    return new Dialect(
+        prng.oneOf(200, 402, 402, 422),
+        prng.nextBoolean(),
+        conflictsOnDuplicate,
+        conflictsOnDuplicate ? 422 : prng.oneOf(409, 422),
+        prng.oneOf(0.0, 0.02, 0.2),
+        prng.oneOf(2, 50, 1_000));
+  }
+
+  /** What someone who has read this service's manual would configure. */
+  ReplyRules rules() {
+    List<Rule> rules = new ArrayList<>();
+    if (declineStatus == 200) {
+      rules.add(new Rule(result("declined"), Meaning.REFUSED));
+      rules.add(new Rule(result("done"), Meaning.DONE));
+    }
+    if (conflictsOnDuplicate) {
+      rules.add(new Rule(Match.status(409), Meaning.DUPLICATE));
+    }
+    return new ReplyRules(rules, ReplyRules.DEFAULT.replays());
+  }
+
+  private static Match result(String value) {
+    return new Match(Set.of(200), null, "/result", Set.of(value));
+  }
+}

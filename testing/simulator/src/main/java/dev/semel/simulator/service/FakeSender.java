@@ -1,0 +1,187 @@
+package dev.semel.simulator.service;
+
+import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ReceiverTime;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.Sender;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.World;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sender of one of a node's loops. An effect waits for a connection and is written by the loop,
+ * so a pause holds it and a crash drops it. Once written, a call outlives its node.
+ */
+final class FakeSender implements Sender {
+  private final World world;
+  private final Prng prng;
+  private final History history;
+  private final FakeServices services;
+  private final int node;
+  private final Executor loop;
+
+  FakeSender(World world, History history, FakeServices services, int node, Executor loop) {
+    this.world = world;
+    this.prng = world.prng();
+    this.history = history;
+    this.services = services;
+    this.node = node;
+    this.loop = loop;
+  }
+
+  @Override
+  public void send(DestinationChannel channel, EffectCall effect, Consumer<Result.OfSend> then) {
+    var call = services.number(channel, effect);
+    history.record(new Event.Sent(call));
+    Exchange<Result.OfSend> exchange = new Exchange<>(channel, Result.OfSend.class, then);
+    Runnable write =
+        switch (effect) {
+          case EffectCall.Fenced sent ->
+              () ->
+                  exchange.write(
+                      receiver -> {
+                        history.record(new Event.Arrived(call));
+                        receiver.onEffect(channel, call, sent, exchange::reply);
+                      });
+          case EffectCall.ThirdParty sent -> () -> writeToThirdParty(channel, call, sent, exchange);
+        };
+    long queuedNanos =
+        exchange.befalls(CallFault.SLOW_CONNECTION) ? prng.millis(50, 400) : prng.millis(0.01, 2);
+    world.after(queuedNanos, () -> loop.execute(write));
+  }
+
+  private void writeToThirdParty(
+      DestinationChannel channel,
+      dev.semel.simulator.history.ObservedCall call,
+      EffectCall.ThirdParty sent,
+      Exchange<Result.OfSend> exchange) {
+    if (sent.deadline().hasPassed()) {
+      world.reached(Rare.DEADLINE_PASSED);
+      exchange.fail(0, "its deadline passed before it was written", /* maybeTaken= */ false);
+    } else if (exchange.leaves()) {
+      history.record(new Event.Written(call, sent.idempotencyKey()));
+      Runnable end = services.ledger().begin(call);
+      Predicate<CallFault> befalls = exchange::befalls;
+      Consumer<Result.Response> reply =
+          response -> {
+            end.run();
+            exchange.reply(response);
+          };
+      ThirdParty service = services.thirdParty(call.provider());
+      world.after(
+          exchange.travelNanos(),
+          () -> service.onEffect(channel, call, sent.idempotencyKey(), befalls, reply));
+    }
+  }
+
+  @Override
+  public void fence(
+      DestinationChannel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
+    Exchange<Result.OfFence> exchange = new Exchange<>(channel, Result.OfFence.class, then);
+    boolean lost = exchange.befalls(CallFault.LOST_FENCE);
+    exchange.write(
+        receiver -> {
+          if (!lost) {
+            receiver.onFence(channel, lease, exchange::reply);
+          }
+        });
+  }
+
+  @Override
+  public void taken(
+      DestinationChannel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then) {
+    Exchange<Result.OfTaken> exchange = new Exchange<>(channel, Result.OfTaken.class, then);
+    exchange.write(receiver -> receiver.onTaken(channel, after, upTo, limit, exchange::reply));
+  }
+
+  @Override
+  public void closed(
+      DestinationChannel channel,
+      List<Range> ranges,
+      long acceptedAbove,
+      Consumer<Result.OfFence> then) {
+    List<Range> sent = List.copyOf(ranges);
+    Exchange<Result.OfFence> exchange = new Exchange<>(channel, Result.OfFence.class, then);
+    exchange.write(receiver -> receiver.onClosed(channel, sent, acceptedAbove, exchange::reply));
+  }
+
+  /** One call on its way. The caller hears the first of its reply and its timeout. */
+  private final class Exchange<R extends Result> {
+    private final Provider provider;
+    private final long timeoutNanos;
+    private final Class<R> type;
+    private final Consumer<R> then;
+    private boolean ended;
+
+    Exchange(DestinationChannel channel, Class<R> type, Consumer<R> then) {
+      this.provider = Provider.named(channel.destination().name());
+      this.timeoutNanos = channel.destination().timeout().toNanos();
+      this.type = type;
+      this.then = then;
+    }
+
+    void write(Consumer<FencedService> arrive) {
+      if (leaves()) {
+        world.after(travelNanos(), () -> arrive.accept(services.receiver(provider)));
+      }
+    }
+
+    /** Connects and starts the timeout. Returns whether the request will arrive. */
+    boolean leaves() {
+      if (befalls(CallFault.REFUSED_CONNECTION)) {
+        fail(prng.millis(0.1, 5), "connection refused", /* maybeTaken= */ false);
+        return false;
+      }
+      fail(timeoutNanos, "timeout", /* maybeTaken= */ true);
+      return !befalls(CallFault.LOST_REQUEST);
+    }
+
+    /** No sender can help a keyed request that travels for over a tenth of the key's lifetime. */
+    long travelNanos() {
+      double longestMillis =
+          provider == Provider.CARDS ? FakeServices.KEY_LIFETIME.toMillis() / 11.0 : 3_000;
+      if (type == Result.OfSend.class && befalls(CallFault.LATE_EFFECT)) {
+        return prng.nextLong((long) (longestMillis * World.MILLI));
+      }
+      return befalls(CallFault.LATE_REQUEST)
+          ? prng.millis(20, longestMillis)
+          : prng.millis(0.1, 10);
+    }
+
+    void reply(R result) {
+      if (!befalls(CallFault.LOST_REPLY)) {
+        end(prng.millis(0.1, 30), result);
+      }
+    }
+
+    void fail(long delayNanos, String why, boolean maybeTaken) {
+      end(delayNanos, type.cast(new Result.Failed(why, maybeTaken, 0)));
+    }
+
+    boolean befalls(CallFault mishap) {
+      return services.befalls(provider, node, mishap);
+    }
+
+    private void end(long delayNanos, R result) {
+      world.after(
+          delayNanos,
+          () -> {
+            if (!ended) {
+              ended = true;
+              world.trace(() -> "node " + node + " hears from " + provider + " " + result);
+              loop.execute(() -> then.accept(result));
+            }
+          });
+    }
+  }
+}

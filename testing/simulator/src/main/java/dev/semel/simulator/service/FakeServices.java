@@ -1,0 +1,143 @@
+package dev.semel.simulator.service;
+
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.port.Sender;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.history.ObservedCall;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+
+/** The outside services, and what troubles the way from the nodes to them. */
+public final class FakeServices {
+  /** How long the service that takes idempotency keys remembers one. */
+  static final Duration KEY_LIFETIME = Duration.ofSeconds(3);
+
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  private final World world;
+  private final History history;
+  private final Catalogues catalogues;
+  private final ProviderLedger ledger;
+  private final Configuration configuration = new Configuration();
+  private final Map<Provider, FencedService> receivers = new EnumMap<>(Provider.class);
+  private final Map<Provider, ThirdParty> thirdParties = new EnumMap<>(Provider.class);
+  private final List<ServiceTrouble> troubles = new ArrayList<>();
+  private int calls;
+
+  public FakeServices(World world, History history, Catalogues catalogues) {
+    this.world = world;
+    this.history = history;
+    this.catalogues = catalogues;
+    this.ledger = new ProviderLedger(history);
+  }
+
+  /** A provider's destination, with the default limits. */
+  public static Destination declare(Provider provider) {
+    Duration keyLifetime = provider == Provider.CARDS ? KEY_LIFETIME : Duration.ZERO;
+    return Destination.of(provider.destination(), provider.kind(), keyLifetime)
+        .withTimeout(TIMEOUT);
+  }
+
+  /** What a node that starts now makes of the run's destinations. */
+  public List<Destination> configure(List<Destination> destinations) {
+    return configuration.apply(destinations.stream().map(this::withReplyRules).toList());
+  }
+
+  public Configuration configuration() {
+    return configuration;
+  }
+
+  public ProviderLedger ledger() {
+    return ledger;
+  }
+
+  /** The sender of one of a node's loops. */
+  public Sender sender(int node, Executor loop) {
+    return new FakeSender(world, history, this, node, loop);
+  }
+
+  /** The destinations that refuse every connection from a node. */
+  public Set<String> unreachableFrom(int node) {
+    Set<String> names = new TreeSet<>();
+    for (ServiceTrouble trouble : troubles) {
+      if (trouble.mishap() == CallFault.REFUSED_CONNECTION
+          && trouble.chance() == 1
+          && trouble.affects(node)) {
+        names.add(trouble.provider().destination());
+      }
+    }
+    return names;
+  }
+
+  /** Whether a provider is a receiver that knows leases and the checks for a restore. */
+  public boolean hasClock(Provider provider) {
+    return provider.isFenced() && receiver(provider).hasClock();
+  }
+
+  public void begin(ServiceTrouble trouble) {
+    troubles.add(trouble);
+  }
+
+  public void end(ServiceTrouble trouble) {
+    troubles.remove(trouble);
+  }
+
+  public void restart(Provider provider) {
+    if (provider.isFenced()) {
+      receiver(provider).restart();
+    }
+  }
+
+  /** Takes a backup of a receiver, and returns what puts it back. */
+  public Runnable backUp(Provider provider) {
+    return receiver(provider).backUp();
+  }
+
+  FencedService receiver(Provider provider) {
+    return receivers.computeIfAbsent(
+        provider, _ -> new FencedService(world, history, ledger, provider));
+  }
+
+  ThirdParty thirdParty(Provider provider) {
+    return thirdParties.computeIfAbsent(provider, _ -> new ThirdParty(world, history, ledger));
+  }
+
+  /** Gives an attempt the number by which the checkers know it. */
+  ObservedCall number(DestinationChannel channel, dev.semel.engine.port.EffectCall effect) {
+    return new ObservedCall(
+        ++calls,
+        Provider.named(channel.destination().name()),
+        channel.effectId(effect.sequence()),
+        channel.view(),
+        catalogues.intents().named(effect.body()).number());
+  }
+
+  boolean befalls(Provider provider, int node, CallFault mishap) {
+    for (ServiceTrouble trouble : troubles) {
+      if (trouble.provider() == provider
+          && trouble.mishap() == mishap
+          && trouble.affects(node)
+          && world.prng().chance(trouble.chance())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Destination withReplyRules(Destination destination) {
+    Provider provider = Provider.named(destination.name());
+    return provider.isFenced()
+        ? destination
+        : destination.withReplies(thirdParty(provider).dialect().rules());
+  }
+}

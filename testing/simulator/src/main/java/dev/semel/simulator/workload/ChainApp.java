@@ -1,0 +1,187 @@
+package dev.semel.simulator.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.api.Application;
+import dev.semel.api.Effect;
+import dev.semel.api.Outcome;
+import dev.semel.api.Records;
+import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.engine.port.Destination;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.Decision.Cause;
+import dev.semel.simulator.history.Decision.Note;
+import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The test application. Its handlers decide at random, which Semel allows, and each run becomes a
+ * {@link Decision} that says what it saw. No two runs are alike, so none can pass for another.
+ */
+public final class ChainApp implements Application {
+  static final String NAME = "chain";
+  static final String COMMAND = "extend";
+  static final String QUERY = "head";
+
+  /** Ends the key of a head record, and of no other row. */
+  public static final String HEAD = "head";
+
+  private static final String NOTE = "note";
+  private static final String RECEIPT = "receipt";
+  private static final String OUTCOME = "outcome";
+  private static final Duration RECEIPT_LIFETIME = Duration.ofSeconds(1);
+
+  private final World world;
+  private final Prng prng;
+  private final Catalogues catalogues;
+  private final List<Destination> destinations;
+
+  /** It emits effects only to the destinations that its node declares. */
+  public ChainApp(World world, Catalogues catalogues, List<Destination> destinations) {
+    this.world = world;
+    this.prng = world.prng();
+    this.catalogues = catalogues;
+    this.destinations = destinations;
+  }
+
+  @Override
+  public String name() {
+    return NAME;
+  }
+
+  @Override
+  public void register(Registry registry, Settings settings) {
+    registry.command(COMMAND, byte[].class, registry.destinations(), this::onCommand);
+    registry.query(QUERY, (records, _) -> json(mark(observe(records, new Decision.Read()))));
+    registry.outcome(OUTCOME, this::onOutcome);
+  }
+
+  static byte[] json(String text) {
+    return ('"' + text + '"').getBytes(UTF_8);
+  }
+
+  private Object onCommand(Transaction transaction, byte[] body) {
+    Decision.Command command =
+        new Decision.Command(catalogues.orders().named(body), prng.chance(0.05));
+    if (command.refused()) {
+      throw Refusal.conflict(mark(observe(transaction, command)));
+    }
+    Decision decision = extend(transaction, command, prng.between(0, 2));
+    if (decision.intents().stream().anyMatch(EmittedEffect::handled)) {
+      transaction.put(RECEIPT + decision.number(), json(""), RECEIPT_LIFETIME);
+    }
+    return json(mark(decision));
+  }
+
+  private void onOutcome(Transaction transaction, Outcome outcome) {
+    if (prng.chance(0.03)) {
+      world.reached(Rare.OUTCOME_HANDLER_THREW);
+      throw new IllegalStateException("a simulated bug in an outcome handler");
+    }
+    EmittedEffect intent = catalogues.intents().named(outcome.context().getBytes(UTF_8));
+    boolean foundReceipt = transaction.get(RECEIPT + intent.root(), byte[].class).isPresent();
+    Cause cause = new Decision.Outcome(intent, outcome.status(), outcome.succeeded(), foundReceipt);
+    extend(transaction, cause, prng.chance(0.3) ? 1 : 0);
+  }
+
+  /** A decision that changes nothing. */
+  private Decision observe(Records records, Cause cause) {
+    Decision parent = read(records, HEAD);
+    int noteSeen = Decision.numberOf(read(records, NOTE));
+    int depth = Decision.depthOf(parent);
+    return catalogues
+        .decisions()
+        .add(
+            number ->
+                new Decision(
+                    number,
+                    records.key(),
+                    world.now(),
+                    cause,
+                    parent,
+                    depth,
+                    noteSeen,
+                    Note.ABSENT,
+                    List.of()));
+  }
+
+  /** A decision that becomes its key's head. */
+  private Decision extend(Transaction transaction, Cause cause, int effects) {
+    Decision parent = read(transaction, HEAD);
+    int noteSeen = Decision.numberOf(read(transaction, NOTE));
+    Note kept = parent == null || noteSeen == Decision.NONE ? Note.ABSENT : parent.note();
+    Decision decision =
+        catalogues
+            .decisions()
+            .add(
+                number ->
+                    new Decision(
+                        number,
+                        transaction.key(),
+                        world.now(),
+                        cause,
+                        parent,
+                        Decision.depthOf(parent) + 1,
+                        noteSeen,
+                        prng.chance(0.15) ? rewriteNote(transaction, number) : kept,
+                        emit(transaction, effects, rootOf(cause, number))));
+    transaction.put(HEAD, json(HEAD + " " + mark(decision)));
+    return decision;
+  }
+
+  private Note rewriteNote(Transaction transaction, int writer) {
+    byte[] value = json(catalogues.decisions().mark(writer));
+    int roll = prng.nextInt(6);
+    if (roll == 0) {
+      transaction.delete(NOTE);
+      return Note.ABSENT;
+    }
+    if (roll == 1) {
+      transaction.put(NOTE, value);
+      return new Note(writer, Long.MAX_VALUE);
+    }
+    Duration lifetime = Duration.ofMillis(prng.scaled(100, 5_000));
+    transaction.put(NOTE, value, lifetime);
+    return new Note(writer, world.now() + lifetime.toNanos());
+  }
+
+  private List<EmittedEffect> emit(Transaction transaction, int count, int root) {
+    List<EmittedEffect> intents = new ArrayList<>();
+    for (int i = 0; i < count && !destinations.isEmpty(); i++) {
+      String destination = prng.pick(destinations).name();
+      Provider provider = Provider.named(destination);
+      EmittedEffect intent =
+          catalogues
+              .intents()
+              .add(number -> new EmittedEffect(number, root, provider, prng.chance(0.6)));
+      String mark = catalogues.intents().mark(intent.number());
+      Effect effect = Effect.call(destination, intent.path(), json(mark));
+      transaction.emit(intent.handled() ? effect.then(OUTCOME, mark) : effect);
+      intents.add(intent);
+    }
+    return intents;
+  }
+
+  private static int rootOf(Cause cause, int number) {
+    return cause instanceof Decision.Outcome outcome ? outcome.intent().root() : number;
+  }
+
+  private @Nullable Decision read(Records records, String name) {
+    return records.get(name, byte[].class).map(catalogues.decisions()::named).orElse(null);
+  }
+
+  private String mark(Decision decision) {
+    return catalogues.decisions().mark(decision.number());
+  }
+}

@@ -1,0 +1,116 @@
+package dev.semel.simulator.workload;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.ClientCommand;
+import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Places orders, repeats and misuses old ones, and reads, without waiting for earlier answers. */
+public final class Clients {
+  private static final int KEYS_A_GROUP = 3;
+  private static final int TRIES = 6;
+
+  private final World world;
+  private final Prng prng;
+  private final Catalogues catalogues;
+  private final FakeClient client;
+  private final List<ClientCommand> placed = new ArrayList<>();
+  private boolean stopped;
+  private int lastWordsDue;
+
+  public Clients(World world, Catalogues catalogues, FakeClient client) {
+    this.world = world;
+    this.prng = world.prng();
+    this.catalogues = catalogues;
+    this.client = client;
+  }
+
+  public void start(double requestsPerSecond) {
+    long gapNanos = (long) (prng.nextDouble(2) * World.SECOND / requestsPerSecond);
+    world.after(
+        gapNanos,
+        () -> {
+          if (!stopped) {
+            request();
+            start(requestsPerSecond);
+          }
+        });
+  }
+
+  /** Many requests within a few milliseconds. */
+  public void burst(int requests) {
+    for (int i = 0; i < requests; i++) {
+      world.after(prng.nextLong(10 * World.MILLI), this::request);
+    }
+  }
+
+  /** Ends the load with one more command and then one more read for each key, however long. */
+  public void finish() {
+    stopped = true;
+    for (int index = 0; index < client.groups() * KEYS_A_GROUP; index++) {
+      String key = key(index);
+      lastWordsDue++;
+      place(
+          newOrder(key), Integer.MAX_VALUE, _ -> read(key, Integer.MAX_VALUE, _ -> lastWordsDue--));
+    }
+  }
+
+  public boolean isFinished() {
+    return stopped && lastWordsDue == 0;
+  }
+
+  private void request() {
+    String key = key(prng.nextInt(client.groups() * KEYS_A_GROUP));
+    int roll = prng.nextInt(100);
+    if (roll < 30) {
+      read(key, TRIES, _ -> {});
+    } else if (roll < 85 || placed.isEmpty()) {
+      place(newOrder(key), TRIES, _ -> {});
+    } else if (roll < 98) {
+      place(prng.pick(placed), TRIES, _ -> {});
+    } else {
+      ClientCommand old = prng.pick(placed);
+      ClientCommand misuse =
+          catalogues.orders().add(n -> new ClientCommand(n, old.key(), old.idempotencyKey()));
+      place(misuse, TRIES, _ -> {});
+    }
+  }
+
+  private ClientCommand newOrder(String key) {
+    placed.add(catalogues.orders().add(number -> new ClientCommand(number, key, "once-" + number)));
+    return placed.getLast();
+  }
+
+  private void place(ClientCommand order, int tries, Consumer<GroupReply> then) {
+    byte[] body = ChainApp.json(catalogues.orders().mark(order.number()));
+    long settleMillis = prng.chance(0.1) ? prng.between(1, 300) : 0;
+    GroupRequest command =
+        new GroupRequest.Command(
+            ChainApp.NAME,
+            order.key(),
+            ChainApp.COMMAND,
+            order.idempotencyKey(),
+            body,
+            settleMillis);
+    client.send(groupOf(order.key()), command, order, tries, then);
+  }
+
+  private void read(String key, int tries, Consumer<GroupReply> then) {
+    GroupRequest query = new GroupRequest.Query(ChainApp.NAME, key, ChainApp.QUERY, Map.of());
+    client.send(groupOf(key), query, null, tries, then);
+  }
+
+  private static String key(int index) {
+    return "k" + index;
+  }
+
+  private static int groupOf(String key) {
+    return Integer.parseInt(key, 1, key.length(), 10) / KEYS_A_GROUP;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.semel.simulator.workload;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.simulator.history.Attempt;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.ClientCommand;
+import dev.semel.simulator.history.Decision;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries clients' requests to nodes, follows primaries, retries, and records every attempt. */
+public final class FakeClient {
+  /** A node as clients reach it. No partition comes between them. */
+  public interface Door {
+    int node();
+
+    /** Runs {@code submit} with the node's request handler, unless the node is down. */
+    boolean knock(Consumer<Handler> submit);
+  }
+
+  /** What a running node does with a request. */
+  public interface Handler {
+    void submit(int group, GroupRequest request, Consumer<GroupReply> then);
+  }
+
+  private static final long PATIENCE_NANOS = 400 * World.MILLI;
+
+  private final World world;
+  private final Prng prng;
+  private final History history;
+  private final Catalogues catalogues;
+  private final List<Door> doors;
+
+  /** For each group, the nodes that gave the latest answer and, in another view, the one before. */
+  private final int[] leaders;
+
+  private final int[] formerLeaders;
+  private int attempts;
+
+  public FakeClient(
+      World world, History history, Catalogues catalogues, List<? extends Door> doors, int groups) {
+    this.world = world;
+    this.prng = world.prng();
+    this.history = history;
+    this.catalogues = catalogues;
+    this.doors = List.copyOf(doors);
+    this.leaders = new int[groups];
+    this.formerLeaders = new int[groups];
+  }
+
+  public int groups() {
+    return leaders.length;
+  }
+
+  /** Tries until the group gives a final answer, or {@code tries} attempts have failed. */
+  void send(
+      int group,
+      GroupRequest request,
+      @Nullable ClientCommand order,
+      int tries,
+      Consumer<GroupReply> then) {
+    new Errand(group, request, order, tries, then).tryAt(firstChoice(group));
+  }
+
+  /** Clients with stale knowledge are the ones that find a deposed primary. */
+  private int firstChoice(int group) {
+    return prng.chance(0.75) ? leaders[group] : formerLeaders[group];
+  }
+
+  private final class Errand {
+    private final int group;
+    private final GroupRequest request;
+    private final @Nullable ClientCommand order;
+    private final Consumer<GroupReply> then;
+    private int triesLeft;
+    private int awaited;
+    private boolean done;
+
+    Errand(
+        int group,
+        GroupRequest request,
+        @Nullable ClientCommand order,
+        int tries,
+        Consumer<GroupReply> then) {
+      this.group = group;
+      this.request = request;
+      this.order = order;
+      this.triesLeft = tries;
+      this.then = then;
+    }
+
+    /** Any node will do if there is none with this number. */
+    void tryAt(int node) {
+      if (done || triesLeft-- <= 0) {
+        return;
+      }
+      Door door = doors.stream().filter(d -> d.node() == node).findAny().orElse(prng.pick(doors));
+      Attempt attempt = new Attempt(++attempts, door.node(), group, request, order);
+      awaited = attempt.number();
+      boolean up =
+          door.knock(
+              handler -> {
+                history.record(new Event.Asked(attempt));
+                handler.submit(group, request, reply -> onReply(attempt, reply));
+              });
+      retryAfter(up ? PATIENCE_NANOS : prng.millis(5, 100), attempt, GroupReply.NotPrimary.UNKNOWN);
+    }
+
+    private void onReply(Attempt attempt, GroupReply reply) {
+      history.record(new Event.Answered(attempt, reply, decisionIn(reply)));
+      switch (reply) {
+        case GroupReply.NotPrimary hint -> {
+          boolean known = hint.node() != GroupReply.NotPrimary.UNKNOWN;
+          retryAfter(known ? prng.millis(0.2, 20) : prng.millis(10, 200), attempt, hint.node());
+        }
+        case GroupReply.Failure failure when isPassing(failure.problem()) ->
+            retryAfter(prng.millis(10, 300), attempt, GroupReply.NotPrimary.UNKNOWN);
+        default -> finish(attempt.node(), reply);
+      }
+    }
+
+    private void retryAfter(long delayNanos, Attempt attempt, int node) {
+      world.after(
+          delayNanos,
+          () -> {
+            if (awaited == attempt.number()) {
+              tryAt(node);
+            }
+          });
+    }
+
+    private void finish(int node, GroupReply reply) {
+      if (leaders[group] != node) {
+        formerLeaders[group] = leaders[group];
+        leaders[group] = node;
+      }
+      if (!done) {
+        done = true;
+        world.after(prng.millis(0.05, 1), () -> then.accept(reply));
+      }
+    }
+  }
+
+  private @Nullable Decision decisionIn(GroupReply reply) {
+    return reply instanceof GroupReply.Done done ? catalogues.decisions().named(done.body()) : null;
+  }
+
+  private static boolean isPassing(GroupReply.Problem problem) {
+    return problem == GroupReply.Problem.OVERLOADED || problem == GroupReply.Problem.NO_MAJORITY;
+  }
+}

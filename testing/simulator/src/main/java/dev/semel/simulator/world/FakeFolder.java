@@ -1,0 +1,194 @@
+package dev.semel.simulator.world;
+
+import dev.semel.storage.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The log's folder. It outlives the processes that {@link #open} it. */
+public final class FakeFolder {
+  /** One atomic change to the list of names: a create, a rename or a delete. */
+  private record Relink(long number, @Nullable String from, @Nullable String to, FakeFile file) {
+    void applyTo(Map<String, FakeFile> names) {
+      if (from != null) {
+        names.remove(from, file);
+      }
+      if (to != null) {
+        names.put(to, file);
+      }
+    }
+  }
+
+  private final World world;
+  private final Drive drive;
+  private final TreeMap<String, FakeFile> visible = new TreeMap<>();
+  private final TreeMap<String, FakeFile> durable = new TreeMap<>();
+  private final ArrayDeque<Relink> unsynced = new ArrayDeque<>();
+  private long relinks;
+
+  public FakeFolder(World world, Drive drive) {
+    this.world = world;
+    this.drive = drive;
+  }
+
+  public Disk open(FakeProcess life) {
+    return new Handle(life);
+  }
+
+  /** A backup of the folder as processes see it now. */
+  public FakeFolder copy() {
+    return copyOf(visible, FakeFile::contents);
+  }
+
+  /** What the worst power cut would leave. */
+  public FakeFolder syncedCopy() {
+    return copyOf(durable, FakeFile::syncedContents);
+  }
+
+  /** Keeps a random part of what was not synced. */
+  public void losePower() {
+    for (Relink relink : unsynced) {
+      if (world.prng().nextBoolean()) {
+        relink.applyTo(durable);
+      } else {
+        world.reached(Rare.UNSYNCED_RENAME_LOST);
+      }
+    }
+    unsynced.clear();
+    durable.values().forEach(file -> file.losePower(world));
+    visible.clear();
+    visible.putAll(durable);
+  }
+
+  /** Lets the kernel write everything back, then flips one bit. It may be one that is not used. */
+  public void rot() {
+    syncNamesThrough(relinks);
+    visible.values().forEach(file -> file.syncThrough(file.writes()));
+    List<FakeFile> files = visible.values().stream().filter(f -> f.contents().length > 0).toList();
+    if (!files.isEmpty()) {
+      world.prng().pick(files).rot(world.prng());
+    }
+  }
+
+  private FakeFolder copyOf(Map<String, FakeFile> files, Function<FakeFile, byte[]> contents) {
+    FakeFolder copy = new FakeFolder(world, drive);
+    files.forEach((name, file) -> copy.visible.put(name, new FakeFile(contents.apply(file))));
+    copy.durable.putAll(copy.visible);
+    return copy;
+  }
+
+  private void relink(@Nullable String from, @Nullable String to, FakeFile file) {
+    Relink relink = new Relink(++relinks, from, to, file);
+    relink.applyTo(visible);
+    unsynced.add(relink);
+  }
+
+  private void syncNamesThrough(long number) {
+    while (!unsynced.isEmpty() && unsynced.element().number() <= number) {
+      unsynced.remove().applyTo(durable);
+    }
+  }
+
+  private FakeFile file(String name) throws NoSuchFileException {
+    FakeFile file = visible.get(name);
+    if (file == null) {
+      throw new NoSuchFileException(name);
+    }
+    return file;
+  }
+
+  private final class Handle implements Disk {
+    private final FakeProcess life;
+
+    Handle(FakeProcess life) {
+      this.life = life;
+    }
+
+    @Override
+    public List<String> list() {
+      return List.copyOf(visible.keySet());
+    }
+
+    @Override
+    public void create(String name, long size) throws IOException {
+      drive.beginChange(life);
+      if (visible.containsKey(name)) {
+        throw new FileAlreadyExistsException(name);
+      }
+      FakeFile file = new FakeFile(new byte[0]);
+      file.write(0, new byte[Math.toIntExact(size)]);
+      relink(null, name, file);
+    }
+
+    @Override
+    public long size(String name) throws IOException {
+      return file(name).contents().length;
+    }
+
+    @Override
+    public byte[] read(String name, long offset, int length) throws IOException {
+      byte[] contents = file(name).contents();
+      if (offset + length > contents.length) {
+        throw new EOFException(name);
+      }
+      return Arrays.copyOfRange(contents, (int) offset, (int) offset + length);
+    }
+
+    @Override
+    public void write(String name, long offset, byte[] bytes, int length) throws IOException {
+      drive.beginChange(life);
+      file(name).write(Math.toIntExact(offset), Arrays.copyOf(bytes, length));
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+      drive.beginChange(life);
+      relink(from, to, file(from));
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+      drive.beginChange(life);
+      relink(name, null, file(name));
+      world.reached(Rare.SEGMENT_FREED);
+    }
+
+    @Override
+    public long freeBytes() {
+      return drive.freeBytes();
+    }
+
+    @Override
+    public void sync(String name, Runnable whenDurable) throws IOException {
+      FakeFile file = file(name);
+      long covered = file.writes();
+      afterSync(() -> file.syncThrough(covered), whenDurable);
+    }
+
+    @Override
+    public void syncFolder(Runnable whenDurable) throws IOException {
+      long covered = relinks;
+      afterSync(() -> syncNamesThrough(covered), whenDurable);
+    }
+
+    private void afterSync(Runnable makeDurable, Runnable whenDurable) throws IOException {
+      drive.beginChange(life);
+      world.after(
+          drive.syncNanos(),
+          () -> {
+            if (life.isAlive()) {
+              makeDurable.run();
+              whenDurable.run();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.semel.simulator.world;
+
+import dev.semel.host.port.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** One run of a process, from its start to its end: its threads and its monotonic clock. */
+public final class FakeProcess {
+  /** Unwinds a task whose process was killed in the middle of it. */
+  public static final class Killed extends Error {
+    private static final long serialVersionUID = 1;
+
+    Killed() {
+      super("killed", null, false, false);
+    }
+  }
+
+  private final World world;
+  private final Consumer<RuntimeException> onUncaught;
+  private final long clockOriginNanos;
+  private final List<Strand> strands = new ArrayList<>();
+  private boolean alive = true;
+  private long pausedUntilNanos;
+
+  public FakeProcess(World world, Consumer<RuntimeException> onUncaught) {
+    this.world = world;
+    this.onUncaught = onUncaught;
+    // As with System.nanoTime, the origin means nothing and may be negative.
+    this.clockOriginNanos = world.prng().nextLong() >> 8;
+  }
+
+  /** A new thread, which takes {@code lagNanos} to come back to its queue each time. */
+  public Loop thread(LongSupplier lagNanos) {
+    Strand strand = new Strand(lagNanos);
+    strands.add(strand);
+    return strand;
+  }
+
+  public long nanos() {
+    return clockOriginNanos + world.now();
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isPaused() {
+    return world.now() < pausedUntilNanos;
+  }
+
+  /** When the latest pause ended, or will end. */
+  public long pausedUntilNanos() {
+    return pausedUntilNanos;
+  }
+
+  /** Freezes every thread. The clock runs on, and work piles up. */
+  public void pause(long nanos) {
+    pausedUntilNanos = Math.max(pausedUntilNanos, world.now() + nanos);
+  }
+
+  /** No task of this life starts after this. */
+  public void end() {
+    alive = false;
+    strands.forEach(strand -> strand.tasks.clear());
+  }
+
+  /** Stops the running task here if the process is dead, before it can touch anything durable. */
+  public void checkAlive() {
+    if (!alive) {
+      throw new Killed();
+    }
+  }
+
+  private final class Strand implements Loop {
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final LongSupplier lagNanos;
+    private final Runnable wake = this::wake;
+    private boolean waking;
+
+    Strand(LongSupplier lagNanos) {
+      this.lagNanos = lagNanos;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      if (alive) {
+        tasks.add(task);
+        wakeLater(0);
+      }
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      world.after(delayNanos, () -> execute(task));
+    }
+
+    private void wakeLater(long delayNanos) {
+      if (!waking) {
+        waking = true;
+        world.after(delayNanos + lagNanos.getAsLong(), wake);
+      }
+    }
+
+    /** Runs a few tasks, so that other threads can come between any two. */
+    private void wake() {
+      for (int turn = world.prng().between(1, 4); turn > 0; turn--) {
+        if (!tasks.isEmpty() && !isPaused()) {
+          run(tasks.remove());
+        }
+      }
+      waking = false;
+      if (!tasks.isEmpty()) {
+        wakeLater(Math.max(0, pausedUntilNanos - world.now()));
+      }
+    }
+
+    private void run(Runnable task) {
+      try {
+        task.run();
+      } catch (Killed expected) {
+        // The rest of the task never ran, which is the point.
+      } catch (RuntimeException uncaught) {
+        onUncaught.accept(uncaught);
+      }
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.ScriptedCluster.status;
+import static dev.semel.simulator.world.World.MILLI;
+import static dev.semel.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.Host;
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.wire.TransferTarget;
+import dev.semel.simulator.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What customers see of planned changes of view, in simulated time. */
+class HandOverScriptsTest {
+  private ScriptedCluster semel = new ScriptedCluster(7, 1, HostSettings.DEFAULTS);
+  private Machine primary = semel.primary(0);
+  private final List<GroupReply> replies = new ArrayList<>();
+  private int sent;
+
+  @Test
+  void anHeirHasNoticeWhileThePrimaryStillServes() {
+    requireNonNull(primary.process()).withHost(Host::handOverAll);
+    semel.await("notice", () -> !heirs().isEmpty());
+    int heir = heirs().getFirst().node();
+
+    semel.run(200 * MILLI);
+    semel.store(0, 10);
+    assertThat(semel.primary(0)).isEqualTo(primary);
+    semel.run(SECOND);
+    assertThat(semel.primary(0).node()).isEqualTo(heir);
+  }
+
+  @Test
+  void requestsWaitOutASwapAndTheNextMoveWaitsForThem() {
+    List<Integer> nodes = new ArrayList<>(List.of(primary.node()));
+    IntStream.rangeClosed(1, 7).filter(node -> !members().contains(node)).forEach(nodes::add);
+    members().stream().filter(node -> node != primary.node()).limit(2).forEach(nodes::add);
+    semel.cluster.assign(List.of(nodes), Set.of());
+    semel.cluster.machines().forEach(machine -> machine.follow(semel.cluster.assignment()));
+
+    semel.await("the first swap", () -> sendAndFind(1));
+    long firstNanos = semel.world.now();
+    semel.await("the second swap", () -> sendAndFind(2));
+
+    assertThat(semel.world.now() - firstNanos).isGreaterThan(2 * SECOND);
+    assertThat(replies).hasSizeGreaterThan(250);
+    assertThat(replies).allMatch(reply -> reply instanceof GroupReply.Done);
+  }
+
+  @Test
+  void aPrimaryWhoseReadsAreStuckLeavesAtOnce() {
+    semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS, 1);
+    primary = semel.primary(0);
+    semel.store(0, 10);
+    primary.drive().slowBy(5 * SECOND);
+    sendAndFind(0);
+    semel.run(400 * MILLI);
+    assertThat(semel.primary(0)).isNotEqualTo(primary);
+  }
+
+  @Test
+  void aPrimaryThatIsShortOfProcessorTimeSitsOutAHiccup() {
+    semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS, 1);
+    primary = semel.primary(0);
+    semel.store(0, 10);
+    starve(2 * SECOND);
+    primary.drive().slowBy(200 * MILLI);
+    starve(400 * MILLI);
+    primary.drive().slowBy(0);
+    starve(SECOND);
+    assertThat(semel.primary(0)).isEqualTo(primary);
+  }
+
+  @Test
+  void aNodeIsDrainedThoughEverySyncTakesTensOfMilliseconds() {
+    semel.cluster.machines().forEach(machine -> machine.drive().slowBy(45 * MILLI));
+    semel.cluster.assign(List.of(members()), Set.of(primary.node()));
+    semel.cluster.machines().forEach(machine -> machine.follow(semel.cluster.assignment()));
+    long startNanos = semel.world.now();
+
+    semel.await("a hand-over", () -> sendAndFind(0) && !semel.primary(0).equals(primary));
+    assertThat(semel.world.now() - startNanos).isLessThan(2 * SECOND);
+  }
+
+  /** Keeps sending commands to a primary that runs for only a quarter of this time. */
+  private void starve(long nanos) {
+    for (long passed = 0; passed < nanos; passed += 20 * MILLI) {
+      requireNonNull(primary.process()).pause(15 * MILLI);
+      sendAndFind(0);
+      semel.run(20 * MILLI);
+    }
+  }
+
+  /** Sends a command, and says whether the group has reached this epoch. */
+  private boolean sendAndFind(int epoch) {
+    GroupRequest command =
+        new GroupRequest.Command("ballast", "key", "store", "" + sent++, "1".getBytes(UTF_8), 0);
+    primary.knock(handler -> handler.submit(0, command, replies::add));
+    return status(primary, 0).orElseThrow().epoch() >= epoch;
+  }
+
+  private List<Integer> members() {
+    return semel.cluster.assignment().groups().getFirst();
+  }
+
+  private List<TransferTarget> heirs() {
+    int backup = members().stream().filter(node -> node != primary.node()).findAny().orElseThrow();
+    return requireNonNull(requireNonNull(primary.process()).lastHeartbeatTo(backup))
+        .nodeHealth()
+        .heirs();
+  }
+}

@@ -1,0 +1,231 @@
+package dev.semel.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.api.Application;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.engine.Engine;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.simulator.check.CommittedLogs;
+import dev.semel.simulator.check.StoredState;
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.ClusterShape;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** A simulated cluster with no faults and no clients but those of a test's own script. */
+final class ScriptedCluster {
+  private static final long PATIENCE_NANOS = 60 * World.SECOND;
+
+  /** One command stores bytes that do not compress, and the other counts up. */
+  private static final class Ballast implements Application {
+    private final Random random = new Random(1);
+
+    @Override
+    public String name() {
+      return "ballast";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      registry.command(
+          "store",
+          Integer.class,
+          Set.of(),
+          (transaction, length) -> {
+            byte[] bytes = new byte[length];
+            random.nextBytes(bytes);
+            transaction.put("bytes", bytes);
+            return length;
+          });
+      registry.command(
+          "count",
+          Integer.class,
+          Set.of(),
+          (transaction, step) -> {
+            long count = transaction.get("count", Long.class).orElse(0L) + step;
+            transaction.put("count", count);
+            return count;
+          });
+    }
+  }
+
+  final World world = new World(1, null);
+  final Cluster cluster;
+  private final History history = new History(world);
+  private final Set<Long> restoreViews = new HashSet<>();
+  private int commands;
+  private boolean mayLose;
+
+  ScriptedCluster(int nodes, int groups, HostSettings settings) {
+    this(nodes, groups, settings, 0);
+  }
+
+  /** A row is not in memory with {@code missChance}. */
+  ScriptedCluster(int nodes, int groups, HostSettings settings, double missChance) {
+    ClusterShape shape =
+        new ClusterShape(
+            nodes,
+            groups,
+            1,
+            World.MILLI,
+            World.MILLI,
+            missChance,
+            settings,
+            Limits.DEFAULT,
+            List.of());
+    cluster =
+        new Cluster(
+            world,
+            history,
+            shape,
+            () -> new Engine(List.of(new Ballast()), Map.of(), List.of(), Limits.DEFAULT),
+            new FakeServices(world, history, new Catalogues()));
+    CommittedLogs logs = new CommittedLogs(world, history, new Catalogues(), cluster.founders());
+    history.add(unlessLossIsAllowed(logs));
+    history.add(unlessLossIsAllowed(new StoredState(logs)));
+    history.add(
+        event -> {
+          if (event instanceof Event.Learnt learnt && learnt.entry().followsRestore()) {
+            restoreViews.add(learnt.entry().view());
+          }
+        });
+    cluster.machines().forEach(Machine::start);
+    run(3 * World.SECOND);
+  }
+
+  /** For a script that goes beyond what is promised, after which there is no one true log. */
+  ScriptedCluster allowingLoss() {
+    mayLose = true;
+    cluster.allowDivergence();
+    return this;
+  }
+
+  private Checker unlessLossIsAllowed(Checker checker) {
+    return event -> {
+      if (!mayLose) {
+        checker.observe(event);
+      }
+    };
+  }
+
+  /** How many view starts have committed that are marked as following a restore. */
+  int restores() {
+    return restoreViews.size();
+  }
+
+  /** Adds one to the group's counter, and returns the new count. */
+  long count(int group) {
+    GroupRequest command =
+        new GroupRequest.Command(
+            "ballast", "counter", "count", "" + commands++, "1".getBytes(UTF_8), 0);
+    GroupReply reply = ask(primary(group), group, command);
+    requireDone(reply);
+    return Long.parseLong(new String(((GroupReply.Done) reply).body(), UTF_8));
+  }
+
+  static Optional<GroupStatus> status(Machine machine, int group) {
+    return Cluster.statusOf(machine).stream().filter(each -> each.group() == group).findAny();
+  }
+
+  /** The node that this one would forward a group's requests to. */
+  static int forwardsTo(Machine machine, int group) {
+    return requireNonNull(machine.process()).host().primary(group);
+  }
+
+  Machine primary(int group) {
+    await("the group has a primary", () -> leader(group).isPresent());
+    return leader(group).orElseThrow();
+  }
+
+  /** Whether the group has a primary, and five members that are up to date. */
+  boolean isWhole(int group) {
+    return leader(group)
+        .flatMap(machine -> status(machine, group))
+        .filter(status -> status.soundMembers().size() == 5)
+        .isPresent();
+  }
+
+  /** Commits a new record of this size. */
+  void store(int group, int bytes) {
+    requireDone(ask(primary(group), group, command("key " + commands, bytes)));
+  }
+
+  /**
+   * Adds so much to the group's log, and nothing to its state but a receipt. If the primary has
+   * just handed over, its successor is asked.
+   */
+  void overwrite(int group, int bytes) {
+    GroupRequest command = command("one key", bytes);
+    GroupReply reply = ask(primary(group), group, command);
+    if (reply instanceof GroupReply.NotPrimary(int node) && node != GroupReply.NotPrimary.UNKNOWN) {
+      reply = ask(cluster.machine(node), group, command);
+    }
+    requireDone(reply);
+  }
+
+  private GroupRequest command(String key, int bytes) {
+    byte[] body = ("" + bytes).getBytes(UTF_8);
+    return new GroupRequest.Command("ballast", key, "store", "" + commands++, body, 0);
+  }
+
+  private GroupReply ask(Machine machine, int group, GroupRequest command) {
+    List<GroupReply> replies = new ArrayList<>();
+    machine.knock(handler -> handler.submit(group, command, replies::add));
+    await("a reply", () -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  private static void requireDone(GroupReply reply) {
+    if (!(reply instanceof GroupReply.Done)) {
+      throw new AssertionError("the command got " + reply);
+    }
+  }
+
+  void run(long nanos) {
+    long endNanos = world.now() + nanos;
+    await("time passes", () -> world.now() >= endNanos);
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    long deadlineNanos = world.now() + PATIENCE_NANOS;
+    while (!condition.getAsBoolean()) {
+      if (world.now() > deadlineNanos) {
+        throw new AssertionError("never happened: " + what);
+      }
+      for (long lookNanos = world.now() + 10 * World.MILLI; world.now() < lookNanos; ) {
+        world.step();
+        history.throwIfViolated();
+      }
+    }
+  }
+
+  private Optional<Machine> leader(int group) {
+    return cluster.machines().stream()
+        .filter(
+            machine ->
+                status(machine, group)
+                    .filter(status -> status.state() == GroupStatus.State.PRIMARY)
+                    .isPresent())
+        .findAny();
+  }
+}

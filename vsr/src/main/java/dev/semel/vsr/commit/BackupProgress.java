@@ -1,0 +1,136 @@
+package dev.semel.vsr.commit;
+
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.message.Message.Prepare;
+import dev.semel.vsr.message.Message.PrepareNack;
+import dev.semel.vsr.message.Message.PrepareOk;
+import dev.semel.vsr.state.ReplicaLog;
+import dev.semel.vsr.state.ReplicaState;
+import java.util.List;
+
+/** A primary's stream of entries to one backup, and what that backup has confirmed. */
+final class BackupProgress {
+  private final ReplicaState state;
+  private final Member backup;
+
+  /** The backup durably holds the primary's log up to here. */
+  private long acknowledgedOp;
+
+  /** Where memory began when the feed did. A backup that has not answered may need all of that. */
+  private final long firstOp;
+
+  private long echoedRound;
+  private long heardNanos;
+  private long sentOp;
+  private long sentRound;
+
+  /** What was sent above this op and is not yet acknowledged fills the window. */
+  private long resumedOp;
+
+  /** A gap reported in an earlier round concerns prepares from before the last resume. */
+  private long resumedRound;
+
+  /** The backup is further behind than memory reaches. It gets heartbeats alone. */
+  private boolean outOfReach;
+
+  /** Starts on the guess that the backup's log ends at {@code op}. */
+  BackupProgress(ReplicaState state, Member backup, long op) {
+    this.state = state;
+    this.backup = backup;
+    firstOp = state.log.baseOp();
+    heardNanos = state.now();
+    resume(op);
+  }
+
+  Member backup() {
+    return backup;
+  }
+
+  long acknowledgedOp() {
+    return acknowledgedOp;
+  }
+
+  long echoedRound() {
+    return echoedRound;
+  }
+
+  long heardNanos() {
+    return heardNanos;
+  }
+
+  boolean wasHeardWithin(long nanos) {
+    return state.now() - heardNanos < nanos;
+  }
+
+  /** The backup may still need the entries after this op. */
+  long neededOp() {
+    return Math.max(firstOp, acknowledgedOp);
+  }
+
+  boolean isOutOfReach() {
+    return outOfReach;
+  }
+
+  /** Whether entries wait that only a full window has held back. */
+  boolean hasUnsent() {
+    return !outOfReach && sentOp < state.log.lastOp();
+  }
+
+  void onPrepareOk(PrepareOk ok) {
+    heardNanos = state.now();
+    acknowledgedOp = Math.max(acknowledgedOp, ok.op());
+    echoedRound = Math.max(echoedRound, ok.round());
+    if (outOfReach && state.log.canServeAfter(acknowledgedOp)) {
+      resume(acknowledgedOp);
+    }
+  }
+
+  /** Returns whether the stream was rewound, in which case it goes on in {@code nextRound}. */
+  boolean onNack(PrepareNack nack, long nextRound) {
+    if (nack.round() < resumedRound) {
+      return false;
+    }
+    long commonOp = state.log.commonOp(nack.end());
+    outOfReach = !state.log.canServeAfter(commonOp);
+    if (outOfReach) {
+      return false;
+    }
+    resume(commonOp);
+    resumedRound = nextRound;
+    return true;
+  }
+
+  void flush(long round) {
+    ReplicaLog log = state.log;
+    outOfReach |= !log.canServeAfter(sentOp);
+    while (hasUnsent() && bytesInFlight() < state.settings.windowBytes()) {
+      List<Entry> entries = log.batch(sentOp, log.lastOp(), state.settings.messageBytes());
+      send(sentOp, entries, round);
+      sentOp += entries.size();
+    }
+    if (round > sentRound) {
+      send(outOfReach ? log.lastOp() : sentOp, List.of(), round);
+    }
+  }
+
+  private long bytesInFlight() {
+    return state.log.bytesThrough(sentOp)
+        - state.log.bytesThrough(Math.max(acknowledgedOp, resumedOp));
+  }
+
+  private void send(long previousOp, List<Entry> entries, long round) {
+    ReplicaLog log = state.log;
+    sentRound = round;
+    state.host.send(
+        backup,
+        new Prepare(
+            state.view(), previousOp, log.viewAt(previousOp), entries, log.commit(), round));
+  }
+
+  private void resume(long op) {
+    outOfReach = false;
+    sentOp = op;
+    resumedOp = op;
+  }
+}

@@ -1,0 +1,326 @@
+package dev.semel.vsr.commit;
+
+import static dev.semel.base.Invariant.check;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.base.Interval;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message.FetchSnapshot;
+import dev.semel.vsr.message.Message.PrepareNack;
+import dev.semel.vsr.message.Message.PrepareOk;
+import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.vsr.port.ReplicaHost.Health;
+import dev.semel.vsr.state.ReplicaLog;
+import dev.semel.vsr.state.ReplicaState;
+import dev.semel.vsr.state.ReplicaTimeouts;
+import dev.semel.vsr.state.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Normal operation at the primary, from its view-start entry to the end of its view. */
+public final class Primary implements Role, PrimaryLog {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** A backup this close to the end of the log is up to date within a round trip or two. */
+  private static final int CAUGHT_UP_FRACTION_OF_WINDOW = 2;
+
+  private final ReplicaState state;
+  private final long view;
+
+  /** Acknowledgements below the view-start entry say nothing about what later views will keep. */
+  private final long viewStartOp;
+
+  private final boolean restoring;
+
+  /** The other members, then the newcomer if there is one. */
+  private final List<BackupProgress> backups = new ArrayList<>();
+
+  private final long[] votes;
+  private final Interval heartbeats = new Interval(ReplicaTimeouts.RESEND_NANOS);
+
+  /** The last round started. Every prepare carries it. */
+  private long round;
+
+  private boolean roundWanted;
+  private long confirmedRound;
+  private boolean viewStartCommitted;
+  private boolean ended;
+
+  /** The uncommitted reconfiguration in the log. The epoch's commit number stops there. */
+  private long reconfigurationOp = NEVER;
+
+  private @Nullable Member successor;
+  private long handOverNanos = NEVER;
+
+  /**
+   * @param restoreView if not 0, this view serves nobody, and only takes the group to that epoch
+   * @param afterRestarts the log was chosen among restarted disks, with a member absent
+   */
+  public Primary(ReplicaState state, long restoreView, boolean afterRestarts) {
+    check(state.isViewDurable(), "a view is durable before it is led");
+    this.state = state;
+    view = state.view();
+    votes = new long[state.members().size()];
+    ReplicaLog log = state.log;
+    for (Entry entry : log.between(log.commit(), log.lastOp())) {
+      if (entry.kind() == Entry.Kind.RECONFIGURATION) {
+        reconfigurationOp = entry.op();
+      }
+    }
+    for (Member member : state.members().slots()) {
+      if (!member.equals(state.self)) {
+        backups.add(new BackupProgress(state, member, log.lastOp()));
+      }
+    }
+    restoring = restoreView != 0;
+    viewStartOp =
+        log.append(
+            afterRestarts && !restoring
+                ? Entry.viewStartAfterRestarts(log.lastOp() + 1, view, log.lastView())
+                : Entry.viewStart(log.lastOp() + 1, view, log.lastView(), restoring));
+    // After an inherited reconfiguration, the next epoch's first primary does this instead.
+    if (restoring && reconfigurationOp == NEVER) {
+      reconfigure(state.members().in(Members.epochOf(restoreView)));
+    }
+    requestRound();
+  }
+
+  @Override
+  public long view() {
+    return view;
+  }
+
+  @Override
+  public long lastOp() {
+    return state.log.lastOp();
+  }
+
+  @Override
+  public long commit() {
+    return state.log.commit();
+  }
+
+  @Override
+  public long append(byte[] body) {
+    check(isServing(), "decisions are appended only by a serving primary");
+    state.host.requestFlush();
+    return state.log.append(view, Entry.Kind.DECISIONS, body);
+  }
+
+  @Override
+  public long uncommittedBytes() {
+    return state.log.bytesAfter(commit());
+  }
+
+  @Override
+  public long requestRound() {
+    roundWanted = true;
+    state.host.requestFlush();
+    return round + 1;
+  }
+
+  @Override
+  public long confirmedRound() {
+    return confirmedRound;
+  }
+
+  @Override
+  public boolean inContact() {
+    return state.majorityLooksAtLeast(Health.SLOW_DISK)
+        && silenceNanos() < ReplicaTimeouts.CONTACT_NANOS;
+  }
+
+  /** Whether the term has started, and neither a hand-over nor a reconfiguration is ending it. */
+  public boolean isServing() {
+    return viewStartCommitted && !ended && successor == null && reconfigurationOp == NEVER;
+  }
+
+  /** The replica that is catching up without a vote, if any. */
+  public @Nullable Member learner() {
+    return backups.size() == votes.length ? backups.getLast().backup() : null;
+  }
+
+  /** Starts to feed a newcomer, in place of any other; null stops. */
+  public void setLearner(@Nullable Member learner) {
+    backups.subList(votes.length - 1, backups.size()).clear();
+    if (learner != null) {
+      check(!state.members().contains(learner), "a newcomer is not yet a member");
+      backups.add(new BackupProgress(state, learner, lastOp()));
+    }
+  }
+
+  /** Whether a member or the newcomer is answering, and has nearly the whole log. */
+  public boolean isCaughtUp(Member replica) {
+    BackupProgress progress = progressOf(replica);
+    return progress == null
+        ? replica.equals(state.self)
+        : progress.acknowledgedOp() >= viewStartOp
+            && state.log.canServeAfter(progress.acknowledgedOp())
+            && progress.wasHeardWithin(ReplicaTimeouts.CONTACT_NANOS)
+            && state.log.bytesAfter(progress.acknowledgedOp())
+                <= state.settings.windowBytes() / CAUGHT_UP_FRACTION_OF_WINDOW;
+  }
+
+  /**
+   * The lowest op from which a backup can still be fed out of memory.
+   *
+   * @param silentToo whether backups that do not answer count
+   */
+  public long oldestNeededOp(boolean silentToo) {
+    return backups.stream()
+        .filter(progress -> !progress.isOutOfReach())
+        .filter(progress -> silentToo || progress.wasHeardWithin(ReplicaTimeouts.SILENCE_NANOS))
+        .mapToLong(BackupProgress::neededOp)
+        .filter(state.log::canServeAfter)
+        .min()
+        .orElse(lastOp());
+  }
+
+  /** Ends the epoch, giving the leaver's slot to the newcomer. Nothing more may be appended. */
+  public void swap(Member leaver, Member learner) {
+    check(isServing(), "only a serving primary reconfigures");
+    reconfigure(state.members().swap(leaver, learner));
+  }
+
+  /** Ends the view in favour of a member, once the log has committed. Nothing more is appended. */
+  public void handOverTo(Member member) {
+    check(isServing(), "only a serving primary hands over");
+    successor = member;
+    handOverNanos = state.now() + ReplicaTimeouts.HAND_OVER_NANOS;
+  }
+
+  @Override
+  public @Nullable Member successor() {
+    return commit() == lastOp() || state.now() >= handOverNanos ? successor : null;
+  }
+
+  public void onPrepareOk(Member from, PrepareOk ok) {
+    BackupProgress progress = progressOf(from);
+    if (progress != null) {
+      progress.onPrepareOk(ok);
+      countVotes();
+      if (progress.hasUnsent()) {
+        state.host.requestFlush();
+      }
+    }
+  }
+
+  public void onNack(Member from, PrepareNack nack) {
+    BackupProgress progress = progressOf(from);
+    if (progress != null && progress.onNack(nack, round + 1)) {
+      requestRound();
+    } else if (progress != null && progress.isOutOfReach()) {
+      state.host.send(from, new FetchSnapshot(view, isNeededForMajority(progress)));
+    }
+  }
+
+  public void flush() {
+    if (roundWanted) {
+      roundWanted = false;
+      round++;
+    }
+    for (BackupProgress progress : backups) {
+      progress.flush(round);
+    }
+    if (votes.length == 1) {
+      countVotes();
+    }
+  }
+
+  public void end() {
+    ended = true;
+    if (viewStartCommitted) {
+      state.host.onLeadEnd();
+    }
+  }
+
+  @Override
+  public void proceed() {
+    countVotes();
+    if (heartbeats.take(state.now())) {
+      requestRound();
+    }
+  }
+
+  @Override
+  public @Nullable String viewChangeReason() {
+    return state.majorityLooksAtLeast(Health.SLOW_DISK)
+            && silenceNanos() < ReplicaTimeouts.SILENCE_NANOS
+        ? null
+        : "the primary cannot hear a majority";
+  }
+
+  private void reconfigure(Members next) {
+    ByteWriter body = new ByteWriter();
+    next.writeTo(body);
+    reconfigurationOp = state.log.append(view, Entry.Kind.RECONFIGURATION, body.toArray());
+    state.host.requestFlush();
+  }
+
+  private void countVotes() {
+    ReplicaLog log = state.log;
+    // Any majority of durable copies commits an entry, with or without the primary's own.
+    long held = reachedByMajority(log.durableOp(), BackupProgress::acknowledgedOp);
+    long confirmed = reachedByMajority(round, BackupProgress::echoedRound);
+    long commit = held < viewStartOp ? log.commit() : Math.min(held, reconfigurationOp);
+    if (restoring && commit < reconfigurationOp) {
+      return; // A backup that saw this view commit would forget that the jump is still owed.
+    }
+    if (commit <= log.commit() && confirmed <= confirmedRound) {
+      return;
+    }
+    log.commitTo(commit);
+    confirmedRound = Math.max(confirmedRound, confirmed);
+    if (viewStartCommitted) {
+      state.host.onLeadProgress();
+    } else if (log.commit() >= viewStartOp && !restoring) {
+      viewStartCommitted = true;
+      state.onCaughtUp();
+      state.host.onLeadStart(this);
+    }
+    if (log.commit() == reconfigurationOp) {
+      // The last prepare of the epoch saves each backup from having to ask whether it has ended.
+      round++;
+      backups.forEach(progress -> progress.flush(round));
+    }
+  }
+
+  /** Of the members that need a snapshot, only the first few count: the rest have other groups. */
+  private boolean isNeededForMajority(BackupProgress lagging) {
+    return backups.subList(0, votes.length - 1).stream()
+        .filter(progress -> progress.wasHeardWithin(ReplicaTimeouts.CONTACT_NANOS))
+        .sorted(Comparator.comparing(BackupProgress::isOutOfReach))
+        .limit(state.members().majority() - 1)
+        .anyMatch(lagging::equals);
+  }
+
+  private long silenceNanos() {
+    long now = state.now();
+    return now - reachedByMajority(now, BackupProgress::heardNanos);
+  }
+
+  /** The highest value that a majority of the members has reached. A newcomer does not count. */
+  private long reachedByMajority(long own, ToLongFunction<BackupProgress> valueOf) {
+    votes[0] = own;
+    for (int i = 1; i < votes.length; i++) {
+      votes[i] = valueOf.applyAsLong(backups.get(i - 1));
+    }
+    Arrays.sort(votes);
+    return votes[votes.length - state.members().majority()];
+  }
+
+  private @Nullable BackupProgress progressOf(Member replica) {
+    for (BackupProgress progress : backups) {
+      if (progress.backup().equals(replica)) {
+        return progress;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,14 @@
+package dev.semel.vsr.log;
+
+/**
+ * One seat in a group. A node that comes back with another disk is another member.
+ *
+ * @param node the node's number in the cluster map
+ * @param disk the random identity of its data folder
+ */
+public record Member(int node, long disk) {
+  @Override
+  public String toString() {
+    return node + "/" + Long.toHexString(disk);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.semel.vsr.log;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.base.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Who votes in one epoch of a group. The epoch is the high half of every view number, so views only
+ * rise when members change.
+ *
+ * @param slots five members, or fewer in a development cluster; the order picks the primaries
+ */
+public record Members(int epoch, List<Member> slots) {
+  public Members {
+    slots = List.copyOf(slots);
+  }
+
+  public static int epochOf(long view) {
+    return (int) (view >>> Integer.SIZE);
+  }
+
+  /** The lowest view of this epoch. */
+  public long firstView() {
+    return (long) epoch << Integer.SIZE;
+  }
+
+  public int size() {
+    return slots.size();
+  }
+
+  public int majority() {
+    return slots.size() / 2 + 1;
+  }
+
+  public boolean contains(Member member) {
+    return slots.contains(member);
+  }
+
+  public Member primaryOf(long view) {
+    return slots.get((int) (view % slots.size()));
+  }
+
+  /** The lowest view above {@code view} that {@code member} would lead. */
+  public long nextViewLedBy(Member member, long view) {
+    Invariant.check(contains(member), "only a member leads");
+    return view + 1 + Math.floorMod(slots.indexOf(member) - (view + 1), slots.size());
+  }
+
+  /** The next epoch, in which {@code learner} has the slot of {@code leaver}. */
+  public Members swap(Member leaver, Member learner) {
+    Invariant.check(contains(leaver) && !contains(learner), "a swap changes one member");
+    List<Member> next = new ArrayList<>(slots);
+    next.set(slots.indexOf(leaver), learner);
+    return new Members(epoch + 1, next);
+  }
+
+  /** The same members in a later epoch, which a restore jumps to. */
+  public Members in(int laterEpoch) {
+    Invariant.check(laterEpoch > epoch, "an epoch only rises");
+    return new Members(laterEpoch, slots);
+  }
+
+  /** The members once {@code entry} has committed. */
+  public Members after(Entry entry) {
+    return entry.kind() == Entry.Kind.RECONFIGURATION
+        ? readFrom(new ByteReader(entry.body()))
+        : this;
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.varint(epoch).varint(slots.size());
+    slots.forEach(member -> out.varint(member.node()).int64(member.disk()));
+  }
+
+  public static Members readFrom(ByteReader in) {
+    int epoch = in.varint32();
+    List<Member> slots = in.list(item -> new Member(item.varint32(), item.int64()));
+    if (slots.isEmpty()) {
+      throw new ByteReader.Malformed("a group has no members");
+    }
+    return new Members(epoch, slots);
+  }
+}

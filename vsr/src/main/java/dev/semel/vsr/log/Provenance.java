@@ -1,0 +1,65 @@
+package dev.semel.vsr.log;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a disk knows about how far its replica of one group can be trusted. It is stored beside the
+ * replica, and also for groups that the disk does not hold.
+ *
+ * @param copy the files were copied, so they may lack promises that the original made. The replica
+ *     takes no part in a view change until a primary has caught it up.
+ * @param restoreView 0, or the view to jump to because an operator has accepted a possible loss
+ * @param divergence present once a lost commit has been proved, which stops the replica
+ * @param riskyViewStarts the latest committed view starts that may have dropped a committed entry
+ */
+public record Provenance(
+    boolean copy,
+    long restoreView,
+    @Nullable Divergence divergence,
+    List<ViewStart> riskyViewStarts) {
+  public static final Provenance ORIGINAL = new Provenance(false, 0, null, List.of());
+
+  /** Where a view began in the log. */
+  public record ViewStart(long op, long view) {}
+
+  public Provenance asCopy() {
+    return new Provenance(true, 0, divergence, riskyViewStarts);
+  }
+
+  /** The replica votes again, and the next view that it helps to start follows a restore. */
+  public Provenance restoredAt(long view) {
+    return new Provenance(false, view, null, riskyViewStarts);
+  }
+
+  /** A primary has caught the replica up, so nothing about its files is in question any more. */
+  public Provenance caughtUp() {
+    return new Provenance(false, 0, null, riskyViewStarts);
+  }
+
+  public Provenance stoppedBy(Divergence proof) {
+    return new Provenance(copy, 0, proof, riskyViewStarts);
+  }
+
+  public Provenance with(List<ViewStart> viewStarts) {
+    return new Provenance(copy, restoreView, divergence, viewStarts);
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.bool(copy).varint(restoreView).bool(divergence != null);
+    if (divergence != null) {
+      divergence.writeTo(out);
+    }
+    out.list(riskyViewStarts, (start, item) -> item.varint(start.op()).varint(start.view()));
+  }
+
+  public static Provenance readFrom(ByteReader in) {
+    return new Provenance(
+        in.bool(),
+        in.varint(),
+        in.bool() ? Divergence.readFrom(in) : null,
+        in.list(item -> new ViewStart(item.varint(), item.varint())));
+  }
+}

@@ -1,0 +1,101 @@
+package dev.semel.vsr.message;
+
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import java.util.List;
+
+/** What the replicas of one group say to each other. Any may be lost, repeated or overtaken. */
+public sealed interface Message {
+  /**
+   * The sender's view. Coming from a member of the same epoch, it proves that the view has risen.
+   */
+  long view();
+
+  /**
+   * The primary's entries, which follow the given position in its log. Without entries it is a
+   * heartbeat.
+   *
+   * @param round rises whenever the primary wants an answer that does not wait for a disk
+   */
+  record Prepare(
+      long view, long previousOp, long previousView, List<Entry> entries, long commit, long round)
+      implements Message {}
+
+  /**
+   * The backup durably holds the primary's log through {@code op}, and was in view at the round.
+   */
+  record PrepareOk(long view, long op, long round) implements Message {}
+
+  /** A prepare did not follow on from the backup's log. */
+  record PrepareNack(long view, LogEnd end, long round) implements Message {}
+
+  /** A wish to move to view {@code wanted}. It binds nobody, and expires unless repeated. */
+  record StartViewChange(long view, long wanted) implements Message {}
+
+  /** The sender has entered the view durably, as have the slots whose bits are set. */
+  record Announce(long view, int slots) implements Message {}
+
+  /**
+   * The end of the sender's durable log, for the view's primary.
+   *
+   * @param restarted the sender has held no entry of a new view since it booted
+   * @param vouches the sender has been up to date with a primary since it booted, so it has heard
+   *     from the disks that wrote since, and would have exposed one that came back old
+   * @param restoreView the view to jump to if an operator has let the sender go on; otherwise 0
+   */
+  record DoViewChange(
+      long view, long op, long lastNormalView, boolean restarted, boolean vouches, long restoreView)
+      implements Message {}
+
+  /** The sender runs on copied files, so the view's primary need not wait for its report. */
+  record Abstain(long view) implements Message {}
+
+  /** The sender's last committed entry, for the recipient to check against its own log. */
+  record CommitPoint(long view, long op, long entryView) implements Message {}
+
+  /** The sender has stopped, because a commit was lost. The recipient stops too. */
+  record Diverged(long view, Divergence proof) implements Message {}
+
+  /** The view's primary asks the holder of the best log for what it lacks. */
+  record GetEntries(long view, LogEnd end) implements Message {}
+
+  /** The answer to {@link GetEntries}. */
+  record Entries(long view, List<Entry> entries) implements Message {}
+
+  /** Nothing but the view: the answer to a stale message, and how a primary hands over. */
+  record HigherView(long view) implements Message {}
+
+  /** A replica that has booted, or has no seat, asks how the group stands. */
+  record RecoveryRequest(long view, long nonce) implements Message {}
+
+  /**
+   * The answer to a probe, or to any message from an earlier epoch.
+   *
+   * @param settled the epoch has committed an entry of its own, so it needs no leaver's copy
+   * @param copy the sender runs on copied files, and may have forgotten views
+   */
+  record RecoveryResponse(long view, long nonce, Members members, boolean settled, boolean copy)
+      implements Message {}
+
+  /** A replica left behind in an earlier epoch asks for the committed entries after {@code op}. */
+  record GetCommitted(long view, long op) implements Message {}
+
+  /** The answer to {@link GetCommitted}. */
+  record Committed(long view, List<Entry> entries) implements Message {}
+
+  /**
+   * The entries that the recipient needs are gone; it should take the sender's snapshot.
+   *
+   * @param urgent the group cannot commit without that replica
+   */
+  record FetchSnapshot(long view, boolean urgent) implements Message {}
+
+  /**
+   * Where to resume sending to a replica.
+   *
+   * @param agreedOp its log is known to match the sender's up to here
+   * @param op its last entry, which may match too
+   */
+  record LogEnd(long agreedOp, long op, long view) {}
+}

@@ -1,0 +1,33 @@
+package dev.semel.vsr.port;
+
+/**
+ * A primary's hold on its group's log, for the length of one view. It is handed out once the
+ * view-start entry has committed, and with it everything inherited.
+ */
+public interface PrimaryLog {
+  long view();
+
+  /** The op of the last entry in the log. The next {@link #append} gets the one after it. */
+  long lastOp();
+
+  /** The highest op that is durable on a majority. */
+  long commit();
+
+  /** Adds an entry of decisions and starts to replicate it. Returns its op. */
+  long append(byte[] body);
+
+  /** Bytes appended and not yet committed. The engine refuses commands when they pile up. */
+  long uncommittedBytes();
+
+  /**
+   * Asks for a confirmation round that starts after this call, and returns its number. An entry
+   * appended after a request arrived confirms the view just as well, once it commits.
+   */
+  long requestRound();
+
+  /** The highest round in which a majority confirmed this view. */
+  long confirmedRound();
+
+  /** Whether a majority has answered lately. Without one, refuse clients and send no effects. */
+  boolean inContact();
+}

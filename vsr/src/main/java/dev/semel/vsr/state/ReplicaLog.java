@@ -1,0 +1,320 @@
+package dev.semel.vsr.state;
+
+import static dev.semel.base.Invariant.check;
+
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance.ViewStart;
+import dev.semel.vsr.message.Message.LogEnd;
+import dev.semel.vsr.port.ReplicaHost;
+import dev.semel.vsr.port.StoredReplica;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A replica's recent entries in memory, and how far they are durable and committed. It holds every
+ * entry above the checkpoint, and some below for backups that lag.
+ */
+public final class ReplicaLog {
+  /** A log that lacks more entries than this, a second of a busy group's, is far behind. */
+  public static final int FAR_BEHIND_OPS = 200;
+
+  /** What an entry costs in memory beside its body. */
+  private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+  /** A member that returns after more of them than this may diverge unnoticed. */
+  private static final int REMEMBERED_VIEW_STARTS = 16;
+
+  private record Slot(Entry entry, long ticket, long bytesThrough) {}
+
+  private final ReplicaHost host;
+
+  /** The entries from {@code baseOp + 1} through {@code packedOp}: committed and durable. */
+  private final PackedEntries packed = new PackedEntries();
+
+  private long packedOp;
+
+  /** The entries from {@code packedOp + 1} on, without gaps. */
+  private final ArrayList<Slot> slots = new ArrayList<>();
+
+  /** The last op that has left memory; never above the checkpoint. */
+  private long baseOp;
+
+  private long baseView;
+  private long baseBytes;
+
+  /** What the store durably holds; never above {@code commit} or {@code durableOp}. */
+  private Checkpoint checkpoint;
+
+  /** Entries up to here are final. It never falls, and may pass {@code durableOp}. */
+  private long commit;
+
+  private long durableOp;
+
+  /** The members as of {@code commit}. */
+  private Members members;
+
+  /** Oldest first. They outlast the entries, to check the log of a member that was long away. */
+  private final List<ViewStart> riskyViewStarts;
+
+  ReplicaLog(ReplicaHost host, StoredReplica stored, List<ViewStart> riskyViewStarts) {
+    this.host = host;
+    this.riskyViewStarts = new ArrayList<>(riskyViewStarts);
+    checkpoint = stored.checkpoint();
+    members = checkpoint.members();
+    baseOp = checkpoint.op();
+    baseView = checkpoint.view();
+    packedOp = baseOp;
+    commit = baseOp;
+    for (Entry entry : stored.entries()) {
+      add(entry, Long.MIN_VALUE);
+    }
+    durableOp = lastOp();
+    commitTo(stored.commit());
+  }
+
+  public Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  /** The checkpoint that the committed entries through {@code op} lead to. */
+  public Checkpoint checkpointAt(long op) {
+    return members.equals(checkpoint.members())
+        ? new Checkpoint(op, viewAt(op), members)
+        : checkpoint.after(between(checkpoint.op(), op));
+  }
+
+  public long commit() {
+    return commit;
+  }
+
+  public long commitView() {
+    return viewAt(commit);
+  }
+
+  public long durableOp() {
+    return durableOp;
+  }
+
+  public long lastOp() {
+    return packedOp + slots.size();
+  }
+
+  /** The entries with {@code afterOp < op <= throughOp}. The list never changes. */
+  public List<Entry> between(long afterOp, long throughOp) {
+    check(afterOp >= baseOp, "only entries in memory are read");
+    long lastPacked = Math.clamp(packedOp, afterOp, throughOp);
+    List<Entry> newer = new ArrayList<>((int) (throughOp - lastPacked));
+    for (long op = lastPacked + 1; op <= throughOp; op++) {
+      newer.add(slot(op).entry());
+    }
+    return lastPacked == afterOp ? newer : packed.between(afterOp, lastPacked, newer);
+  }
+
+  /** The memory that the entries above {@code op} take. */
+  public long bytesAfter(long op) {
+    return bytesThrough(lastOp()) - bytesThrough(op);
+  }
+
+  /** The last op that has left memory. */
+  public long baseOp() {
+    return baseOp;
+  }
+
+  /** The memory that the checkpointed entries above {@code op} take. */
+  public long spareBytesAfter(long op) {
+    return bytesThrough(checkpoint.op()) - bytesThrough(Math.min(op, checkpoint.op()));
+  }
+
+  /** Lets go of the entries up to {@code unneededOp}, as far as they are checkpointed. */
+  public void forgetThrough(long unneededOp) {
+    long op = Math.clamp(unneededOp, baseOp, checkpoint.op());
+    baseView = viewAt(op);
+    baseBytes = bytesThrough(op);
+    packed.dropThrough(op);
+    baseOp = op;
+  }
+
+  public Members members() {
+    return members;
+  }
+
+  public long lastView() {
+    return viewAt(lastOp());
+  }
+
+  public long viewAt(long op) {
+    check(op >= baseOp, "only entries in memory are read");
+    if (op > packedOp) {
+      return slot(op).entry().view();
+    }
+    return op == baseOp ? baseView : packed.viewAt(op);
+  }
+
+  /** Whether the entries that follow {@code op} are still in memory. */
+  public boolean canServeAfter(long op) {
+    return op >= baseOp && op <= lastOp();
+  }
+
+  /** Whether this log passes through the position. What has left memory was committed, so does. */
+  public boolean holds(long op, long entryView) {
+    return op < baseOp || (op <= lastOp() && viewAt(op) == entryView);
+  }
+
+  List<ViewStart> riskyViewStarts() {
+    return List.copyOf(riskyViewStarts);
+  }
+
+  /** The lowest stamp that a committed entry at {@code op} can have, given what committed here. */
+  public long lowestCommittedViewAt(long op) {
+    if (op >= baseOp) {
+      return viewAt(Math.min(op, commit));
+    }
+    return riskyViewStarts.stream()
+        .filter(start -> start.op() <= op)
+        .mapToLong(ViewStart::view)
+        .max()
+        .orElse(0);
+  }
+
+  /** The highest stamp that a committed entry at {@code op} can have. */
+  public long highestCommittedViewAt(long op) {
+    return op > commit ? Long.MAX_VALUE : viewAt(Math.max(op, baseOp));
+  }
+
+  public LogEnd end(long agreedOp) {
+    return new LogEnd(Math.max(agreedOp, commit), lastOp(), lastView());
+  }
+
+  /** The highest op at which another replica's log is known to match this one. */
+  public long commonOp(LogEnd other) {
+    boolean endMatches = canServeAfter(other.op()) && holds(other.op(), other.view());
+    return endMatches ? other.op() : other.agreedOp();
+  }
+
+  /** The entries after {@code afterOp} that fill one message; at least one, if there is any. */
+  public List<Entry> batch(long afterOp, long limitOp, int maxBytes) {
+    long op = afterOp;
+    while (op < limitOp && bytesThrough(op) - bytesThrough(afterOp) < maxBytes) {
+      op++;
+    }
+    return between(afterOp, op);
+  }
+
+  public long bytesThrough(long op) {
+    if (op > packedOp) {
+      return slot(op).bytesThrough();
+    }
+    return op <= baseOp ? baseBytes : packed.bytesThrough(op);
+  }
+
+  public long append(long view, Entry.Kind kind, byte[] body) {
+    return append(new Entry(lastOp() + 1, view, lastView(), kind, body));
+  }
+
+  public long append(Entry entry) {
+    check(entry.view() >= lastView(), "stamps never fall along a log");
+    add(entry, host.store(entry, commit));
+    return entry.op();
+  }
+
+  /**
+   * Takes over a run of another replica's entries, cutting this log only where they conflict.
+   *
+   * @return false, with nothing changed, if they do not follow on from this log
+   */
+  public boolean adopt(List<Entry> entries) {
+    if (!entries.isEmpty()
+        && !holds(entries.getFirst().op() - 1, entries.getFirst().previousView())) {
+      return false;
+    }
+    for (Entry entry : entries) {
+      if (!holds(entry.op(), entry.view())) {
+        check(entry.op() > commit, "a committed entry is never replaced");
+        if (entry.op() <= lastOp()) {
+          slots.subList((int) (entry.op() - 1 - packedOp), slots.size()).clear();
+          durableOp = Math.min(durableOp, lastOp());
+        }
+        add(entry, host.store(entry, commit));
+      }
+    }
+    return true;
+  }
+
+  public void commitTo(long op) {
+    check(op <= lastOp(), "only entries in the log commit");
+    while (commit < op) {
+      commit++;
+      Entry entry = slot(commit).entry();
+      members = members.after(entry);
+      if (entry.isRiskyViewStart() || entry.followsEpochJump()) {
+        remember(new ViewStart(entry.op(), entry.view()));
+      }
+      host.onCommit(entry);
+    }
+    pack();
+  }
+
+  void onDurable(long ticket) {
+    while (durableOp < lastOp() && slot(durableOp + 1).ticket() <= ticket) {
+      durableOp++;
+    }
+    pack();
+  }
+
+  /** The store has durably reached a checkpoint, made here or installed from a snapshot. */
+  public void onCheckpoint(Checkpoint reached) {
+    if (reached.op() <= checkpoint.op()) {
+      return;
+    }
+    checkpoint = reached;
+    if (holds(reached.op(), reached.view())) {
+      // Entries acknowledged while a snapshot streamed stay, because they follow on from it.
+      commitTo(reached.op());
+      durableOp = Math.max(durableOp, reached.op());
+      pack();
+      return;
+    }
+    check(reached.op() > commit, "a snapshot never contradicts a committed entry");
+    slots.clear();
+    packed.dropThrough(packedOp);
+    baseOp = reached.op();
+    packedOp = baseOp;
+    baseView = reached.view();
+    commit = baseOp;
+    durableOp = baseOp;
+    members = reached.members();
+  }
+
+  private void add(Entry entry, long ticket) {
+    check(
+        entry.op() == lastOp() + 1 && entry.previousView() == lastView(),
+        "an entry follows on from the one before");
+    long bytes = bytesThrough(lastOp()) + entry.body().length + ENTRY_OVERHEAD_BYTES;
+    slots.add(new Slot(entry, ticket, bytes));
+  }
+
+  private void remember(ViewStart start) {
+    if (!riskyViewStarts.contains(start)) {
+      riskyViewStarts.add(start);
+      if (riskyViewStarts.size() > REMEMBERED_VIEW_STARTS) {
+        riskyViewStarts.removeFirst();
+      }
+    }
+  }
+
+  private void pack() {
+    int count = (int) (Math.min(commit, durableOp) - packedOp);
+    if (count > 0) {
+      List<Slot> settled = slots.subList(0, count);
+      settled.forEach(slot -> packed.add(slot.entry(), slot.bytesThrough()));
+      settled.clear();
+      packedOp += count;
+    }
+  }
+
+  private Slot slot(long op) {
+    return slots.get((int) (op - packedOp - 1));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.semel.vsr.state;
+
+import dev.semel.base.Invariant;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.port.ReplicaHost;
+import dev.semel.vsr.port.ReplicaHost.Health;
+import dev.semel.vsr.port.ReplicaSettings;
+import dev.semel.vsr.port.StoredReplica;
+
+/** What outlives a replica's roles: who it is, its log, and the epoch and view that it is in. */
+public final class ReplicaState {
+  public final Member self;
+  public final ReplicaHost host;
+  public final ReplicaSettings settings;
+  public final ReplicaLog log;
+
+  /** The members of the epoch that {@code view} belongs to, once {@link #enter} has caught up. */
+  private Members members;
+
+  /** Never falls. Nothing is promised in it until it is durable. */
+  private long view;
+
+  private long viewTicket = Long.MIN_VALUE;
+  private long durableTicket = Long.MIN_VALUE;
+
+  private Provenance provenance;
+
+  /** Whether this replica has been up to date with a primary since it booted. */
+  private boolean hasCaughtUp;
+
+  /** When a majority had answered this replica's boot. */
+  private long recoveredNanos;
+
+  public ReplicaState(
+      Member self,
+      ReplicaHost host,
+      ReplicaSettings settings,
+      StoredReplica stored,
+      Provenance provenance) {
+    this.provenance = provenance;
+    this.self = self;
+    this.host = host;
+    this.settings = settings;
+    log = new ReplicaLog(host, stored, provenance.riskyViewStarts());
+    members = log.members();
+    view = stored.view();
+  }
+
+  public Members members() {
+    return members;
+  }
+
+  public long view() {
+    return view;
+  }
+
+  public Member primary() {
+    return members.primaryOf(view);
+  }
+
+  /** False for a newcomer that is catching up, and for a leaver. */
+  public boolean votes() {
+    return members.contains(self);
+  }
+
+  public Provenance provenance() {
+    return provenance.with(log.riskyViewStarts());
+  }
+
+  public void setProvenance(Provenance next) {
+    provenance = next;
+    host.storeProvenance(provenance());
+  }
+
+  public boolean isCopy() {
+    return provenance.copy();
+  }
+
+  /** The view that a restore has yet to jump to, or 0. */
+  public long pendingRestoreView() {
+    long restoreView = provenance.restoreView();
+    return Members.epochOf(restoreView) > members.epoch() ? restoreView : 0;
+  }
+
+  /** An operator who lets the group go on has accounted for every member, and so vouches too. */
+  public boolean vouches() {
+    return hasCaughtUp || provenance.restoreView() != 0;
+  }
+
+  /** This replica holds all that a primary has committed in the current view. */
+  public void onCaughtUp() {
+    hasCaughtUp = true;
+    if (provenance.copy() || provenance.restoreView() != 0) {
+      setProvenance(provenance.caughtUp());
+    }
+  }
+
+  public void onRecovered() {
+    recoveredNanos = now();
+  }
+
+  public boolean isRestartWaitOver() {
+    return now() - recoveredNanos >= settings.restartWaitNanos();
+  }
+
+  public long now() {
+    return host.nowNanos();
+  }
+
+  public void enter(long newView) {
+    members = log.members();
+    Invariant.check(newView > view, "a view only rises");
+    Invariant.check(
+        Members.epochOf(newView) == members.epoch(),
+        "an epoch is entered only once its reconfiguration is known to have committed");
+    view = newView;
+    viewTicket = host.storeView(view, log.commit(), log.commitView());
+  }
+
+  /** The view that the log shows the group to have reached, in the epoch that it shows. */
+  public long viewImpliedByLog() {
+    Members latest = log.members();
+    if (Members.epochOf(log.lastView()) == latest.epoch()
+        || Members.epochOf(view) == latest.epoch()) {
+      return log.lastView();
+    }
+    // The slot that appended the reconfiguration leads first, so everyone picks the same view.
+    Member proposer = latest.primaryOf(log.commitView());
+    long restoreView = provenance.restoreView();
+    long first = Members.epochOf(restoreView) == latest.epoch() ? restoreView : latest.firstView();
+    return latest.nextViewLedBy(proposer, first - 1);
+  }
+
+  /** Whether the view is on disk, and with it every entry written before it was entered. */
+  public boolean isViewDurable() {
+    return durableTicket >= viewTicket;
+  }
+
+  /** Whether an entry of this view is known to have committed. */
+  public boolean hasViewCommitted() {
+    return log.commitView() == view;
+  }
+
+  public void onDurable(long ticket) {
+    durableTicket = ticket;
+    log.onDurable(ticket);
+  }
+
+  public void broadcast(Message message) {
+    for (Member member : members.slots()) {
+      if (!member.equals(self)) {
+        host.send(member, message);
+      }
+    }
+  }
+
+  public boolean looksAtLeast(Health health, Member member) {
+    return host.healthOf(member).compareTo(health) >= 0;
+  }
+
+  public boolean majorityLooksAtLeast(Health health) {
+    int count = 0;
+    for (Member member : members.slots()) {
+      count += looksAtLeast(health, member) ? 1 : 0;
+    }
+    return count >= members.majority();
+  }
+}

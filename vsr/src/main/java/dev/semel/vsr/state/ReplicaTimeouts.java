@@ -1,0 +1,43 @@
+package dev.semel.vsr.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * A replica's timeouts. None bears on safety. A dead or silent node is noticed sooner, by the
+ * host's heartbeats; these catch a group that is stuck although its nodes look well.
+ */
+public final class ReplicaTimeouts {
+  /** Between a primary's rounds, and between repeats of any unanswered message. */
+  public static final long RESEND_NANOS = MILLISECONDS.toNanos(50);
+
+  public static final long PRE_VOTE_EXPIRY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A primary that no majority has answered for this long refuses clients. */
+  public static final long CONTACT_NANOS = MILLISECONDS.toNanos(700);
+
+  /**
+   * Silence between a primary and a backup that ends the view. With both nodes up, the usual cause
+   * is a swamped loop, which a view change only makes worse.
+   */
+  public static final long SILENCE_NANOS = MILLISECONDS.toNanos(4_000);
+
+  /** For a view change to finish. It doubles with each that fails, twice at most. */
+  public static final long VIEW_CHANGE_NANOS = MILLISECONDS.toNanos(3_000);
+
+  /** For the holder of the best log to start sending it to a new primary. */
+  public static final long FETCH_NANOS = MILLISECONDS.toNanos(1_500);
+
+  /** Without a commit, while entries wait and a majority of disks is healthy. */
+  public static final long STALL_NANOS = MILLISECONDS.toNanos(6_000);
+
+  /** For a primary's last entries to commit before it hands over. */
+  public static final long HAND_OVER_NANOS = MILLISECONDS.toNanos(30);
+
+  /** Before a replica with no seat, and no primary that feeds it, asks whether it may leave. */
+  public static final long NON_VOTER_NANOS = MILLISECONDS.toNanos(3_000);
+
+  /** Between offers of a commit point, and between repeats of the news that logs have diverged. */
+  public static final long COMPARE_NANOS = MILLISECONDS.toNanos(250);
+
+  private ReplicaTimeouts() {}
+}

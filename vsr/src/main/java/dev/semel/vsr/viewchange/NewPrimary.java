@@ -1,0 +1,183 @@
+package dev.semel.vsr.viewchange;
+
+import static java.util.Comparator.comparingLong;
+
+import dev.semel.base.Interval;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.message.Message.DoViewChange;
+import dev.semel.vsr.message.Message.Entries;
+import dev.semel.vsr.message.Message.GetEntries;
+import dev.semel.vsr.port.ReplicaHost.Health;
+import dev.semel.vsr.state.ReplicaLog;
+import dev.semel.vsr.state.ReplicaState;
+import dev.semel.vsr.state.ReplicaTimeouts;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A new primary finds the best log of a majority, and fetches what its own lacks of it. If that is
+ * much, it yields to that log's holder, since wishes go by nodes and cannot know of single logs.
+ */
+public final class NewPrimary {
+  private final ReplicaState state;
+
+  /** Several views have failed, so the best log's holder may be unable to lead. */
+  private final boolean lastResort;
+
+  private final Map<Member, DoViewChange> reports = new LinkedHashMap<>();
+  private final Interval fetches = new Interval(ReplicaTimeouts.RESEND_NANOS);
+  private long graceEndNanos = Long.MAX_VALUE;
+
+  /** Members whose log was chosen, and who then answered no fetch. They count as unreachable. */
+  private final Set<Member> deaf = new HashSet<>();
+
+  /** Members that run on copied files, and so will not report. */
+  private final Set<Member> abstaining = new HashSet<>();
+
+  /** The log to continue. It stays once a part is fetched: entries of two logs are never mixed. */
+  private Map.@Nullable Entry<Member, DoViewChange> best;
+
+  private long chosenNanos;
+
+  /** This log is known to match the best one up to here. */
+  private long fetchedOp;
+
+  /** The holder of the best log no longer has in memory what this one lacks. */
+  private boolean outOfReach;
+
+  NewPrimary(ReplicaState state, boolean lastResort) {
+    this.state = state;
+    this.lastResort = lastResort;
+  }
+
+  public void onReport(Member from, DoViewChange report) {
+    if (deaf.contains(from)) {
+      return;
+    }
+    if (reports.putIfAbsent(from, report) == null && reports.size() == state.members().majority()) {
+      graceEndNanos = state.now() + state.settings.graceNanos();
+    }
+    proceed();
+  }
+
+  public void onAbstain(Member from) {
+    abstaining.add(from);
+    proceed();
+  }
+
+  public void onEntries(Member from, Entries message) {
+    if (best == null || !best.getKey().equals(from) || message.entries().isEmpty()) {
+      return;
+    }
+    long lastOp = message.entries().getLast().op();
+    if (lastOp > fetchedOp && state.log.adopt(message.entries())) {
+      fetchedOp = lastOp;
+      fetches.expedite();
+      proceed();
+    }
+  }
+
+  public void onFetchSnapshot(Member from) {
+    outOfReach |= best != null && best.getKey().equals(from);
+  }
+
+  /** The holder of the best log, if it could lead much sooner than this replica. */
+  @Nullable Member betterPrimary() {
+    if (best == null) {
+      return null;
+    }
+    boolean farBehind = best.getValue().op() - state.log.lastOp() > ReplicaLog.FAR_BEHIND_OPS;
+    boolean asFit = state.looksAtLeast(state.host.healthOf(state.self), best.getKey());
+    return outOfReach || (farBehind && asFit && !lastResort) ? best.getKey() : null;
+  }
+
+  void proceed() {
+    if (best != null && fetchedOp == 0 && state.now() - chosenNanos > ReplicaTimeouts.FETCH_NANOS) {
+      // The reports of any majority hold all that has committed, so try one without this member.
+      Member source = best.getKey();
+      best = null;
+      deaf.add(source);
+      reports.remove(source);
+    }
+    if (best == null && hasHeardEnough()) {
+      chosenNanos = state.now();
+      best =
+          Collections.max(
+              reports.entrySet(),
+              Map.Entry.comparingByValue(
+                  comparingLong(DoViewChange::lastNormalView).thenComparingLong(DoViewChange::op)));
+    }
+    if (best != null && !isWon() && betterPrimary() == null && fetches.take(state.now())) {
+      state.host.send(best.getKey(), new GetEntries(state.view(), state.log.end(fetchedOp)));
+    }
+  }
+
+  /** Whether this log now holds every entry that an earlier view can have committed. */
+  public boolean isWon() {
+    return best != null && state.log.holds(best.getValue().op(), best.getValue().lastNormalView());
+  }
+
+  /** The view to jump to, if an operator has let any of the reporting members go on; else 0. */
+  public long restoreView() {
+    return reports.values().stream().mapToLong(DoViewChange::restoreView).max().orElse(0);
+  }
+
+  /** Whether an old disk among the reports could hide an entry that an absent member holds. */
+  public boolean restsOnRestartedDisks() {
+    return reports.size() < state.members().size()
+        && unflaggedReports() < state.members().majority();
+  }
+
+  /**
+   * Whether the reports are taken on trust, so that later views may exist that none of them knows.
+   */
+  public boolean mayHaveForgottenViews() {
+    return restoreView() != 0 || needsOneMoreReport();
+  }
+
+  private boolean hasHeardEnough() {
+    int majority = state.members().majority();
+    if (reports.size() < majority || !reports.containsKey(state.self)) {
+      return false;
+    }
+    if (restoreView() != 0) {
+      // Copies differ in age, and the operator's command reaches them one by one.
+      return silentMembers().noneMatch(this::isUp) || state.isRestartWaitOver();
+    }
+    if (needsOneMoreReport() && !state.isRestartWaitOver()) {
+      return false;
+    }
+    // A flagged report may come from a rolled-back disk, so hear everyone who could contradict it.
+    return unflaggedReports() >= majority
+        || state.now() >= graceEndNanos
+        || silentMembers().filter(this::isUp).allMatch(abstaining::contains);
+  }
+
+  /**
+   * A bare majority may share only one member with the holders of a committed entry. If no reporter
+   * was running to notice that member's disk go back in time, one more report is the only check.
+   */
+  private boolean needsOneMoreReport() {
+    return reports.size() == state.members().majority()
+        && reports.values().stream().noneMatch(DoViewChange::vouches)
+        && silentMembers()
+            .anyMatch(member -> !abstaining.contains(member) && !state.host.isReplaced(member));
+  }
+
+  private long unflaggedReports() {
+    return reports.values().stream().filter(report -> !report.restarted()).count();
+  }
+
+  private Stream<Member> silentMembers() {
+    return state.members().slots().stream().filter(member -> !reports.containsKey(member));
+  }
+
+  private boolean isUp(Member member) {
+    return state.looksAtLeast(Health.SLOW_DISK, member);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.semel.vsr.viewchange;
+
+import dev.semel.base.Interval;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message.StartViewChange;
+import dev.semel.vsr.port.ReplicaHost.Health;
+import dev.semel.vsr.state.ReplicaState;
+import dev.semel.vsr.state.ReplicaTimeouts;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The wishes to leave one view. A lone replica that has lost touch changes nothing by wishing, so
+ * it cannot depose a working primary when it returns.
+ */
+public final class PreVotes {
+  private record PreVote(long wanted, long expiresNanos) {}
+
+  private final ReplicaState state;
+  private final Map<Member, PreVote> preVotes = new HashMap<>();
+  private final Interval repeats = new Interval(ReplicaTimeouts.RESEND_NANOS);
+
+  public PreVotes(ReplicaState state) {
+    this.state = state;
+  }
+
+  public void makeOwn() {
+    if (repeats.take(state.now())) {
+      long wanted = nextPromisingView();
+      note(state.self, wanted);
+      state.broadcast(new StartViewChange(state.view(), wanted));
+    }
+  }
+
+  public void note(Member from, long wanted) {
+    preVotes.put(from, new PreVote(wanted, state.now() + ReplicaTimeouts.PRE_VOTE_EXPIRY_NANOS));
+  }
+
+  public boolean includes(Member member) {
+    PreVote preVote = preVotes.get(member);
+    return preVote != null && preVote.expiresNanos() > state.now();
+  }
+
+  /**
+   * The highest view named, once a majority wishes; until then the current view. Wishes for
+   * different views count together, since wishers need not agree on who looks sound.
+   */
+  public long outcome() {
+    if (preVotes.size() < state.members().majority()) {
+      return state.view();
+    }
+    long now = state.now();
+    preVotes.values().removeIf(preVote -> preVote.expiresNanos() <= now);
+    return preVotes.size() < state.members().majority()
+        ? state.view()
+        : preVotes.values().stream().mapToLong(PreVote::wanted).max().orElseThrow();
+  }
+
+  /** The first of the coming views whose primary looks best from here. */
+  private long nextPromisingView() {
+    Members members = state.members();
+    long best = state.view() + 1;
+    if (!state.majorityLooksAtLeast(Health.SLOW_DISK)) {
+      return best; // From here, this replica would look best, and it cannot lead.
+    }
+    for (long view = best + 1; view <= state.view() + members.size(); view++) {
+      Health health = state.host.healthOf(members.primaryOf(view));
+      if (!state.looksAtLeast(health, members.primaryOf(best))) {
+        best = view;
+      }
+    }
+    return best;
+  }
+}
