@@ -8,6 +8,7 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [Why chronon is slow, and what Semel does instead](why-chronon-is-slow.md)
 - [How a view change meets effects in flight](view-changes-and-effects.md)
 - [What the log holds](what-the-log-holds.md)
+- [A layout and a vocabulary that a newcomer can read](layout-and-names.md)
 
 ## Replication and the cluster
 
