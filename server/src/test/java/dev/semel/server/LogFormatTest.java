@@ -42,7 +42,7 @@ class LogFormatTest {
     assertThat(lines.subList(1, lines.size())).allMatch(line -> line.startsWith("  "));
     assertThat(traced)
         .containsOnlyOnce("java.lang.IllegalStateException: a")
-        .contains("\tat dev.semel.node.LogFormatTest")
+        .contains("\tat dev.semel.server.LogFormatTest")
         .doesNotContain("\033", "\u009b", "\u202e");
   }
 }

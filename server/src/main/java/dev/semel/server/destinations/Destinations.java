@@ -21,7 +21,7 @@ public final class Destinations implements AutoCloseable {
    * Reads the secrets that the settings name. Makes no connection.
    *
    * @param folder where the relative paths of secret files start: the cluster file's folder
-   * @throws dev.semel.node.settings.BadSetting if a secret is missing or cannot be a header
+   * @throws dev.semel.server.settings.BadSetting if a secret is missing or cannot be a header
    */
   public Destinations(
       List<DestinationSettings> settings, Path folder, Map<String, String> environment) {
