@@ -18,7 +18,10 @@ import java.util.function.ToLongFunction;
 
 /** Adds up what the groups' primaries report of destinations, and puts it into words. */
 final class DestinationText {
-  /** Alarms may quote a sequence or an effect, so every group's can differ. */
+  /**
+   * How many alarms are listed. An alarm may quote a sequence or an effect, so every group's can
+   * differ.
+   */
   private static final int MOST_ALARMS = 4;
 
   /** One group's report. A group has two for one name while effects of an earlier kind are open. */
@@ -26,7 +29,7 @@ final class DestinationText {
 
   private DestinationText() {}
 
-  /** A table of the backlogs, followed by a line for each thing that hinders one. */
+  /** A table of the backlogs, followed by a line for each problem with a destination. */
   static String backlogs(ClusterStatus clusterStatus) {
     Map<String, List<InGroup>> byDestination =
         reports(clusterStatus).stream()

@@ -69,7 +69,7 @@ final class DestinationsCommand {
       return alarms;
     }
 
-    static String standing(Map<Integer, String> alarms) {
+    static String remainingAlarms(Map<Integer, String> alarms) {
       if (alarms.isEmpty()) {
         return "";
       }
@@ -80,7 +80,7 @@ final class DestinationsCommand {
     }
   }
 
-  /** Sets a destination's switch. */
+  /** Pauses or resumes a destination. */
   abstract static class Switch extends Change {
     private record Switched(
         String destination,
@@ -104,7 +104,7 @@ final class DestinationsCommand {
                   round.answers().size(),
                   groups.size(),
                   round.complaint("in groups"),
-                  standing(alarms)));
+                  remainingAlarms(alarms)));
       return round.exitCode();
     }
   }
@@ -181,7 +181,7 @@ final class DestinationsCommand {
                   ? "Cleared no alarm of " + name + "."
                   : "Cleared the alarm of " + name + " in groups " + matching.keySet() + ".")
               + round.complaint("in groups")
-              + standing(alarms));
+              + remainingAlarms(alarms));
       return round.failures().isEmpty() && !alarms.isEmpty() ? ExitCode.USAGE : round.exitCode();
     }
   }

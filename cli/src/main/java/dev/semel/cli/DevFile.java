@@ -124,12 +124,12 @@ final class DevFile {
 
   /** A mistake in the options must not leave a file behind that stops the next run. */
   private static void writeChecked(Path config, String text) throws IOException {
-    Path draft = Files.writeString(config.resolveSibling("draft.toml"), text);
+    Path pending = Files.writeString(config.resolveSibling("draft.toml"), text);
     try {
-      ClusterFile.read(draft);
-      Files.move(draft, config, StandardCopyOption.ATOMIC_MOVE);
+      ClusterFile.read(pending);
+      Files.move(pending, config, StandardCopyOption.ATOMIC_MOVE);
     } finally {
-      Files.deleteIfExists(draft);
+      Files.deleteIfExists(pending);
     }
   }
 

@@ -38,6 +38,11 @@ final class EffectsCommand {
   private static final String REPEATS =
       "How often it had been repeated when you looked it up. If that has changed, nothing is done.";
 
+  private static final String WAIT_BEFORE_LOOKING =
+      "An effect can become unknown through a gateway's 504 or a broken connection while the"
+          + " service is still working on it. Look at the service's records only after its longest"
+          + " processing time has passed.";
+
   @Command(name = "list", description = "Lists open effects, pending outcomes and kept refusals.")
   static final class Listing implements Callable<Integer> {
     @Mixin private ConfigOption config;
@@ -186,9 +191,11 @@ final class EffectsCommand {
 
   @Command(
       name = "repeat",
-      description =
-          "Sends an unknown effect again. It HAPPENS TWICE if the service did take it, so check"
-              + " with the service first.")
+      description = {
+        "Sends an unknown effect again. It HAPPENS TWICE if the service did take it, so check"
+            + " with the service first.",
+        WAIT_BEFORE_LOOKING
+      })
   static final class Repeat extends OneEffect {
     @Option(names = "--repeats", paramLabel = "N", description = REPEATS)
     private int repeats;
@@ -230,9 +237,11 @@ final class EffectsCommand {
 
   @Command(
       name = "resolve",
-      description =
-          "Closes an open effect as if its service had answered, and runs its outcome handler."
-              + " This cannot be undone.")
+      description = {
+        "Closes an open effect as if its service had answered, and runs its outcome handler."
+            + " This cannot be undone.",
+        WAIT_BEFORE_LOOKING
+      })
   static final class Resolve extends OneEffect {
     @Option(
         names = "--expect",

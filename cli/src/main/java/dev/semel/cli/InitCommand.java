@@ -25,10 +25,10 @@ final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Duration patience = wait.orElse(Duration.ofMinutes(1));
-    try (ClusterAdmin operator = new ClusterAdmin(config.read())) {
-      boolean founded = operator.found(patience);
-      ClusterMap map = operator.await(ClusterStatus::serving, patience).map();
+    Duration timeout = wait.orElse(Duration.ofMinutes(1));
+    try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
+      boolean founded = admin.found(timeout);
+      ClusterMap map = admin.await(ClusterStatus::serving, timeout).map();
       output.result(
           new Result(map.cluster(), founded, map.nodes().size(), map.groups()),
           "Cluster %s %s: %d groups of %d on %d nodes."

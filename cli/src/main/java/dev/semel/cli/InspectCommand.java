@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
     name = "inspect",
     description = {
       "Shows what a stopped node's data folder holds, and changes nothing.",
-      "Exits with 1 if its map, its log or its store's catalog is damaged."
+      "Exits with 1 if its map, its log or its store's manifest is damaged."
     })
 final class InspectCommand implements Callable<Integer> {
   @Mixin private Output output;

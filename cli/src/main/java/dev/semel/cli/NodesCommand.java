@@ -80,11 +80,11 @@ final class NodesCommand {
         paramLabel = "NEW",
         showDefaultValue = Visibility.NEVER,
         description = "A running node in the cluster file.")
-    private int newcomer;
+    private int replacement;
 
     @Override
     ClusterMap apply(ClusterMap map, ClusterFile file) {
-      return MapChanges.replace(map, leaver, file.node(newcomer));
+      return MapChanges.replace(map, leaver, file.node(replacement));
     }
   }
 
@@ -123,14 +123,14 @@ final class NodesCommand {
     @Override
     public Integer call() throws IOException, InterruptedException, TimeoutException {
       ClusterFile file = config.read();
-      Duration patience = wait.orElse(Duration.ofDays(1));
-      try (ClusterAdmin operator = new ClusterAdmin(file)) {
-        ClusterMap map = operator.change(current -> apply(current, file));
+      Duration timeout = wait.orElse(Duration.ofDays(1));
+      try (ClusterAdmin admin = new ClusterAdmin(file)) {
+        ClusterMap map = admin.change(current -> apply(current, file));
         if (!noWait) {
           long version = map.version();
-          ClusterMap reached = operator.await(it -> isCarriedOut(it, version), patience).map();
+          ClusterMap reached = admin.await(it -> isCarriedOut(it, version), timeout).map();
           // Had anyone changed the map since, its leavers might still be members.
-          map = operator.change(it -> it.equals(reached) ? MapChanges.forgetLeavers(it) : it);
+          map = admin.change(it -> it.equals(reached) ? MapChanges.forgetLeavers(it) : it);
         }
         List<Integer> nodes = map.nodes().stream().map(NodeEntry::id).toList();
         output.result(
@@ -154,7 +154,7 @@ final class NodesCommand {
         output.progress(progress);
         lastProgress = progress;
       }
-      // A node with an older map could still swap a leaver back in.
+      // A node with an older map could still reconfigure a group to include a leaving node.
       return clusterStatus.serving()
           && clusterStatus.moves() == 0
           && toHandOver == 0

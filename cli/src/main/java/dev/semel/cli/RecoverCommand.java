@@ -44,9 +44,9 @@ final class RecoverCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException, TimeoutException {
-      try (ClusterAdmin operator = new ClusterAdmin(config.read())) {
+      try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
         List<Integer> groups =
-            run(new GroupRecovery(operator, without, wait.orElse(Duration.ofMinutes(10))));
+            run(new GroupRecovery(admin, without, wait.orElse(Duration.ofMinutes(10))));
         output.result(
             new Result(groups),
             groups.isEmpty()

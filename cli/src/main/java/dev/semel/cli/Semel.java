@@ -66,7 +66,9 @@ public final class Semel {
     return ports;
   }
 
-  /** Only a bug gets a stack trace. */
+  /**
+   * Prints an expected failure as one line. Any other exception is a bug, and gets a stack trace.
+   */
   public static int explain(Exception failure, CommandLine command, ParseResult parsed)
       throws Exception {
     if (!(failure instanceof IllegalArgumentException

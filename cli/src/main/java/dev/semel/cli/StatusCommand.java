@@ -45,8 +45,8 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ClusterAdmin operator = new ClusterAdmin(config.read())) {
-      ClusterStatus clusterStatus = operator.settledSurvey();
+    try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
+      ClusterStatus clusterStatus = admin.settledStatus();
       Result result =
           new Result(
               clusterStatus.map().cluster(),
@@ -56,7 +56,7 @@ final class StatusCommand implements Callable<Integer> {
               clusterStatus.groups(),
               clusterStatus.advice(),
               clusterStatus.answers(),
-              clusterStatus.silences());
+              clusterStatus.unreachable());
       output.result(
           result,
           "Cluster %s, map version %d\n%s%s%s\n%s%s"
@@ -77,7 +77,7 @@ final class StatusCommand implements Callable<Integer> {
     for (NodeEntry node : clusterStatus.map().nodes()) {
       NodeStatus status = clusterStatus.answers().get(node.id());
       if (status == null) {
-        String why = Objects.toString(clusterStatus.silences().get(node.id()));
+        String why = Objects.toString(clusterStatus.unreachable().get(node.id()));
         table.add(node.id(), node.http(), node.zone(), "down", "", "", "", why);
         continue;
       }

@@ -1,4 +1,6 @@
-/** The {@code semel} command. Only test launchers depend on this package. */
+/**
+ * The {@code semel} command. Each subcommand is one class; start at {@link dev.semel.cli.Semel}.
+ */
 @NullMarked
 package dev.semel.cli;
 

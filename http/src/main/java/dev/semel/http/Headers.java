@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * list can serve many messages.
  *
  * <p>Give a value that many messages share as an {@link AsciiString}: HTTP/2 then sends it once a
- * connection. Other values are spelled out when they vary, which suits IDs.
+ * connection. Other values are sent in full each time they change, which suits IDs.
  */
 public final class Headers {
   private CharSequence[] fields = new CharSequence[16];
@@ -77,9 +77,9 @@ public final class Headers {
     return fields[2 * index + 1];
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  public // Most names and many values are constants.
-  static boolean same(CharSequence one, CharSequence other) {
+  /** Whether two names or values have the same characters. */
+  @SuppressWarnings("ReferenceEquality") // Most names and many values are constants.
+  public static boolean same(CharSequence one, CharSequence other) {
     if (one == other) {
       return true;
     }

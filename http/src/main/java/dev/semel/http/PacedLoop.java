@@ -8,15 +8,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * An event loop that, while traffic is dense, looks at its sockets at a steady beat instead of
- * waking for each message. A turn then finds more to do for the same system calls, and no sender
- * pays for waking it. In light traffic it reacts at once.
+ * An event loop that, while traffic is dense, polls its sockets at a fixed interval instead of
+ * waking for each message. Each turn then handles more messages for the same system calls, and
+ * senders need not wake the thread. In light traffic it reacts at once.
  */
 final class PacedLoop extends SingleThreadIoEventLoop {
-  private static final long BEAT_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Ready sockets in one window, from which on traffic counts as dense. */
+  /** Traffic counts as dense once this many sockets have been ready in one window. */
   private static final int DENSE_EVENTS = 200;
 
   private long windowStartNanos = System.nanoTime();
@@ -30,7 +30,7 @@ final class PacedLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    long restNanos = turnStartNanos + BEAT_NANOS - System.nanoTime();
+    long restNanos = turnStartNanos + POLL_INTERVAL_NANOS - System.nanoTime();
     if (dense && restNanos > 0 && !hasTasks()) {
       LockSupport.parkNanos(restNanos);
     }

@@ -177,21 +177,6 @@ class Http2WireTest extends Loopback {
   }
 
   @Test
-  void movesToANewConnectionWhenStreamIdsRunOut() throws Exception {
-    ClientOptions options = new ClientOptions();
-    options.firstStreamId = Integer.MAX_VALUE - 8;
-    HttpClient client = client(serve(new ServerOptions(), ECHO), options);
-    List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
-    for (int i = 0; i < 23; i++) {
-      responses.add(client.send(post(new byte[i]), WAIT));
-    }
-
-    for (int i = 0; i < 23; i++) {
-      assertThat(responses.get(i).get().body()).hasSize(i);
-    }
-  }
-
-  @Test
   void keepsTensOfThousandsOfStreamsOpenOnOneConnection() throws Exception {
     HttpClient client =
         client(serve(new ServerOptions(), this::hold), new ClientOptions().maxConnections(1));

@@ -49,7 +49,8 @@ public sealed interface Call {
         byte[] body,
         @Nullable ClockTime lease,
         long acknowledged) {
-      // The fingerprint exposes accidents, such as a restored sender. Forgers are kept out earlier.
+      // The fingerprint exposes accidents, such as a restored sender. It need not resist forgery,
+      // since the sender has been authenticated.
       CRC32C fingerprint = new CRC32C();
       fingerprint.update(body);
       return new Effect(id, view, store, (int) fingerprint.getValue(), lease, acknowledged);

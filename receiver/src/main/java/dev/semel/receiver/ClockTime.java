@@ -16,7 +16,10 @@ public record ClockTime(String clock, long millis) {
     }
   }
 
-  /** Where this time lies on that clock. A lease on any other clock has always been over. */
+  /**
+   * Where this time lies on that clock. A time on any other clock gives 0, so such a lease counts
+   * as ended.
+   */
   long millisOn(String identity) {
     return clock.equals(identity) ? millis : 0;
   }

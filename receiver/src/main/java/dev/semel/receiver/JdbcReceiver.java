@@ -117,11 +117,11 @@ public final class JdbcReceiver {
     }
     // Both are asked after the insert, which may have waited. Meanwhile a close may have removed
     // the earlier row, or the lease may have ended.
-    JdbcTables.Standing standing = tables.standing(call.id(), call.view());
-    if (standing.closed()) {
+    JdbcTables.EffectState effectState = tables.effectState(call.id(), call.view());
+    if (effectState.closed()) {
       return Refusal.CLOSED;
     }
-    return call.lease() == null || standing.leased() ? null : Refusal.LEASE_EXPIRED;
+    return call.lease() == null || effectState.leased() ? null : Refusal.LEASE_EXPIRED;
   }
 
   private static Answer control(

@@ -20,7 +20,7 @@ final class JdbcTables {
   record Gate(String identity, long fence, long highest, ClockTime now, long leaseEndMillis) {}
 
   /** Whether an effect's sequence is closed, and whether its group's lease is still running. */
-  record Standing(boolean closed, boolean leased) {}
+  record EffectState(boolean closed, boolean leased) {}
 
   private interface RowReader<T extends @Nullable Object> {
     T read(ResultSet rows) throws SQLException;
@@ -47,21 +47,30 @@ final class JdbcTables {
         PRIMARY KEY (cluster, grp))
       """;
 
-  /** The server's start names its clock, so that no lease passes to a replica that takes over. */
+  /**
+   * The clock's identity is the database server's start time, so that no lease is valid at a
+   * replica that takes over.
+   */
   private static final String CLOCK =
       "to_hex((extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint)";
 
   private static final String NOW_MILLIS =
       "floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
 
-  /** Takes a cluster, a group and a view. A lease on another clock counts as none. */
+  /**
+   * The end of a lease; its parameters are a cluster, a group and a view. A lease on another clock
+   * counts as none.
+   */
   private static final String LEASE_END_MILLIS =
       "coalesce((SELECT end_millis FROM semel_lease"
           + " WHERE cluster = ? AND grp = ? AND view = ? AND clock = "
           + CLOCK
           + "), 0)";
 
-  /** Takes a source twice. It is derived, so that effects do not all queue for one row. */
+  /**
+   * The highest sequence ever taken; its parameters are the source, twice. It is computed, because
+   * a stored value would make all of a source's effects queue for one row.
+   */
   private static final String HIGHEST =
       """
       greatest(
@@ -70,7 +79,7 @@ final class JdbcTables {
         (SELECT max(sequence) FROM semel_effect WHERE source = ?))
       """;
 
-  /** Takes a source. */
+  /** A source's closed ranges; its parameter is the source. */
   private static final String CLOSED =
       "coalesce((SELECT closed FROM semel_source WHERE source = ?), '{}')";
 
@@ -196,10 +205,10 @@ final class JdbcTables {
         id.source().toString());
   }
 
-  Standing standing(EffectId id, long view) throws SQLException {
+  EffectState effectState(EffectId id, long view) throws SQLException {
     return one(
         "SELECT " + CLOSED + " @> ?, " + NOW_MILLIS + " < " + LEASE_END_MILLIS,
-        row -> new Standing(row.getBoolean(1), row.getBoolean(2)),
+        row -> new EffectState(row.getBoolean(1), row.getBoolean(2)),
         id.source().toString(),
         id.sequence(),
         id.source().cluster(),

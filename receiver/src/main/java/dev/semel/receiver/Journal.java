@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * yet durable, and never part of a record. The receiver makes one call at a time.
  */
 public interface Journal {
-  /** Hands back what earlier lives appended, in order. Each buffer holds whole records. */
+  /** Hands back what earlier runs appended, in order. Each buffer holds whole records. */
   void replay(Consumer<ByteBuffer> records);
 
   /** Copies the remaining bytes of one record to the end of the journal, without waiting. */

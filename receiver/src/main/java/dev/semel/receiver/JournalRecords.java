@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Writes and replays the journal's records. Each states a fact that is harmless to state again,
- * which is all that compaction needs.
+ * Writes and replays the journal's records. Replaying a record twice is harmless, so compaction can
+ * simply append the current state again.
  */
 final class JournalRecords {
   private static final byte IDENTITY = 1;

@@ -65,8 +65,8 @@ public final class Receiver {
   }
 
   /**
-   * The effects that were in progress when the last life ended. The service must find out from its
-   * own records whether it acted on each, and resolve or release it. Each is handed out once.
+   * The effects that were in progress when the last process ended. The service must find out from
+   * its own records whether it acted on each, and resolve or release it. Each is handed out once.
    */
   public synchronized List<Reservation> takeInterrupted() {
     List<Reservation> all = List.copyOf(interrupted);

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that a {@link Receiver} remembers. Its journal replays to all but the leases. */
+/**
+ * Everything that a {@link Receiver} remembers. Replaying its journal restores all of it but the
+ * leases.
+ */
 final class ReceiverState {
   /** A fence belongs to a group, whichever destination the call names. */
   private record Group(long cluster, int number) {

@@ -13,7 +13,8 @@ final class SourceState {
     boolean visit(long sequence, TakenEffect effect);
   }
 
-  // Sequences are dense, so blocks of neighbours keep the tree some fifty times smaller than a node
+  // Sequences are dense, so blocks of consecutive sequences keep the tree some fifty times smaller
+  // than a node
   // for each effect would, while one stuck effect holds on to only one small array.
   private static final int BLOCK_SIZE = 64;
 

@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * What a node's primaries work with: the applications in their engine, and the way to outside
- * services. None of it depends on the disk, so it outlasts a change of disk identity.
+ * The engine with the node's applications, and the senders that call outside services. None of them
+ * depends on the disk, so they are kept when the node takes a new disk identity.
  *
  * @param senders one for each worker loop
  * @param unreachable the names of the destinations that do not answer probes

@@ -11,14 +11,15 @@ public final class Halt {
   /** The exit code of a node whose state can no longer be trusted. */
   public static final int FATAL = 70;
 
-  /** That of a node which would fare no better if it were started again. */
+  /** The exit code of a node that would fail in the same way if it were started again. */
   private static final int REFUSED = 1;
 
   private Halt() {}
 
   /**
-   * For a failed write or a broken invariant: carrying on could break a promise, and a crash
-   * cannot. Files of a newer release are neither, and are reported with no stack trace.
+   * Halts after a failed write or a broken invariant, since carrying on could lose or repeat a
+   * command and a crash cannot. Files of a newer release are no fault of the node, so they are
+   * reported with no stack trace and another exit code.
    */
   static void because(Throwable cause) {
     int exitCode = FATAL;
@@ -36,7 +37,7 @@ public final class Halt {
     }
   }
 
-  /** Runs a task that the node cannot survive the failure of. */
+  /** Runs a task, and halts the node if it throws. */
   static void unlessSucceeds(Runnable task) {
     try {
       task.run();

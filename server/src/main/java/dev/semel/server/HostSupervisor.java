@@ -30,18 +30,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a host running on the data folder. When the disk proves old or damaged it sets the files
- * aside and opens a host on blank ones, which its groups then take in as a stranger. Everything
- * that changes state here runs on the keeper loop.
+ * aside and opens a host on blank ones, which joins its groups as a learner with a new disk
+ * identity. Everything that changes state here runs on the maintenance loop.
  */
 final class HostSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(HostSupervisor.class);
-  private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long CLEAN_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A copy this recent, written over the files in place, does not show as a copy. */
-  private static final long STAMP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * How often the folder's fingerprint is renewed. A copy that is younger than this, and is written
+   * over the files in place, is not detected as a copy.
+   */
+  private static final long FINGERPRINT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A disk that spoils this many identities in one run is broken, and would only fill up. */
-  private static final int MOST_BAD_DISKS = 3;
+  /**
+   * A disk that proves bad more often than this in one run is broken, and setting more files aside
+   * would only fill it.
+   */
+  private static final int MAX_BAD_DISKS = 3;
 
   /** What each of this node's hosts is opened with. */
   record Parts(
@@ -92,8 +98,8 @@ final class HostSupervisor {
       current.follow(assignment(next));
     } else {
       open(next);
-      tidy();
-      stamp();
+      cleanUp();
+      renewFingerprint();
     }
   }
 
@@ -122,7 +128,7 @@ final class HostSupervisor {
   }
 
   private void startAfresh(String why) throws IOException {
-    if (++badDisks > MOST_BAD_DISKS) {
+    if (++badDisks > MAX_BAD_DISKS) {
       throw new IOException("the disk under " + parts.folder() + " keeps going bad: " + why);
     }
     nextDisk = random.nextLong();
@@ -144,23 +150,26 @@ final class HostSupervisor {
     open(Objects.requireNonNull(map));
   }
 
-  private void stamp() {
+  private void renewFingerprint() {
     Host current = host;
     if (disk != null && current != null) {
-      disk.stampSoon(current.position());
+      disk.renewFingerprintSoon(current.position());
     }
-    parts.threads().keeper().schedule(STAMP_NANOS, this::stamp);
+    parts.threads().maintenance().schedule(FINGERPRINT_NANOS, this::renewFingerprint);
   }
 
-  /** Old files may be the last copy of something, until every group here is whole without them. */
-  private void tidy() throws IOException {
+  /**
+   * Deletes the files that were set aside, but only once every group here has all its members up to
+   * date. Until then they may be the last copy of a commit.
+   */
+  private void cleanUp() throws IOException {
     keepsOldFiles = !parts.folder().setAside().isEmpty();
     if (keepsOldFiles && groupsAreWhole()) {
       parts.folder().deleteSetAside();
       keepsOldFiles = false;
       LOG.info("every group is whole again, so the files that were set aside are deleted");
     }
-    parts.threads().keeper().schedule(TIDY_NANOS, () -> unchecked(this::tidy));
+    parts.threads().maintenance().schedule(CLEAN_UP_NANOS, () -> unchecked(this::cleanUp));
   }
 
   private boolean groupsAreWhole() {
@@ -189,7 +198,7 @@ final class HostSupervisor {
         Threads.asLoop(threads.control()),
         opened.readers,
         opened.writers,
-        opened.hurried,
+        opened.highPriority,
         opened.copiers,
         parts.network(),
         opened.log,
@@ -232,7 +241,7 @@ final class HostSupervisor {
     public void onBadDisk(String why) {
       parts
           .threads()
-          .keeper()
+          .maintenance()
           .execute(
               () -> {
                 if (own.equals(disk)) {

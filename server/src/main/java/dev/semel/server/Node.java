@@ -40,14 +40,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node, for the life of its process. It listens at once, and opens its host when it has a map:
- * from its own disk, from {@code semel init}, or from another node. It is never shut down tidily,
- * because it must survive a crash anyway.
+ * from its own disk, from {@code semel init}, or from another node. Its files and sockets are never
+ * closed, because it must survive a crash anyway.
  */
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
 
-  /** For forwarded requests to be answered, and for clients to hear of the new primaries. */
+  /**
+   * The wait after the hand-overs, in which forwarded requests are answered and clients hear of the
+   * new primaries.
+   */
   private static final Duration LINGER = Duration.ofMillis(300);
 
   private final NodeEntry self;
@@ -59,7 +62,7 @@ public final class Node {
   private final MapKeeper maps;
   private final StatusReporter reporter;
   private final Monitor monitor;
-  private final Gate gate = new Gate();
+  private final HostAccess hostAccess = new HostAccess();
   private volatile boolean stopping;
 
   private Node(NodeOptions options, Ports ports) throws IOException {
@@ -70,9 +73,9 @@ public final class Node {
     EngineFactory engineFactory = EngineFactory.open(options, threads, ports);
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
-    network = new PeerNetwork(self.id(), threads.channels(), tls, gate);
+    network = new PeerNetwork(self.id(), threads.channels(), tls, hostAccess);
     NodeCalls calls = new NodeCalls(threads.bulk(), credentials);
-    maps = new MapKeeper(self, options.file().nodes(), calls, threads.keeper(), gate);
+    maps = new MapKeeper(self, options.file().nodes(), calls, threads.maintenance(), hostAccess);
     supervisor =
         new HostSupervisor(
             new HostSupervisor.Parts(
@@ -93,7 +96,7 @@ public final class Node {
   public static Node start(NodeOptions options, Ports ports) throws IOException {
     InetSocketAddress peer = options.listenFor(options.self().peer());
     InetSocketAddress http = options.listenFor(options.self().http());
-    Thread.ofPlatform().name("rehearsal").daemon().start(() -> Halt.unlessSucceeds(Warmup::run));
+    Thread.ofPlatform().name("warmup").daemon().start(() -> Halt.unlessSucceeds(Warmup::run));
     Node node = new Node(options, ports);
     ClusterMap stored = node.storedMap();
     node.network.listen(peer);
@@ -107,7 +110,7 @@ public final class Node {
     if (node.startedBlank) {
       LOG.info("{} is blank; waiting for `semel init`, or for another node's map", node.folder);
     }
-    node.threads.keeper().execute(() -> node.maps.start(stored));
+    node.threads.maintenance().execute(() -> node.maps.start(stored));
     return node;
   }
 
@@ -128,7 +131,7 @@ public final class Node {
     LOG.info("stopped, with {} primaries not handed over", primaries(host));
   }
 
-  /** Those that have a member to go to. */
+  /** Counts the groups that this node leads and that have another member to hand over to. */
   private static long primaries(Host host) {
     return host.status().groups().stream()
         .filter(group -> group.report() != null && group.soundMembers().size() > 1)
@@ -160,7 +163,7 @@ public final class Node {
                     credentials.clientToken(),
                     credentials.operatorToken(),
                     credentials.monitorToken()));
-    new Api(gate, credentials == null ? null : credentials.clientTls()).addTo(router);
+    new Api(hostAccess, credentials == null ? null : credentials.clientTls()).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
     new RecoveryRoutes(supervisor::host, maps::map, System::currentTimeMillis).addTo(router);
     HttpServer.start(
@@ -183,8 +186,11 @@ public final class Node {
     return reporter.status(state, map);
   }
 
-  /** The way in for clients, peers and maps, whether or not there is a host at the moment. */
-  private final class Gate implements ClusterAccess, Inbox, MapKeeper.Owner {
+  /**
+   * Passes clients' requests, peers' frames and new maps to the host, and copes with there being
+   * none at the moment.
+   */
+  private final class HostAccess implements ClusterAccess, Inbox, MapKeeper.Owner {
     @Override
     public int self() {
       return self.id();

@@ -23,7 +23,7 @@ public record NodeOptions(
   }
 
   /** Where to listen for one of this node's addresses. Refuses to expose an unprotected port. */
-  public InetSocketAddress listenFor(Address address) {
+  InetSocketAddress listenFor(Address address) {
     InetSocketAddress socket =
         new InetSocketAddress(bind == null ? address.host() : bind, address.port());
     if (socket.isUnresolved()) {
@@ -40,7 +40,7 @@ public record NodeOptions(
   }
 
   /** Refuses destinations whose calls could be read or forged on the network. */
-  public void checkExposures(List<String> exposures) {
+  void checkExposures(List<String> exposures) {
     if (!exposures.isEmpty() && !insecure) {
       throw new BadSetting(String.join("; ", exposures) + ". Fix that, or pass --insecure");
     }

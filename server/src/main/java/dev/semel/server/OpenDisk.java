@@ -29,25 +29,28 @@ final class OpenDisk implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenDisk.class);
   private static final int READERS = 8;
   private static final int WRITERS = 2;
-  private static final int HURRIED = 4;
+  private static final int HIGH_PRIORITY = 4;
   private static final int COPIERS = 4;
 
   private final List<ExecutorService> pools = new ArrayList<>();
   private final FileDisk files;
   private final Path logFolder;
-  private final Executor stamper = pool("log-stamper", 1, Thread.NORM_PRIORITY);
-  private final AtomicBoolean stamping = new AtomicBoolean();
-  private volatile DurablePosition stamped = DurablePosition.NONE;
+  private final Executor fingerprintWriter = pool("log-fingerprint", 1, Thread.NORM_PRIORITY);
+  private final AtomicBoolean renewing = new AtomicBoolean();
+  private volatile DurablePosition fingerprinted = DurablePosition.NONE;
 
   final DiskOrigin origin;
   final StateStore store;
   final SharedLog.Ports log;
   final Executor readers = pool("store-reader", READERS, Thread.NORM_PRIORITY);
 
-  /** A checkpoint is a second or two of solid work that nobody waits for, so it yields. */
+  /**
+   * A checkpoint takes a second or two of CPU and no request waits for it, so these threads have a
+   * low priority.
+   */
   final Executor writers = pool("store-writer", WRITERS, Thread.MIN_PRIORITY);
 
-  final Executor hurried = pool("store-hurrier", HURRIED, Thread.NORM_PRIORITY);
+  final Executor highPriority = pool("store-high-priority", HIGH_PRIORITY, Thread.NORM_PRIORITY);
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
   OpenDisk(DataFolder folder, Ports ports) throws DamagedDisk, IOException {
@@ -59,33 +62,39 @@ final class OpenDisk implements Closeable {
         new SharedLog.Ports(
             ports.disk(files),
             pool("log-writer", 1, Thread.NORM_PRIORITY),
-            pool("log-keeper", 1, Thread.NORM_PRIORITY),
+            pool("log-preallocator", 1, Thread.NORM_PRIORITY),
             System::nanoTime,
             new SecureRandom());
-    // A copy keeps its telltale stamp until the log has durably recorded that it is a copy.
+    // A copied folder keeps its mismatched fingerprint until the log has durably recorded that it
+    // is a copy. Otherwise a crash now would hide the copy.
     if (!origin.copied()) {
-      renewStamp(origin.reached());
+      renewFingerprint(origin.reached());
     }
   }
 
-  /** Renews the stamp in the background, if this boot's log has moved on to {@code reached}. */
-  void stampSoon(DurablePosition reached) {
+  /**
+   * Renews the folder's fingerprint in the background, if the log's durable position has changed.
+   */
+  void renewFingerprintSoon(DurablePosition reached) {
     if (!reached.equals(DurablePosition.NONE)
-        && !reached.equals(stamped)
-        && !stamping.getAndSet(true)) {
-      stamper.execute(
+        && !reached.equals(fingerprinted)
+        && !renewing.getAndSet(true)) {
+      fingerprintWriter.execute(
           () -> {
-            renewStamp(reached);
-            stamping.set(false);
+            renewFingerprint(reached);
+            renewing.set(false);
           });
     }
   }
 
-  /** A full disk must not halt a node for this: the log's own writes decide that. */
-  private void renewStamp(DurablePosition reached) {
+  /**
+   * A failure is only logged. Whether a full disk halts the node is decided by the log's own
+   * writes.
+   */
+  private void renewFingerprint(DurablePosition reached) {
     try {
       FolderFingerprint.renew(logFolder, reached);
-      stamped = reached;
+      fingerprinted = reached;
     } catch (IOException e) {
       LOG.warn("cannot renew the stamp that tells this data folder from a copy: {}", e.toString());
     }
@@ -99,7 +108,10 @@ final class OpenDisk implements Closeable {
     files.close();
   }
 
-  /** The host bounds what it queues. Threads are made only when there is work for them. */
+  /**
+   * The queue has no bound, because the host limits what it submits. Threads are made only when
+   * there is work for them.
+   */
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private Executor pool(String name, int threads, int priority) {
     ThreadPoolExecutor pool =

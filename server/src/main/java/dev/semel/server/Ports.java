@@ -7,9 +7,9 @@ import dev.semel.storage.StateStore;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
- * The seam between a node and the world. Each method is given the real thing, and returns what the
- * node will use. Semel itself only ever uses {@link #REAL}; a test's own main class can wrap them
- * to inject faults.
+ * A node's access to its disk, the network, outside services and the clock. Each method is given
+ * the real thing, and returns what the node will use. Semel itself only ever uses {@link #REAL}; a
+ * test's own main class can wrap them to inject faults.
  */
 public interface Ports {
   Ports REAL = new Ports() {};

@@ -16,20 +16,20 @@ import java.util.stream.StreamSupport;
  * The threads that last as long as the process.
  *
  * @param workers each runs its replicas, their clients' and peers' sockets, and their outside calls
- * @param control heartbeats alone
- * @param bulk snapshots, and other traffic that nobody waits for
- * @param keeper opens and closes the host and stores the map, so it may wait for the disk
+ * @param control carries only heartbeats, so that load on the workers cannot delay them
+ * @param bulk carries snapshots, and other traffic that nobody waits for
+ * @param maintenance opens and closes the host and stores the map, so it may wait for the disk
  */
-record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop keeper) {
+record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop maintenance) {
   static Threads start(int workers) {
     return new Threads(
         Transport.loops("loop", workers),
         Transport.loops("control", 1).next(),
         Transport.loops("bulk", 1).next(),
-        asLoop(new DefaultEventExecutor(new DefaultThreadFactory("keeper", true))));
+        asLoop(new DefaultEventExecutor(new DefaultThreadFactory("maintenance", true))));
   }
 
-  /** Netty logs a task's failure and carries on, where a node must halt. */
+  /** Wraps an executor so that a task's failure halts the node. Netty would log it and carry on. */
   static Loop asLoop(EventExecutor executor) {
     return new Loop() {
       @Override

@@ -1,6 +1,6 @@
 /**
  * Assembles a running node: a host, and real threads, sockets and files for its ports. May depend
- * on every other package of this module but the commands.
+ * on every other package of this module. Start at {@link dev.semel.server.Node}.
  */
 @NullMarked
 package dev.semel.server;

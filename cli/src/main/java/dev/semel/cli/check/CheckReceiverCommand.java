@@ -94,13 +94,14 @@ public final class CheckReceiverCommand implements Callable<Integer> {
           ProbeSender.connect(
               target, new ProbeSender.Sample(method, path, contentType, body), token);
       ReceiverChecks.ALWAYS.forEach(check -> findings.add(run(check, probe)));
-      // Requests go to each process in turn, and one that shows a clock speaks for them all.
+      // Requests go to each process in turn. If any of them shows a clock, all must pass the lease
+      // and restore checks.
       if (urls.stream().anyMatch(_ -> probe.fence(1).expect("ok").showsClock())) {
         LeaseChecks.ALL.forEach(check -> findings.add(run(check, probe)));
         RestoreChecks.ALL.forEach(check -> findings.add(run(check, probe)));
       } else {
-        findings.add(missing(LeaseChecks.LACK));
-        findings.add(missing(RestoreChecks.LACK));
+        findings.add(missing(LeaseChecks.IF_MISSING));
+        findings.add(missing(RestoreChecks.IF_MISSING));
       }
       findings.add(
           token != null
@@ -149,8 +150,8 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     return new Finding(check.name(), Verdict.SKIPPED, "needs " + option);
   }
 
-  private static Finding missing(ReceiverChecks.Lack lack) {
-    return new Finding(lack.part(), Verdict.MISSING, lack.cost());
+  private static Finding missing(ReceiverChecks.MissingPart missing) {
+    return new Finding(missing.part(), Verdict.MISSING, missing.cost());
   }
 
   private void awaitRestart() {

@@ -3,7 +3,7 @@ package dev.semel.cli.check;
 import static dev.semel.cli.check.ProtocolViolation.expectEqual;
 
 import dev.semel.cli.check.ReceiverChecks.Check;
-import dev.semel.cli.check.ReceiverChecks.Lack;
+import dev.semel.cli.check.ReceiverChecks.MissingPart;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -17,9 +17,9 @@ final class LeaseChecks {
           new Check("a lease is renewed by a control call", LeaseChecks::remembersRenewals),
           new Check("a lease covers one view of one group", LeaseChecks::keepsLeasesApart));
 
-  /** What it costs a receiver to have no leases. */
-  static final Lack LACK =
-      new Lack(
+  /** The risk that remains with a receiver that has no leases. */
+  static final MissingPart IF_MISSING =
+      new MissingPart(
           "leases",
           "while a new primary cannot reach this service, it still takes the old primary's"
               + " effects, though none twice");

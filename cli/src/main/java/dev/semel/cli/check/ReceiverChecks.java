@@ -20,7 +20,7 @@ final class ReceiverChecks {
   record Check(String name, Consumer<ProbeSender> test) {}
 
   /** A part of the protocol that a receiver may leave out, and the cost of doing so. */
-  record Lack(String part, String cost) {}
+  record MissingPart(String part, String cost) {}
 
   static final List<Check> ALWAYS =
       List.of(
@@ -44,7 +44,7 @@ final class ReceiverChecks {
 
   private ReceiverChecks() {}
 
-  /** The step is to crash and restart the receiver. */
+  /** {@code step} must crash and restart the receiver. */
   static Check acrossRestart(Runnable step) {
     return new Check(
         "nothing is forgotten in a restart",
@@ -154,7 +154,10 @@ final class ReceiverChecks {
     expectEqual(listTaken(probe, 2, 4, 8, 2), Map.of(), "taken in (4, 8]");
   }
 
-  /** A new primary sends again whatever is not listed, so that must never be accepted later. */
+  /**
+   * A new primary resends every effect that {@code taken} does not list, so an older view's call
+   * for such an effect must never be accepted afterwards.
+   */
   private static void fencesAtomically(ProbeSender probe) {
     for (long race = 1; race <= RACES; race++) {
       long view = race;

@@ -3,7 +3,7 @@ package dev.semel.cli.check;
 import static dev.semel.cli.check.ProtocolViolation.expectEqual;
 
 import dev.semel.cli.check.ReceiverChecks.Check;
-import dev.semel.cli.check.ReceiverChecks.Lack;
+import dev.semel.cli.check.ReceiverChecks.MissingPart;
 import java.util.List;
 
 /**
@@ -17,9 +17,9 @@ final class RestoreChecks {
           new Check("closed finds a restore", RestoreChecks::checksAcceptedRanges),
           new Check("an effect can be given up", RestoreChecks::closesWhatWasNeverTaken));
 
-  /** What it costs a receiver to have no restore checks. */
-  static final Lack LACK =
-      new Lack(
+  /** The risk that remains with a receiver that has no restore checks. */
+  static final MissingPart IF_MISSING =
+      new MissingPart(
           "restore checks",
           "if this service's store falls back to an earlier copy under traffic, actions that were"
               + " reported as done can be lost with no alarm");

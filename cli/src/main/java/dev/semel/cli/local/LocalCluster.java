@@ -73,11 +73,11 @@ public final class LocalCluster implements AutoCloseable {
       start(node.id());
     }
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    try (ClusterAdmin operator = new ClusterAdmin(file)) {
+    try (ClusterAdmin admin = new ClusterAdmin(file)) {
       while (true) {
         try {
-          operator.found(Duration.ofSeconds(1));
-          return operator.await(ClusterStatus::healthy, Duration.ofSeconds(1));
+          admin.found(Duration.ofSeconds(1));
+          return admin.await(ClusterStatus::healthy, Duration.ofSeconds(1));
         } catch (TimeoutException notYet) {
           checkRunning();
           if (System.nanoTime() - deadline > 0) {
@@ -104,8 +104,8 @@ public final class LocalCluster implements AutoCloseable {
 
   public ClusterStatus await(Predicate<ClusterStatus> condition)
       throws IOException, InterruptedException, TimeoutException {
-    try (ClusterAdmin operator = new ClusterAdmin(file())) {
-      return operator.await(condition, PATIENCE);
+    try (ClusterAdmin admin = new ClusterAdmin(file())) {
+      return admin.await(condition, PATIENCE);
     }
   }
 

@@ -15,7 +15,6 @@ import dev.semel.client.SemelException;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
-import dev.semel.server.api.ReplyJson;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -64,7 +63,7 @@ class ApiTest extends OnHarness {
 
       Answer forwarded = client.send(read.at(nodes.url(nodes.backupOf(text)))).join();
 
-      assertThat(ReplyJson.read(forwarded.body()).get("value").asText()).isEqualTo(text);
+      assertThat(Harness.json(forwarded.body()).get("value").asText()).isEqualTo(text);
       assertThat(forwarded.group()).isEqualTo(Keys.groupOf(text, Harness.GROUPS));
     }
   }

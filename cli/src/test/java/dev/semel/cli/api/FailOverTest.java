@@ -11,7 +11,6 @@ import dev.semel.client.SemelClient;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.server.admin.ClusterStatus;
-import dev.semel.server.api.ReplyJson;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,8 +51,7 @@ class FailOverTest extends OnHarness {
         }
 
         assertThat(
-                answers.stream()
-                    .map(it -> ReplyJson.read(it.join().body()).get("version").asLong()))
+                answers.stream().map(it -> Harness.json(it.join().body()).get("version").asLong()))
             .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 600).boxed().toList());
         assertThat(answers.getLast().join().view()).isGreaterThan(firstView);
       } finally {

@@ -18,7 +18,7 @@ import dev.semel.http.client.HttpClient;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
-import dev.semel.server.api.ReplyJson;
+import dev.semel.server.map.StatusJson;
 import dev.semel.server.security.Authority;
 import dev.semel.server.security.Credentials;
 import io.netty.channel.EventLoopGroup;
@@ -157,7 +157,11 @@ public final class Harness implements AutoCloseable {
   }
 
   public static JsonNode json(HttpResponse response) {
-    return ReplyJson.read(response.body());
+    return json(response.body());
+  }
+
+  static JsonNode json(byte[] body) {
+    return StatusJson.read(body, JsonNode.class);
   }
 
   @Override

@@ -3,12 +3,12 @@ package dev.semel.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
-import dev.semel.server.api.ReplyJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ final class OpenApi {
     assertThat(schema.isObject()).as("%s is described for %s", type, request.path()).isTrue();
     if (type.endsWith("json")) {
       ObjectNode rooted = schema.<ObjectNode>deepCopy().set("components", SPEC.get("components"));
-      assertThat(SCHEMAS.getSchema(rooted).validate(ReplyJson.read(response.body())))
+      assertThat(SCHEMAS.getSchema(rooted).validate(Harness.json(response)))
           .as(response.bodyText())
           .isEmpty();
     }
@@ -55,7 +55,7 @@ final class OpenApi {
 
   private static JsonNode read() {
     try {
-      return ReplyJson.JSON.valueToTree(new Yaml().load(Files.readString(FILE)));
+      return new ObjectMapper().valueToTree(new Yaml().load(Files.readString(FILE)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -39,9 +39,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A cluster of one node and its receiver, whose files hold one of everything: records, receipts,
- * and effects that are closed, unanswered, unsent, unknown or have a pending outcome. It has each
- * of them twice, once in the store and once only in the log.
+ * A cluster of one node and its receiver, whose files hold one of everything: records, idempotency
+ * records, and effects that are closed, unanswered, unsent, unknown or have a pending outcome. It
+ * has each of them twice, once in the store and once only in the log.
  *
  * <p>Released specimens are checked against {@link #checkEverything}, so what it expects of them
  * must not change.

@@ -1,6 +1,9 @@
 package dev.semel.http.client;
 
-/** One connection of a client, of either protocol. It reports its own life to its {@link Pool}. */
+/**
+ * One connection of a client, of either protocol. It tells its {@link Pool} when it has room and
+ * when it closes.
+ */
 interface ClientConnection {
   /** Whether it can take another request now. */
   boolean hasRoom();

@@ -17,7 +17,7 @@ public final class ClientOptions {
   Duration linger = Duration.ZERO;
 
   /** Raised by the test that runs a connection out of stream IDs. */
-  public int firstStreamId = 1;
+  int firstStreamId = 1;
 
   /** HTTP/2 (the default; by prior knowledge without TLS), or a pool of HTTP/1.1 connections. */
   public ClientOptions http2(boolean http2) {

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.Stream>
     implements ClientConnection {
-  /** The silence timeout is counted in checks, so that a pause of this process is only one. */
+  /**
+   * The silence timeout is counted in periodic checks. A pause of this process then counts as one
+   * check, and does not drop a healthy connection.
+   */
   private static final int SILENT_CHECKS = 4;
 
   /** How long a server has to show that it has read a request that has timed out. */
@@ -40,20 +43,20 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   private final ClientOptions options;
   private final Pool pool;
 
-  private boolean greeted;
+  private boolean hasSettings;
   private long maxStreams = Long.MAX_VALUE;
 
   /** Wider than an ID, so that running out of them is not an overflow. */
   private long nextId;
 
   /** It takes no more requests, and closes when the open ones end. */
-  private boolean retiring;
+  private boolean draining;
 
   private boolean closed;
   private boolean flushing;
 
   /** Nothing has been read since a request was sent. */
-  private boolean awaitingSign;
+  private boolean awaitingRead;
 
   private int silentChecks;
 
@@ -84,7 +87,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   @Override
   public void onSettings(Http2Settings settings) {
-    greeted = true;
+    hasSettings = true;
     Long limit = settings.maxConcurrentStreams();
     if (limit != null) {
       maxStreams = limit;
@@ -94,7 +97,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   @Override
   public boolean hasRoom() {
-    return greeted && !retiring && unfinishedWrite == null && streams.size() < maxStreams;
+    return hasSettings && !draining && unfinishedWrite == null && streams.size() < maxStreams;
   }
 
   @Override
@@ -104,8 +107,8 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     }
     Stream stream = new Stream((int) nextId, pending);
     nextId += 2;
-    retiring = nextId > Integer.MAX_VALUE;
-    awaitingSign = true;
+    draining = nextId > Integer.MAX_VALUE;
+    awaitingRead = true;
     pending.streamId = stream.id;
     streams.put(stream.id, stream);
     HttpRequest request = pending.takeRequest();
@@ -256,11 +259,11 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   @Override
   public void onGoAway(int lastStream) {
-    retiring = true;
+    draining = true;
     // All are taken out first: the handler of one might close the client, and so fail the rest.
     var untaken = openStreams().stream().filter(stream -> stream.id > lastStream).toList();
     untaken.forEach(this::forget);
-    closeIfRetired();
+    closeIfDrained();
     HttpFailure failure = new HttpFailure(Kind.BROKEN, false, "the server is going away");
     untaken.forEach(stream -> stream.pending.fail(failure));
   }
@@ -276,18 +279,18 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     if (wasFull && hasRoom()) {
       pool.onRoom(this);
     }
-    closeIfRetired();
+    closeIfDrained();
   }
 
-  private void closeIfRetired() {
-    if (retiring && streams.isEmpty()) {
+  private void closeIfDrained() {
+    if (draining && streams.isEmpty()) {
       close(Kind.BROKEN, "the server is going away");
     }
   }
 
   @Override
   public void onBroken(Http2Exception cause) {
-    String what = greeted ? "the server broke HTTP/2: " : "the server does not speak HTTP/2: ";
+    String what = hasSettings ? "the server broke HTTP/2: " : "the server does not speak HTTP/2: ";
     close(Kind.INVALID, what + cause.getMessage());
   }
 
@@ -297,7 +300,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
       return;
     }
     closed = true;
-    retiring = true;
+    draining = true;
     var open = openStreams();
     open.forEach(this::forget);
     if (open.isEmpty() && lastPingAnswered >= lastPing) {
@@ -312,7 +315,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    awaitingSign = false;
+    awaitingRead = false;
     silentChecks = 0;
     super.channelReadComplete(context);
   }
@@ -326,10 +329,10 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     if (closed) {
       return;
     }
-    if (awaitingSign || !streams.isEmpty()) {
+    if (awaitingRead || !streams.isEmpty()) {
       silentChecks++;
       if (silentChecks == 2) {
-        awaitingSign = true;
+        awaitingRead = true;
         writer.ping(false, 0);
       } else if (silentChecks > SILENT_CHECKS) {
         close(Kind.BROKEN, "silent for " + options.silenceTimeout.toMillis() + " ms");
@@ -348,7 +351,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (flushing) {
       // The write has failed at once, and a handler never runs within a call of send.
-      retiring = true;
+      draining = true;
       channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
     } else {
       close(Kind.BROKEN, HttpClient.describe(cause));

@@ -106,7 +106,7 @@ public final class FrameWriter {
 
   /** Writes everything so far without lingering. The future is done once the socket has it all. */
   public ChannelFuture flushNow() {
-    handOver();
+    writeBuffer();
     return context.writeAndFlush(Unpooled.EMPTY_BUFFER);
   }
 
@@ -124,7 +124,7 @@ public final class FrameWriter {
 
   private ByteBuf room(int bytes) {
     if (buffer == null || buffer.writableBytes() < bytes) {
-      handOver();
+      writeBuffer();
       buffer = context.alloc().ioBuffer(BUFFER_BYTES);
       scheduleFlush();
     }
@@ -147,11 +147,11 @@ public final class FrameWriter {
   private void flush() {
     flushScheduled = false;
     nextFlushNanos = System.nanoTime() + lingerNanos;
-    handOver();
+    writeBuffer();
     context.flush();
   }
 
-  private void handOver() {
+  private void writeBuffer() {
     ByteBuf full = buffer;
     if (full != null) {
       buffer = null;

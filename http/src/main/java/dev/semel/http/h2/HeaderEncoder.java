@@ -28,7 +28,10 @@ final class HeaderEncoder {
     return name.length() + value.length() + ENTRY_OVERHEAD_BYTES;
   }
 
-  /** Between two blocks: a peer that wants a smaller table than the usual gets none at all. */
+  /**
+   * Call this between two blocks. If the peer wants a smaller table than the default, no table is
+   * used at all.
+   */
   void limitTable(long bytes) {
     if (bytes < Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE) {
       entries = 0;

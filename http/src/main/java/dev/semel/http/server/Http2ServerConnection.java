@@ -125,12 +125,14 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
 
   @Override
   public void onSettings(Http2Settings settings) {
-    // The rest concern only a server that opens streams of its own.
+    // The settings that the base class does not apply concern only a server that opens streams of
+    // its own.
   }
 
   @Override
   public void onGoAway(int lastStream) {
-    // Likewise: the client's own streams carry on, and it closes when they are done.
+    // A client's GOAWAY needs no action. Its own streams carry on, and it closes when they are
+    // done.
   }
 
   @Override

@@ -9,7 +9,10 @@ public interface HttpHandler {
   /** Answers now or later through the responder. A handler that throws gives a 500. */
   void handle(HttpRequest request, Responder responder);
 
-  /** Words an error that the server raises by itself, such as 413 for a body over the limit. */
+  /**
+   * Builds the response to an error that the server raises by itself, such as 413 for a body over
+   * the limit.
+   */
   default HttpResponse error(int status, String detail) {
     return HttpResponse.text(status, detail + "\n");
   }

@@ -23,13 +23,13 @@ public final class AdminRoutes {
 
   private final MapKeeper maps;
   private final Supplier<NodeStatus> status;
-  private final Executor aside;
+  private final Executor background;
 
-  /** Documents are written on {@code aside}, so that a large one delays no order. */
-  public AdminRoutes(MapKeeper maps, Supplier<NodeStatus> status, Executor aside) {
+  /** JSON is written on {@code background}, so that a large document delays no command. */
+  public AdminRoutes(MapKeeper maps, Supplier<NodeStatus> status, Executor background) {
     this.maps = maps;
     this.status = status;
-    this.aside = aside;
+    this.background = background;
   }
 
   public void addTo(Router router) {
@@ -41,8 +41,8 @@ public final class AdminRoutes {
   }
 
   /**
-   * Says whether to send clients here. One group being down does not count against a node, or a
-   * load balancer would turn that into an outage of all.
+   * Says whether to send clients here. The check passes while any group has a primary. Otherwise a
+   * load balancer would turn one group's outage into an outage of all.
    */
   private HttpResponse health() {
     NodeStatus now = status.get();
@@ -117,7 +117,7 @@ public final class AdminRoutes {
   }
 
   private void later(Responder out, Supplier<HttpResponse> response) {
-    aside.execute(() -> out.respond(response.get()));
+    background.execute(() -> out.respond(response.get()));
   }
 
   private static HttpResponse ok(Object document) {

@@ -30,16 +30,19 @@ import java.util.stream.Collectors;
 public final class ClusterAdmin implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** How often to look before a change of primary is taken for an outage. */
-  private static final int LOOKS = 5;
+  /** How many times to try before a group without a primary counts as down. */
+  private static final int MAX_ATTEMPTS = 5;
 
   private final ClusterFile file;
   private final EventLoopGroup loops = Transport.loops("operator", 1);
   private final NodeCalls calls;
 
-  /** Who answered, and why the others did not. */
-  private record Roll(Map<Integer, NodeStatus> answers, Map<Integer, String> silences) {
-    /** Should the file list a node of another cluster by mistake, the larger party counts. */
+  /** The statuses of the nodes that answered, and why each other node did not. */
+  private record Responses(Map<Integer, NodeStatus> answers, Map<Integer, String> unreachable) {
+    /**
+     * The node with the newest map. If the file lists nodes of two clusters by mistake, the cluster
+     * with more of them is chosen.
+     */
     Optional<NodeStatus> newestMap() {
       return answers.values().stream()
           .filter(node -> node.cluster() != null)
@@ -47,12 +50,12 @@ public final class ClusterAdmin implements AutoCloseable {
           .values()
           .stream()
           .max(comparingLong(List::size))
-          .flatMap(party -> party.stream().max(comparingLong(NodeStatus::mapVersion)));
+          .flatMap(members -> members.stream().max(comparingLong(NodeStatus::mapVersion)));
     }
 
-    String firstSilence() {
-      Map.Entry<Integer, String> first = silences.entrySet().iterator().next();
-      String more = silences.size() > 1 ? " (nor do " + (silences.size() - 1) + " more)" : "";
+    String firstUnreachable() {
+      Map.Entry<Integer, String> first = unreachable.entrySet().iterator().next();
+      String more = unreachable.size() > 1 ? " (nor do " + (unreachable.size() - 1) + " more)" : "";
       return "node " + first.getKey() + " does not answer" + more + ": " + first.getValue();
     }
   }
@@ -67,56 +70,57 @@ public final class ClusterAdmin implements AutoCloseable {
    * every node in the file has answered that it is blank, so no mix of outages and emptied disks
    * can make it found a second time.
    */
-  public boolean found(Duration patience)
+  public boolean found(Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
-    long deadline = System.nanoTime() + patience.toNanos();
+    long deadline = System.nanoTime() + timeout.toNanos();
     while (true) {
-      Roll roll = call(file.nodes());
-      if (roll.newestMap().isPresent()) {
+      Responses responses = askStatus(file.nodes());
+      if (responses.newestMap().isPresent()) {
         return false;
       }
-      if (roll.silences().isEmpty()) {
-        foundOn(roll.answers());
+      if (responses.unreachable().isEmpty()) {
+        foundOn(responses.answers());
         return true;
       }
       if (System.nanoTime() - deadline > 0) {
-        throw new TimeoutException("founding needs every node, and " + roll.firstSilence());
+        throw new TimeoutException(
+            "founding needs every node, and " + responses.firstUnreachable());
       }
       Thread.sleep(POLL);
     }
   }
 
-  /** Asks every node in the map. The nodes of the cluster file serve to find it. */
+  /** Asks every node in the map. The map is first fetched from the nodes of the cluster file. */
   public ClusterStatus clusterStatus() throws IOException {
-    Roll seeds = call(file.nodes());
+    Responses seeds = askStatus(file.nodes());
     NodeStatus source =
         seeds
             .newestMap()
             .orElseThrow(
                 () ->
                     new IOException(
-                        seeds.silences().isEmpty()
+                        seeds.unreachable().isEmpty()
                             ? "the cluster has not been founded; run `semel init`"
-                            : "found no cluster map: " + seeds.firstSilence()));
+                            : "found no cluster map: " + seeds.firstUnreachable()));
     ClusterMap map = result(calls.mapAfter(file.node(source.node()), 0)).orElseThrow();
     List<NodeEntry> unasked = new ArrayList<>(map.nodes());
     unasked.removeIf(node -> file.nodes().stream().anyMatch(it -> it.id() == node.id()));
-    Roll rest = call(unasked);
+    Responses rest = askStatus(unasked);
     Map<Integer, NodeStatus> answers = new TreeMap<>(seeds.answers());
-    Map<Integer, String> silences = new TreeMap<>(seeds.silences());
+    Map<Integer, String> unreachable = new TreeMap<>(seeds.unreachable());
     answers.putAll(rest.answers());
-    silences.putAll(rest.silences());
+    unreachable.putAll(rest.unreachable());
     for (NodeStatus node : List.copyOf(answers.values())) {
       if (node.cluster() != null && !node.cluster().equals(map.cluster())) {
         answers.remove(node.node());
-        silences.put(node.node(), "it belongs to another cluster, " + node.cluster());
+        unreachable.put(node.node(), "it belongs to another cluster, " + node.cluster());
       }
     }
-    return new ClusterStatus(map, answers, silences);
+    return new ClusterStatus(map, answers, unreachable);
   }
 
-  /** Surveys until the condition holds. A survey that fails counts as not yet. */
-  public ClusterStatus await(Predicate<ClusterStatus> condition, Duration patience)
+  /** Polls the cluster's status until the condition holds. A poll that fails is tried again. */
+  public ClusterStatus await(Predicate<ClusterStatus> condition, Duration timeout)
       throws InterruptedException, TimeoutException {
     long start = System.nanoTime();
     while (true) {
@@ -131,18 +135,20 @@ public final class ClusterAdmin implements AutoCloseable {
       } catch (IOException e) {
         seen = e.getMessage();
       }
-      if (System.nanoTime() - start > patience.toNanos()) {
-        throw new TimeoutException("gave up after " + patience.toSeconds() + " s: " + seen);
+      if (System.nanoTime() - start > timeout.toNanos()) {
+        throw new TimeoutException("gave up after " + timeout.toSeconds() + " s: " + seen);
       }
       // A large cluster is asked less often.
       Thread.sleep(POLL.plusNanos(System.nanoTime() - roundStart));
     }
   }
 
-  /** A survey that looks again if a group has no primary, since a hand-over takes a moment. */
-  public ClusterStatus settledSurvey() throws IOException, InterruptedException {
+  /**
+   * The cluster's status, read again if a group has no primary, since a hand-over takes a moment.
+   */
+  public ClusterStatus settledStatus() throws IOException, InterruptedException {
     ClusterStatus clusterStatus = clusterStatus();
-    for (int look = 1; look < LOOKS && !clusterStatus.serving(); look++) {
+    for (int attempt = 1; attempt < MAX_ATTEMPTS && !clusterStatus.serving(); attempt++) {
       Thread.sleep(POLL);
       clusterStatus = clusterStatus();
     }
@@ -159,7 +165,7 @@ public final class ClusterAdmin implements AutoCloseable {
       try {
         return attempt(change);
       } catch (IOException e) {
-        if (attempt == LOOKS) {
+        if (attempt == MAX_ATTEMPTS) {
           throw e;
         }
         Thread.sleep(POLL.multipliedBy(attempt));
@@ -191,11 +197,12 @@ public final class ClusterAdmin implements AutoCloseable {
     return next;
   }
 
-  /** Gives a decision to each of these nodes, in this order. */
+  /** Sends a recovery decision to each of these nodes, in this order. */
   void tell(ClusterMap map, Collection<Integer> nodes, RecoveryRoutes.Decision decision)
       throws IOException {
     for (int node : nodes) {
-      // The file knows better where a node is, if the map is as old as the copy that it is from.
+      // The cluster file's address comes first, because a map that was restored from a copy may be
+      // out of date.
       NodeEntry address =
           file.nodes().stream()
               .filter(it -> it.id() == node)
@@ -231,24 +238,24 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
-  private Roll call(List<NodeEntry> nodes) {
+  private Responses askStatus(List<NodeEntry> nodes) {
     Map<NodeEntry, CompletableFuture<NodeStatus>> asked = new LinkedHashMap<>();
     nodes.forEach(node -> asked.put(node, calls.status(node)));
-    Roll roll = new Roll(new TreeMap<>(), new TreeMap<>());
+    Responses responses = new Responses(new TreeMap<>(), new TreeMap<>());
     asked.forEach(
         (node, answer) -> {
           try {
             NodeStatus status = result(answer);
             if (status.node() == node.id()) {
-              roll.answers().put(node.id(), status);
+              responses.answers().put(node.id(), status);
             } else {
-              roll.silences().put(node.id(), node.http() + " is node " + status.node());
+              responses.unreachable().put(node.id(), node.http() + " is node " + status.node());
             }
           } catch (IOException e) {
-            roll.silences().put(node.id(), Objects.toString(e.getMessage()));
+            responses.unreachable().put(node.id(), Objects.toString(e.getMessage()));
           }
         });
-    return roll;
+    return responses;
   }
 
   private static <T> T result(CompletableFuture<T> call) throws IOException {

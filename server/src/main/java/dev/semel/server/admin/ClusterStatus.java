@@ -17,16 +17,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param map the newest that any node has
  * @param answers by node number
- * @param silences for each node that gave no usable answer, the reason
+ * @param unreachable for each node that gave no usable answer, the reason
  */
 public record ClusterStatus(
-    ClusterMap map, Map<Integer, NodeStatus> answers, Map<Integer, String> silences) {
+    ClusterMap map, Map<Integer, NodeStatus> answers, Map<Integer, String> unreachable) {
 
   /**
    * One group.
    *
    * @param primary the node that has opened the highest view, if any has
-   * @param sound the members that answer, have their data and have caught up
+   * @param sound the healthy members: they answer, have their data and have caught up. The name is
+   *     that of the JSON field.
    * @param moves how many of the nodes that the map wants in the group are not members yet
    * @param copies the members that answer, but run on copied files and have no vote yet
    * @param stall what it waits for, if that is more than a view change or a majority
@@ -57,7 +58,9 @@ public record ClusterStatus(
     for (NodeStatus node : answers.values()) {
       node.groups().forEach(replica -> replicas.get(replica.group()).put(node.node(), replica));
     }
-    return IntStream.range(0, map.groups()).mapToObj(it -> judge(it, replicas.get(it))).toList();
+    return IntStream.range(0, map.groups())
+        .mapToObj(it -> summarize(it, replicas.get(it)))
+        .toList();
   }
 
   /** The groups that are held up for this reason. */
@@ -113,7 +116,8 @@ public record ClusterStatus(
 
   /**
    * Refuses a change unless each group that moves has a majority now, and gains only nodes that
-   * answer. Members are swapped one for one, so such a group keeps its majority throughout.
+   * answer. Each reconfiguration replaces one member, so such a group keeps its majority
+   * throughout.
    */
   public void checkSafe(ClusterMap next) {
     for (Group group : groups()) {
@@ -130,17 +134,17 @@ public record ClusterStatus(
         if (!answers.containsKey(node) && !group.members().contains(node)) {
           throw new IllegalArgumentException(
               "node %d would take on replicas, but does not answer: %s"
-                  .formatted(node, silences.get(node)));
+                  .formatted(node, unreachable.get(node)));
         }
       }
     }
   }
 
-  private Group judge(int group, SortedMap<Integer, NodeStatus.Group> replicas) {
+  private Group summarize(int group, SortedMap<Integer, NodeStatus.Group> replicas) {
     List<Integer> wanted = map.placement().get(group);
     NodeStatus.Group best = null;
     for (NodeStatus.Group replica : replicas.values()) {
-      if (best == null || isBetterWitness(replica, best)) {
+      if (best == null || isMoreCurrent(replica, best)) {
         best = replica;
       }
     }
@@ -197,9 +201,10 @@ public record ClusterStatus(
   }
 
   /**
-   * The primary of the latest view knows the members best; failing that, who has committed most.
+   * Whether one replica knows the group's members better than another. The primary of the latest
+   * view knows best, and after it the replica that has committed most.
    */
-  private static boolean isBetterWitness(NodeStatus.Group one, NodeStatus.Group other) {
+  private static boolean isMoreCurrent(NodeStatus.Group one, NodeStatus.Group other) {
     long view = Objects.requireNonNullElse(one.view(), -1L);
     long otherView = Objects.requireNonNullElse(other.view(), -1L);
     return view != otherView ? view > otherView : one.commit() > other.commit();

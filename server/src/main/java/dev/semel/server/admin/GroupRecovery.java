@@ -16,21 +16,22 @@ import org.jspecify.annotations.Nullable;
  * method returns the groups that it let go on, once they serve, and may be repeated if it fails.
  */
 public final class GroupRecovery {
-  private final ClusterAdmin operator;
+  private final ClusterAdmin admin;
   private final Set<Integer> givenUp;
-  private final Duration patience;
+  private final Duration timeout;
 
   /** {@code givenUp} are the nodes that need not answer. */
-  public GroupRecovery(ClusterAdmin operator, Set<Integer> givenUp, Duration patience) {
-    this.operator = operator;
+  public GroupRecovery(ClusterAdmin admin, Set<Integer> givenUp, Duration timeout) {
+    this.admin = admin;
     this.givenUp = givenUp;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   /** Lets every group that has too few original data folders go on from its newest copy. */
   public List<Integer> acceptCopies() throws IOException, InterruptedException, TimeoutException {
-    ClusterStatus clusterStatus = surveyEveryNode();
-    // A group that an interrupted run left with some copies waits for those too.
+    ClusterStatus clusterStatus = statusOfEveryNode();
+    // Any group that has copies and no primary is included, since an interrupted run may have
+    // accepted only some of its copies.
     List<Integer> groups =
         clusterStatus.groups().stream()
             .filter(group -> group.primary() == null && !group.copies().isEmpty())
@@ -38,7 +39,7 @@ public final class GroupRecovery {
             .map(ClusterStatus.Group::group)
             .toList();
     if (!groups.isEmpty()) {
-      operator.tell(clusterStatus.map(), answering(clusterStatus), decision(groups, null));
+      admin.tell(clusterStatus.map(), answering(clusterStatus), decision(groups, null));
       awaitService(groups);
     }
     return groups;
@@ -46,7 +47,7 @@ public final class GroupRecovery {
 
   /** Lets every group that has stopped for a lost commit, and that the node holds, keep its log. */
   public List<Integer> keep(int node) throws IOException, InterruptedException, TimeoutException {
-    ClusterStatus clusterStatus = surveyEveryNode();
+    ClusterStatus clusterStatus = statusOfEveryNode();
     if (clusterStatus.stalledBy(StalledGroup.LOST_COMMIT).isEmpty()) {
       return List.of();
     }
@@ -58,22 +59,25 @@ public final class GroupRecovery {
     Decision decision = decision(groups, node);
     List<Integer> others =
         answering(clusterStatus).stream().filter(other -> other != node).toList();
-    operator.tell(clusterStatus.map(), others, decision);
+    admin.tell(clusterStatus.map(), others, decision);
     // Until the others have dropped their replicas, one of them could spread the wrong log.
     Predicate<NodeStatus.Group> chosen = replica -> groups.contains(replica.group());
-    operator.await(
+    admin.await(
         now ->
             now.answers().keySet().containsAll(others)
                 && others.stream().allMatch(it -> stoppedAt(now, it).stream().noneMatch(chosen)),
-        patience);
-    operator.tell(clusterStatus.map(), List.of(node), decision);
+        timeout);
+    admin.tell(clusterStatus.map(), List.of(node), decision);
     awaitService(groups);
     return groups;
   }
 
-  /** A node that stays silent may hold the newest data, so it is never passed over unasked. */
-  private ClusterStatus surveyEveryNode() throws IOException, InterruptedException {
-    ClusterStatus clusterStatus = operator.settledSurvey();
+  /**
+   * Requires every node to answer unless the operator has given it up, since a node that is down
+   * may hold the newest data.
+   */
+  private ClusterStatus statusOfEveryNode() throws IOException, InterruptedException {
+    ClusterStatus clusterStatus = admin.settledStatus();
     for (NodeEntry node : clusterStatus.map().nodes()) {
       if (!givenUp.contains(node.id()) && !answering(clusterStatus).contains(node.id())) {
         throw new IllegalArgumentException(
@@ -85,11 +89,11 @@ public final class GroupRecovery {
   }
 
   private void awaitService(List<Integer> groups) throws InterruptedException, TimeoutException {
-    operator.await(
+    admin.await(
         clusterStatus ->
             clusterStatus.groups().stream()
                 .allMatch(group -> group.primary() != null || !groups.contains(group.group())),
-        patience);
+        timeout);
   }
 
   private static int check(NodeStatus.Group replica, int node) {

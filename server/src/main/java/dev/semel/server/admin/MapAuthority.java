@@ -80,7 +80,10 @@ public final class MapAuthority implements Application {
     return records.get(MAP, byte[].class).orElseThrow();
   }
 
-  /** The first map is never stored here: it founded this group. */
+  /**
+   * The first map is never stored here, because it existed before this group did. So no record
+   * means version 1.
+   */
   private static long version(Records records) {
     return records.get(VERSION, Long.class).orElse(1L);
   }

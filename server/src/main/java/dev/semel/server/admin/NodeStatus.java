@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param disk its disk identity in hex; for a blank node, the one that it offers to be founded with
  * @param nodes this node, unless it has been removed, and those that the map puts in its groups
  * @param groups those of which it holds a replica
+ * @param condition the health of the node
  * @param warnings what an operator should know about the node as a whole
  */
 public record NodeStatus(
@@ -53,11 +54,12 @@ public record NodeStatus(
    * One replica.
    *
    * @param state primary, backup, catching-up, recovering, view-change, waiting, copy, diverged,
-   *     no-majority or unseated
+   *     no-majority or unseated (a non-voter)
    * @param view present only if this node leads the group, has opened the view and hears a majority
    * @param primary the node that this one takes for the primary, if any
    * @param members the nodes that vote, in the order in which they lead
-   * @param sound those of them that are up with their data; at the primary, also caught up
+   * @param sound the healthy members: those that are up with their data and, at the primary, also
+   *     caught up. The name is that of the JSON field.
    * @param report present if this node has opened the view
    * @param divergence present if the replica has stopped because a commit was lost
    */

@@ -25,7 +25,8 @@ public final class RecoveryRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
 
   /**
-   * Views are made from the decision's time and never fall, so a wild one would do lasting harm.
+   * The new view number is made from the decision's time, and views never decrease. A time far in
+   * the future could therefore never be undone.
    */
   private static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofMinutes(10);
 

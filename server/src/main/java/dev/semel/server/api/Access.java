@@ -1,6 +1,9 @@
 package dev.semel.server.api;
 
-/** Who may use a route, when the cluster has tokens. Each token also does what those above do. */
+/**
+ * Who may use a route, when the cluster has tokens. Each level includes the levels that are listed
+ * before it.
+ */
 public enum Access {
   OPEN,
   /** Status and metrics, which show no record and change nothing. */

@@ -40,6 +40,6 @@ public final class Api {
     int primary = cluster.primary(gateway.group(request.variable(0)));
     Integer known = primary == GroupReply.NotPrimary.UNKNOWN ? null : primary;
     var document = ReplyJson.JSON.createObjectNode().put("primary", known);
-    responder.respond(gateway.pointing(ReplyJson.ok(document), primary));
+    responder.respond(gateway.withRoutingHeaders(ReplyJson.ok(document), primary));
   }
 }

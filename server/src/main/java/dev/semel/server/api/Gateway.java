@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Gets a request to its group's primary: this node's replica, or else another node's API. */
 final class Gateway {
-  /** Long enough to ride out a view change, and short enough to refuse within a second. */
-  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+  /**
+   * How long to look for a primary: enough to outlast a view change, and still refuse within a
+   * second.
+   */
+  private static final long FIND_PRIMARY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   /** Only a backstop: a primary that is alive answers every request, if only to refuse it. */
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -42,7 +45,7 @@ final class Gateway {
   private final ClusterAccess cluster;
   private final String scheme;
   private final ClientOptions options = RequestRouter.options();
-  private final Map<EventLoop, RequestRouter> dispatchers = new ConcurrentHashMap<>();
+  private final Map<EventLoop, RequestRouter> routers = new ConcurrentHashMap<>();
 
   private volatile @Nullable Routing routing;
 
@@ -82,7 +85,7 @@ final class Gateway {
   }
 
   /** Adds to a response what a caller needs to find the primary. */
-  HttpResponse pointing(HttpResponse response, int primary) {
+  HttpResponse withRoutingHeaders(HttpResponse response, int primary) {
     response.headers().add(ApiNames.MAP, Long.toString(routing().version()));
     if (primary != GroupReply.NotPrimary.UNKNOWN) {
       response.headers().add(ApiNames.PRIMARY, Integer.toString(primary));
@@ -110,14 +113,17 @@ final class Gateway {
                   if (!(reply instanceof GroupReply.NotPrimary(int primary))) {
                     responder.respond(ReplyJson.response(reply));
                   } else if (direct) {
-                    responder.respond(pointing(ReplyJson.response(reply), primary));
+                    responder.respond(withRoutingHeaders(ReplyJson.response(reply), primary));
                   } else {
                     forward(group, primary, request, http, responder);
                   }
                 }));
   }
 
-  /** Replies are written out by their connections' loops, which spares that of a hot group. */
+  /**
+   * A reply is encoded on its connection's loop, which keeps that work off the loop of a busy
+   * group.
+   */
   private static void onLoopOf(Responder responder, Runnable task) {
     if (responder.loop().inEventLoop()) {
       task.run();
@@ -128,9 +134,9 @@ final class Gateway {
 
   private void forward(
       int group, int primary, GroupRequest request, HttpRequest http, Responder responder) {
-    // The node keeps its own map fresh, so the dispatcher has no need to ask for one.
+    // The node keeps its own map fresh, so the router has no need to ask for one.
     RequestRouter router =
-        dispatchers.computeIfAbsent(
+        routers.computeIfAbsent(
             responder.loop(), loop -> new RequestRouter(loop, options, routing(), stale -> {}));
     router.follow(routing());
     router.suggest(group, primary);
@@ -164,13 +170,13 @@ final class Gateway {
     private final Responder responder;
 
     Forwarding(HttpRequest request, long nowNanos, long settleNanos, Responder responder) {
-      super(request, nowNanos + PATIENCE_NANOS, nowNanos + settleNanos + DEADLINE_NANOS);
+      super(request, nowNanos + FIND_PRIMARY_NANOS, nowNanos + settleNanos + DEADLINE_NANOS);
       this.changes = !request.method().equals("GET");
       this.keyed = request.target().startsWith(ApiNames.APPS_PATH);
       this.responder = responder;
     }
 
-    /** An operator's change has no idempotency key: one retry, done twice, would send twice. */
+    /** An operator's change has no idempotency key, so forwarding it twice could apply it twice. */
     @Override
     protected boolean isSafeToRepeat() {
       return !changes || keyed;
@@ -178,7 +184,8 @@ final class Gateway {
 
     @Override
     protected void onResponse(HttpResponse response) {
-      // The primary's "not applied" covers only the last of what is one attempt to our caller.
+      // The primary's "not applied" covers only the last forwarded attempt. An earlier one may have
+      // been applied, and the caller sees them all as one request.
       if (changes && inDoubt() && response.headers().contains(ApiNames.APPLIED)) {
         onGaveUp(null, "the primary changed while it had the request");
       } else {

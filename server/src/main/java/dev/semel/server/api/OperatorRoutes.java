@@ -139,7 +139,10 @@ final class OperatorRoutes {
     return new GroupRequest.ClearAlarm(request.variable(1), alarm);
   }
 
-  /** A caller who adds a condition must not be left to think that it was checked. */
+  /**
+   * A caller who adds a condition such as {@code expect} would assume that it was checked, so every
+   * parameter is refused.
+   */
   private static void refuseParameters(RouteRequest request) {
     if (!request.parameters().isEmpty()) {
       throw Problem.MALFORMED.raise("this path takes no parameters");

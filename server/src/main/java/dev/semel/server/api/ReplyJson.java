@@ -17,8 +17,8 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /** Writes the engine's replies as HTTP responses. */
-public final class ReplyJson {
-  public static final ObjectMapper JSON = new ObjectMapper();
+final class ReplyJson {
+  static final ObjectMapper JSON = new ObjectMapper();
 
   private ReplyJson() {}
 
@@ -43,7 +43,7 @@ public final class ReplyJson {
   }
 
   /** Reads JSON that a node wrote. */
-  public static JsonNode read(byte[] json) {
+  static JsonNode read(byte[] json) {
     try {
       return JSON.readTree(json);
     } catch (IOException e) {
@@ -63,8 +63,8 @@ public final class ReplyJson {
   }
 
   /**
-   * Every order passes here, and nothing in it needs escaping, so it is put together by hand. The
-   * result comes last: the Java client relies on that to cut it out unparsed.
+   * Every command's answer passes here, and none of its fields needs escaping, so it is built
+   * without Jackson. The result comes last: the Java client relies on that to cut it out unparsed.
    */
   private static byte[] answer(GroupReply.Done done) {
     StringBuilder head = new StringBuilder(160).append("{\"group\":").append(done.group());

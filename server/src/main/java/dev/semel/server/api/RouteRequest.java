@@ -61,7 +61,7 @@ public record RouteRequest(HttpRequest http, List<String> variables) {
         return number;
       }
     } catch (NumberFormatException e) {
-      // The same words fit.
+      // Text that is no number gets the same message as a number out of range.
     }
     throw Problem.MALFORMED.raise(name + " must be a number from " + least + " to " + most);
   }

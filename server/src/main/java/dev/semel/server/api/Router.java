@@ -63,7 +63,7 @@ public final class Router implements HttpHandler {
   }
 
   /** Each route's method and path, and who may use it. */
-  public Map<String, Access> routes() {
+  Map<String, Access> routes() {
     Map<String, Access> all = new TreeMap<>();
     routes.forEach(it -> all.put(it.method + " " + String.join("/", it.segments), it.access));
     return all;

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 final class Guard {
   private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
 
-  /** A run that was stopped, or not started because earlier ones were. */
+  /** Thrown when a run was stopped, or was not started because earlier runs hung. */
   static final class Hung extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -31,8 +31,8 @@ final class Guard {
   /**
    * Guards the handler that messages will call {@code handler}.
    *
-   * @param helpers threads for code that may not stop when told, and so must be one that can be
-   *     left behind; null to run on the caller's thread
+   * @param helpers threads for code that may ignore the order to stop, so that the loop can abandon
+   *     such a run; null to run on the caller's thread
    */
   Guard(String handler, Watchdog watchdog, @Nullable Executor helpers) {
     this.handler = handler;

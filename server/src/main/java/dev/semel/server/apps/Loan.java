@@ -10,9 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop's records, lent to a helper thread while the loop waits. Once the loan is closed a
- * run that was left behind can no longer touch them. Values are bound outside the lock, since that
- * runs the application's code, and the loop needs the lock to close the loan.
+ * An event loop's records, lent to a helper thread while the loop waits. Once the loan is closed,
+ * an abandoned run can no longer touch them. Values are bound outside the lock, since that runs the
+ * application's code, and the loop needs the lock to close the loan.
  */
 final class Loan implements Transaction, AutoCloseable {
   private @Nullable Records records;

@@ -20,7 +20,10 @@ final class Quarantine {
 
   private final LongSupplier clockNanos;
 
-  /** Those of the last period. Nearly always empty, which is all that a run then has to read. */
+  /**
+   * The hangs of the last period. The list is nearly always empty, so a run usually checks it
+   * without the lock.
+   */
   private volatile List<Hang> hangs = List.of();
 
   private volatile int stuckRuns;

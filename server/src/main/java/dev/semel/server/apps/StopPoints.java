@@ -8,28 +8,28 @@ import java.util.concurrent.ConcurrentHashMap;
  * outside. Public only because the rewritten classes of application jars call it.
  */
 public final class StopPoints {
-  private static final Set<Thread> CONDEMNED = ConcurrentHashMap.newKeySet();
+  private static final Set<Thread> CANCELLED = ConcurrentHashMap.newKeySet();
 
-  /** Whether {@link #CONDEMNED} has a member: all that a stop point normally costs. */
-  private static volatile boolean anyCondemned;
+  /** Whether {@link #CANCELLED} has a member. Normally a stop point only reads this flag. */
+  private static volatile boolean anyCancelled;
 
   private StopPoints() {}
 
-  /** Throws for as long as this thread is condemned, so catching the error does not help. */
+  /** Throws for as long as this thread is cancelled, so catching the error does not help. */
   public static void poll() {
-    if (anyCondemned && CONDEMNED.contains(Thread.currentThread())) {
+    if (anyCancelled && CANCELLED.contains(Thread.currentThread())) {
       throw new Stop();
     }
   }
 
-  static synchronized void condemn(Thread thread) {
-    CONDEMNED.add(thread);
-    anyCondemned = true;
+  static synchronized void cancel(Thread thread) {
+    CANCELLED.add(thread);
+    anyCancelled = true;
   }
 
-  static synchronized void pardon(Thread thread) {
-    CONDEMNED.remove(thread);
-    anyCondemned = !CONDEMNED.isEmpty();
+  static synchronized void clear(Thread thread) {
+    CANCELLED.remove(thread);
+    anyCancelled = !CANCELLED.isEmpty();
   }
 
   private static final class Stop extends Error {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stops any run of a handler that goes over its time. It counts the time that a thread computes or
- * waits, tick by tick, so neither a paused process nor a crowded machine gets a handler blamed.
+ * waits, tick by tick, so a handler is not stopped merely because the process was paused or the
+ * machine is overloaded.
  */
 final class Watchdog implements AutoCloseable {
   private static final int TICKS_PER_LIMIT = 20;
@@ -91,7 +92,7 @@ final class Watchdog implements AutoCloseable {
     synchronized boolean leave() {
       running = null;
       if (stopped) {
-        StopPoints.pardon(owner);
+        StopPoints.clear(owner);
         Thread.interrupted();
       }
       return stopped;
@@ -110,7 +111,7 @@ final class Watchdog implements AutoCloseable {
         Throwable where = new Throwable("where it was on thread " + owner.getName());
         where.setStackTrace(owner.getStackTrace());
         running.onOverrun(where);
-        StopPoints.condemn(owner);
+        StopPoints.cancel(owner);
       }
       owner.interrupt();
     }

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder where the file lies, and where its relative paths start
  * @param groups read only by {@code semel init}
- * @param nodes where nodes listen and find each other. Who is in the cluster is the map's to say.
+ * @param nodes where nodes listen and find each other. The cluster map decides which nodes are
+ *     members.
  * @param settings each application's own
  * @param credentials null for a cluster without TLS and tokens
  */
@@ -146,7 +147,10 @@ public record ClusterFile(
     return List.copyOf(nodes);
   }
 
-  /** Two spellings of one zone would let it hold a group's majority. */
+  /**
+   * Normalizes a zone's name. Two spellings would count as two zones, and the zone could then hold
+   * a group's majority.
+   */
   private static String zone(String written) {
     return Normalizer.normalize(written, Normalizer.Form.NFKC).strip().toLowerCase(Locale.ROOT);
   }

@@ -45,7 +45,10 @@ public final class FreePorts {
     throw new BindException("no port is free on the loopback address");
   }
 
-  /** A port is unbound until its process has started, and again whenever that is down. */
+  /**
+   * Reserves the port with a file lock. Binding is not enough, because the port is unbound until
+   * its process starts and whenever that is down.
+   */
   private static boolean claim(int port) throws IOException {
     FileLock lock = CLAIMED.containsKey(port) ? null : CLAIMS.tryLock(port, 1, false);
     return lock != null && CLAIMED.put(port, lock) == null;

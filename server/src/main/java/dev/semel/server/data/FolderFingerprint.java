@@ -17,9 +17,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A file beside the log that holds its own inode number and time of birth, which no copy of it
- * shares. A rename, a remount or a change of owner alters neither. The node keeps replacing the
- * file with a new one, so that old contents do not fit even if they are written over it in place.
+ * Tells a data folder from a copy of it. The fingerprint is the file {@code stamp} beside the log,
+ * which holds its own inode number and time of birth, which no copy of it shares. A rename, a
+ * remount or a change of owner alters neither. The node keeps replacing the file with a new one, so
+ * that old contents do not fit even if they are written over it in place.
  */
 public final class FolderFingerprint {
   private static final String NAME = "stamp";
@@ -43,7 +44,10 @@ public final class FolderFingerprint {
 
   private FolderFingerprint() {}
 
-  /** What the stamp in a log's folder shows. Release 1.0.0 left none, which shows nothing. */
+  /**
+   * Reads the fingerprint in a log's folder. Release 1.0.0 wrote none, so the origin of its folders
+   * is unknown.
+   */
   public static DiskOrigin read(Path logFolder) throws IOException {
     Path file = logFolder.resolve(NAME);
     if (!Files.exists(file)) {
@@ -54,17 +58,21 @@ public final class FolderFingerprint {
       return ChecksummedFile.unwrap(
           file.toString(), Files.readAllBytes(file), FORMAT, in -> compare(in, now));
     } catch (DamagedDisk unreadable) {
-      // An operator empties the stamp to declare a copy that cannot tell by itself.
+      // An operator empties the file to mark a copy that keeps its inodes, such as a volume's
+      // snapshot.
       return new DiskOrigin(true, DurablePosition.NONE);
     }
   }
 
-  /** Replaces the stamp atomically. A crash may bring back the one before, which is as valid. */
+  /**
+   * Replaces the fingerprint atomically. A crash may bring back the one before, which is as valid.
+   */
   public static void renew(Path logFolder, DurablePosition reached) throws IOException {
     Path next = logFolder.resolve(NAME + ".next");
     Files.deleteIfExists(next);
     Files.createFile(next);
-    // Where there is no time of birth, Java gives this one in its place.
+    // On a file system that records no time of birth, Java reports the modification time instead,
+    // so that is set to zero.
     Files.setLastModifiedTime(next, FileTime.fromMillis(0));
     FileId id = FileId.of(next);
     byte[] contents =

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a stopped node's data folder holds, read as the node would read it, but changing nothing.
- * The map, the log and the store's catalog are checked; the store's rows are not.
+ * The map, the log and the store's manifest are checked; the store's rows are not.
  *
  * @param copy whether the files are copies that no node has started on yet
  * @param damage why the node would not trust these files

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Makes one {@link DestinationChannel}'s calls, with everything that they share worked out once.
  */
 final class DestinationClient {
-  /** Effects wait for the fence, so a lost first one must not cost the whole timeout. */
+  /** Effects wait for the fence, so the first fence call has a short timeout in case it is lost. */
   private static final long FIRST_FENCE_TIMEOUT_MILLIS = 1000;
 
   final DestinationChannel channel;

@@ -75,7 +75,8 @@ public final class DestinationSettings {
     keyHeader = declared.kind() == Kind.IDEMPOTENCY_KEY ? keyHeader(table) : null;
     headers = headers(table.table("headers"), keyHeader);
     timeoutMillis = declared.timeout().toMillis();
-    // A repeat may start a tenth before the key is forgotten. Half of that is left for clocks.
+    // A repeat may start as late as a tenth of the key's lifetime before its end. The call may take
+    // half of that tenth, and the rest allows for clock error.
     if (keyHeader != null && timeoutMillis > declared.keyLifetime().toMillis() / 20) {
       throw table.bad(
           "timeout",

@@ -15,7 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class Destinations implements AutoCloseable {
   private final List<Endpoint> endpoints;
   private final List<HttpSender> senders = new CopyOnWriteArrayList<>();
-  private final List<HealthProbe> lookouts = new CopyOnWriteArrayList<>();
+  private final List<HealthProbe> probes = new CopyOnWriteArrayList<>();
 
   /**
    * Reads the secrets that the settings name. Makes no connection.
@@ -52,13 +52,13 @@ public final class Destinations implements AutoCloseable {
 
   /** Starts to probe the destinations and to follow changes to their secret files. Call it once. */
   public void watch(EventLoop loop) {
-    endpoints.forEach(endpoint -> lookouts.add(new HealthProbe(endpoint, loop)));
-    lookouts.forEach(HealthProbe::start);
+    endpoints.forEach(endpoint -> probes.add(new HealthProbe(endpoint, loop)));
+    probes.forEach(HealthProbe::start);
   }
 
   /** The names of those that answered their last probe. Does not block. */
   public Set<String> reachable() {
-    return lookouts.stream()
+    return probes.stream()
         .filter(HealthProbe::reachable)
         .map(HealthProbe::name)
         .collect(toUnmodifiableSet());
@@ -66,7 +66,7 @@ public final class Destinations implements AutoCloseable {
 
   @Override
   public void close() {
-    lookouts.forEach(HealthProbe::close);
+    probes.forEach(HealthProbe::close);
     senders.forEach(HttpSender::close);
   }
 }

@@ -66,7 +66,7 @@ final class FencedMessages {
       case "lease-expired" -> new Result.LeaseExpired();
       case "different-body" ->
           new Result.Alarm("the receiver holds another body for effect " + effectId);
-      default -> setback(result, response);
+      default -> failure(result, response);
     };
   }
 
@@ -74,7 +74,7 @@ final class FencedMessages {
   static Result.OfFence fenceReply(HttpResponse response, String source) {
     String result = result(response.headers(), SOURCE, source);
     if (!result.equals("ok")) {
-      return setback(result, response);
+      return failure(result, response);
     }
     try {
       JsonNode reply = JSON.readTree(response.body());
@@ -93,7 +93,7 @@ final class FencedMessages {
   static Result.OfTaken takenReply(HttpResponse response, String source, long after, long through) {
     String result = result(response.headers(), SOURCE, source);
     if (!result.equals("ok")) {
-      return setback(result, response);
+      return failure(result, response);
     }
     try {
       return TakenPage.read(response.body(), response.truncated(), after, through);
@@ -130,13 +130,16 @@ final class FencedMessages {
     return node.longValue();
   }
 
-  /** Empty unless the reply echoes the request: a proxy's error page is no word of the receiver. */
+  /**
+   * The receiver's result, or empty if the reply does not echo the request and so may come from a
+   * proxy.
+   */
   private static String result(Headers headers, AsciiString echoed, String expected) {
     String result = headers.get(RESULT);
     return result != null && expected.equals(headers.get(echoed)) ? result : "";
   }
 
-  private static Result.Failure setback(String result, HttpResponse response) {
+  private static Result.Failure failure(String result, HttpResponse response) {
     long fence = response.headers().getLong(VIEW, -1);
     if (result.equals("stale-view") && fence >= 0) {
       return new Result.StaleView(fence);

@@ -10,7 +10,8 @@ import java.util.function.Function;
 
 /**
  * Turns the end of one HTTP call into exactly one result, whatever the reply holds. The engine
- * keeps a call's place until it hears the result, so a lost one would hold an effect for ever.
+ * counts a call as in flight until it gets the result, so a lost result would leave the effect open
+ * for ever.
  *
  * @param maxBytes the longest that a reply's body may become when it is decoded
  * @param otherwise the same callback as {@code then}; a failure is a result of every type

@@ -66,15 +66,21 @@ final class HttpSender implements Sender {
     return Objects.requireNonNull(routes.get(name), name).client(channel);
   }
 
-  /** The way to one destination: clients for each of its URLs, and each group's latest line. */
+  /**
+   * The way to one destination: clients for each of its URLs, and each group's latest {@link
+   * DestinationClient}.
+   */
   private static final class Route {
     private final Endpoint endpoint;
     private final List<HttpClient> effectClients;
 
-    /** Apart, since an old view's calls are still taken while a fence queues behind effects. */
+    /**
+     * Control calls have their own connections. If a fence queued behind effects, the receiver
+     * would meanwhile still take an old view's calls.
+     */
     private final List<HttpClient> controlClients;
 
-    private final IntObjectHashMap<DestinationClient> linesByGroup = new IntObjectHashMap<>();
+    private final IntObjectHashMap<DestinationClient> clientsByGroup = new IntObjectHashMap<>();
 
     Route(EventLoop loop, Endpoint endpoint) {
       this.endpoint = endpoint;
@@ -87,9 +93,9 @@ final class HttpSender implements Sender {
       controlClients.forEach(HttpClient::close);
     }
 
-    @SuppressWarnings("ReferenceEquality") // The engine keeps one object for as long as it holds.
+    @SuppressWarnings("ReferenceEquality") // A channel that changes is a new object.
     DestinationClient client(DestinationChannel channel) {
-      DestinationClient client = linesByGroup.get(channel.group());
+      DestinationClient client = clientsByGroup.get(channel.group());
       if (client == null || client.channel != channel) {
         int index = channel.group() % effectClients.size();
         URI url = endpoint.settings.urls.get(index);
@@ -100,7 +106,7 @@ final class HttpSender implements Sender {
                 effectClients.get(index),
                 controlClients.get(index),
                 url.getRawPath());
-        linesByGroup.put(channel.group(), client);
+        clientsByGroup.put(channel.group(), client);
       }
       return client;
     }

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * doubt is repeated only while it is unchanged, so its form must stay the same between releases.
  */
 final class KeyScope {
-  /** Credentials are replaced without a change of account, and the others choose no account. */
+  /**
+   * Headers that are left out of the scope. Credentials are rotated within one account, and {@code
+   * accept} and {@code user-agent} select no account.
+   */
   private static final Pattern IGNORED_HEADER =
       Pattern.compile("auth|cookie|key|passw|secret|signature|token|^accept|^user-agent$");
 

@@ -100,7 +100,10 @@ final class TakenPage {
     }
   }
 
-  /** An outcome that is longer than a whole reply would never be read, so its start must do. */
+  /**
+   * Reads an outcome's Base64 text. One that is longer than a whole reply can never arrive
+   * complete, so only its start is kept.
+   */
   private String outcomeText(JsonParser json) throws IOException {
     int start = (int) json.currentTokenLocation().getByteOffset();
     try {

@@ -16,8 +16,9 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
- * Which nodes there are, and which of them should hold each group. It states a wish: who votes in a
- * group is decided by that group's own log, so a stale map can delay a move but never harm safety.
+ * Which nodes there are, and which of them should hold each group. It is only a target: who votes
+ * in a group is decided by that group's own log, so a stale map can delay a move but never harm
+ * safety.
  *
  * @param cluster twelve hex digits that name this cluster for good
  * @param version 1 when founded, and one more after each change

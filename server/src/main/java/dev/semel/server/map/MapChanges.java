@@ -15,8 +15,8 @@ public final class MapChanges {
   private MapChanges() {}
 
   /** Adds nodes. For one that is there already, takes its new addresses or zone. */
-  public static ClusterMap add(ClusterMap map, List<NodeEntry> newcomers) {
-    return placed(map, with(map.nodes(), newcomers), map.placement());
+  public static ClusterMap add(ClusterMap map, List<NodeEntry> addedNodes) {
+    return placed(map, with(map.nodes(), addedNodes), map.placement());
   }
 
   /** Marks nodes as leaving, and gives their replicas to the others. */
@@ -25,19 +25,19 @@ public final class MapChanges {
   }
 
   /** Gives a new node exactly the replicas of an old one, as far as zones allow. */
-  public static ClusterMap replace(ClusterMap map, int leaver, NodeEntry newcomer) {
+  public static ClusterMap replace(ClusterMap map, int leaver, NodeEntry added) {
     List<NodeEntry> nodes = marked(map, List.of(leaver), State.LEAVING);
-    if (map.node(newcomer.id()).isPresent()) {
-      if (leaver != newcomer.id() && nodes.equals(map.nodes())) {
+    if (map.node(added.id()).isPresent()) {
+      if (leaver != added.id() && nodes.equals(map.nodes())) {
         return map;
       }
-      throw new IllegalArgumentException("node " + newcomer.id() + " is in the cluster already");
+      throw new IllegalArgumentException("node " + added.id() + " is in the cluster already");
     }
-    List<List<Integer>> swapped =
+    List<List<Integer>> replaced =
         map.placement().stream()
-            .map(group -> group.stream().map(id -> id == leaver ? newcomer.id() : id).toList())
+            .map(group -> group.stream().map(id -> id == leaver ? added.id() : id).toList())
             .toList();
-    return placed(map, with(nodes, List.of(newcomer)), swapped);
+    return placed(map, with(nodes, List.of(added)), replaced);
   }
 
   /** Has nodes give up their primaries, or lets them lead again. No replica moves. */
@@ -103,12 +103,12 @@ public final class MapChanges {
     return map.next(nodes, Placement.next(nodes, from));
   }
 
-  private static List<NodeEntry> with(List<NodeEntry> nodes, List<NodeEntry> newcomers) {
+  private static List<NodeEntry> with(List<NodeEntry> nodes, List<NodeEntry> addedNodes) {
     List<NodeEntry> all = new ArrayList<>(nodes);
-    for (NodeEntry newcomer : newcomers) {
-      all.replaceAll(node -> node.id() == newcomer.id() ? newcomer : node);
-      if (!all.contains(newcomer)) {
-        all.add(newcomer);
+    for (NodeEntry added : addedNodes) {
+      all.replaceAll(node -> node.id() == added.id() ? added : node);
+      if (!all.contains(added)) {
+        all.add(added);
       }
     }
     return all;

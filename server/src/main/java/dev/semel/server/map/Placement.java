@@ -21,34 +21,34 @@ public final class Placement {
   public static final int REPLICAS = 5;
   static final int MOST_IN_A_ZONE = 2;
 
-  /** Marks a seat whose node has left. */
+  /** Marks a slot whose node has left. */
   private static final int EMPTY = -1;
 
   /** The nodes that may hold replicas. Everything below names a node by its index here. */
   private final List<NodeEntry> nodes;
 
   private final int[][] before;
-  private final int[][] seats;
+  private final int[][] slots;
   private final int[] load;
 
   /** For two nodes, how many groups they are both in. */
   private final int[][] shared;
 
-  /** One seat of one group, and the node that could take it. */
-  private record Move(int group, int seat, int to) {}
+  /** One slot of one group, and the node that could take it. */
+  private record Move(int group, int slot, int to) {}
 
   private Placement(List<NodeEntry> nodes, List<List<Integer>> current) {
     this.nodes = nodes;
     List<Integer> ids = nodes.stream().map(NodeEntry::id).toList();
     before = new int[current.size()][];
-    seats = new int[current.size()][];
+    slots = new int[current.size()][];
     load = new int[nodes.size()];
     shared = new int[nodes.size()][nodes.size()];
-    for (int group = 0; group < seats.length; group++) {
+    for (int group = 0; group < slots.length; group++) {
       before[group] = current.get(group).stream().mapToInt(ids::indexOf).toArray();
-      seats[group] = IntStream.of(before[group]).map(_ -> EMPTY).toArray();
-      for (int seat = 0; seat < seats[group].length; seat++) {
-        Move stay = new Move(group, seat, before[group][seat]);
+      slots[group] = IntStream.of(before[group]).map(_ -> EMPTY).toArray();
+      for (int slot = 0; slot < slots[group].length; slot++) {
+        Move stay = new Move(group, slot, before[group][slot]);
         if (stay.to() != EMPTY && isAllowed(stay)) {
           make(stay);
         }
@@ -87,7 +87,7 @@ public final class Placement {
         nodes.stream().filter(node -> node.state() != NodeEntry.State.LEAVING).toList();
     checkRoom(staying, current.getFirst().size());
     Placement placement = new Placement(staying, current);
-    placement.fillEmptySeats();
+    placement.fillEmptySlots();
     placement.evenOut();
     return placement.byId();
   }
@@ -112,25 +112,28 @@ public final class Placement {
     }
   }
 
-  private void fillEmptySeats() {
-    for (int group = 0; group < seats.length; group++) {
-      for (int seat = 0; seat < seats[group].length; seat++) {
-        if (seats[group][seat] == EMPTY) {
-          make(leastLoadedFor(group, seat));
+  private void fillEmptySlots() {
+    for (int group = 0; group < slots.length; group++) {
+      for (int slot = 0; slot < slots[group].length; slot++) {
+        if (slots[group][slot] == EMPTY) {
+          make(leastLoadedFor(group, slot));
         }
       }
     }
   }
 
-  private Move leastLoadedFor(int group, int seat) {
+  private Move leastLoadedFor(int group, int slot) {
     return IntStream.range(0, load.length)
-        .mapToObj(node -> new Move(group, seat, node))
+        .mapToObj(node -> new Move(group, slot, node))
         .filter(this::isAllowed)
-        .min(comparingInt((Move move) -> load[move.to()]).thenComparingInt(this::scatter))
+        .min(comparingInt((Move move) -> load[move.to()]).thenComparingInt(this::peersAdded))
         .orElseThrow();
   }
 
-  /** Ends, because every step lowers the sum of the loads' squares. */
+  /**
+   * Evens out the nodes' replica counts. The loop ends, because every step lowers the sum of the
+   * loads' squares.
+   */
   private void evenOut() {
     boolean improved = true;
     while (improved) {
@@ -149,13 +152,14 @@ public final class Placement {
             .min(
                 comparingInt((Move move) -> -load[holder(move)])
                     .thenComparingInt(this::copiesAdded)
-                    .thenComparingInt(this::scatter));
+                    .thenComparingInt(this::peersAdded));
     best.ifPresent(this::make);
     return best.isPresent();
   }
 
   /**
-   * Where zones forbid that, takes from a node in between, which can then take from a fuller one.
+   * Where zones forbid a direct move, takes a replica from an intermediate node, which can then
+   * take one from a fuller node.
    */
   private boolean takeThroughAnother(int to) {
     if (IntStream.of(load).noneMatch(other -> other - load[to] >= 2)) {
@@ -169,7 +173,7 @@ public final class Placement {
         if (takeFromFuller(between)) {
           return true;
         }
-        make(new Move(move.group(), move.seat(), between));
+        make(new Move(move.group(), move.slot(), between));
       }
     }
     return false;
@@ -178,9 +182,9 @@ public final class Placement {
   /** The allowed moves to a node from those that hold at least {@code margin} replicas more. */
   private List<Move> movesTo(int to, int margin) {
     List<Move> moves = new ArrayList<>();
-    for (int group = 0; group < seats.length; group++) {
-      for (int seat = 0; seat < seats[group].length; seat++) {
-        Move move = new Move(group, seat, to);
+    for (int group = 0; group < slots.length; group++) {
+      for (int slot = 0; slot < slots[group].length; slot++) {
+        Move move = new Move(group, slot, to);
         if (load[holder(move)] - load[to] >= margin && isAllowed(move)) {
           moves.add(move);
         }
@@ -192,48 +196,48 @@ public final class Placement {
   private boolean isAllowed(Move move) {
     String zone = nodes.get(move.to()).zone();
     int inZone = 0;
-    for (int seat = 0; seat < seats[move.group()].length; seat++) {
-      int other = seats[move.group()][seat];
+    for (int slot = 0; slot < slots[move.group()].length; slot++) {
+      int other = slots[move.group()][slot];
       if (other == move.to()) {
         return false;
       }
-      if (seat != move.seat() && other != EMPTY && nodes.get(other).zone().equals(zone)) {
+      if (slot != move.slot() && other != EMPTY && nodes.get(other).zone().equals(zone)) {
         inZone++;
       }
     }
     return zone.isEmpty() || inZone < MOST_IN_A_ZONE;
   }
 
-  /** A seat that moves anyway can go elsewhere for nothing. */
+  /** 1 if the move adds a replica to be copied, and 0 if the slot's replica has to move anyway. */
   private int copiesAdded(Move move) {
-    return holder(move) == before[move.group()][move.seat()] ? 1 : 0;
+    return holder(move) == before[move.group()][move.slot()] ? 1 : 0;
   }
 
-  /** How many new peers the move gives the node that takes the seat. */
-  private int scatter(Move move) {
-    int strangers = 0;
-    for (int seat = 0; seat < seats[move.group()].length; seat++) {
-      int other = seats[move.group()][seat];
-      if (seat != move.seat() && other != EMPTY && shared[move.to()][other] == 0) {
-        strangers++;
+  /** How many new peers the move gives the node that takes the slot. */
+  private int peersAdded(Move move) {
+    int newPeers = 0;
+    for (int slot = 0; slot < slots[move.group()].length; slot++) {
+      int other = slots[move.group()][slot];
+      if (slot != move.slot() && other != EMPTY && shared[move.to()][other] == 0) {
+        newPeers++;
       }
     }
-    return strangers;
+    return newPeers;
   }
 
   private int holder(Move move) {
-    return seats[move.group()][move.seat()];
+    return slots[move.group()][move.slot()];
   }
 
   private void make(Move move) {
-    int[] group = seats[move.group()];
-    int from = group[move.seat()];
-    group[move.seat()] = EMPTY;
+    int[] group = slots[move.group()];
+    int from = group[move.slot()];
+    group[move.slot()] = EMPTY;
     if (from != EMPTY) {
       count(from, group, -1);
     }
     count(move.to(), group, 1);
-    group[move.seat()] = move.to();
+    group[move.slot()] = move.to();
   }
 
   private void count(int node, int[] others, int change) {
@@ -248,7 +252,7 @@ public final class Placement {
 
   private List<List<Integer>> byId() {
     List<List<Integer>> groups = new ArrayList<>();
-    for (int[] group : seats) {
+    for (int[] group : slots) {
       groups.add(IntStream.of(group).mapToObj(node -> nodes.get(node).id()).toList());
     }
     return groups;

@@ -39,8 +39,8 @@ final class PrimaryOrder {
   }
 
   /**
-   * Passes one of a node's groups on, through a chain of neighbours if need be, so that in the end
-   * only a node that led at most {@code ceiling} groups leads one more.
+   * Passes one of a node's groups on, through a chain of peers if need be, so that in the end only
+   * a node that led at most {@code ceiling} groups leads one more.
    */
   private boolean shed(int node, int ceiling, Set<Integer> visited) {
     for (boolean directly : new boolean[] {true, false}) {

@@ -27,11 +27,11 @@ public final class Monitor {
           + " img-src data:; form-action 'none'; frame-ancestors 'none'";
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
-  private final Executor aside;
+  private final Executor background;
 
-  /** Metrics are gathered on {@code aside}, so that a scrape delays no order. */
-  public Monitor(Supplier<NodeStatus> status, Counters counters, Executor aside) {
-    this.aside = aside;
+  /** Metrics are gathered on {@code background}, so that a scrape delays no command. */
+  public Monitor(Supplier<NodeStatus> status, Counters counters, Executor background) {
+    this.background = background;
     registry.register(new NodeMetrics(status, counters));
     ProcessMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
@@ -41,7 +41,10 @@ public final class Monitor {
   /** Adds its routes, and returns the router with its commands and queries measured. */
   public HttpHandler watch(Router router) {
     router.add(
-        "GET", "/metrics", Access.MONITOR, (_, out) -> aside.execute(() -> out.respond(scrape())));
+        "GET",
+        "/metrics",
+        Access.MONITOR,
+        (_, out) -> background.execute(() -> out.respond(scrape())));
     // The files hold no data: the page fetches that with the token that its reader gives.
     serve(router, "/", "status.html", "text/html");
     serve(router, "/status.css", "status.css", "text/css");

@@ -162,9 +162,9 @@ public final class SettingsTable {
     return tables;
   }
 
-  /** An error about one setting here. The complaint continues a sentence: "must be ...". */
-  public BadSetting bad(String name, String complaint) {
-    return new BadSetting(prefix + name + " " + complaint);
+  /** An error about one setting here. The reason continues a sentence: "must be ...". */
+  public BadSetting bad(String name, String reason) {
+    return new BadSetting(prefix + name + " " + reason);
   }
 
   /** Refuses any setting, here or in a table within, that nobody asked for. */

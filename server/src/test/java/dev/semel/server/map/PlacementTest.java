@@ -63,14 +63,14 @@ class PlacementTest {
       List<List<Integer>> led = led(map, id);
       Map<Integer, Long> heirs = led.stream().collect(groupingBy(it -> it.get(1), counting()));
       assertThat(Collections.max(heirs.values()))
-          .as("groups that pass from node %d to one heir", id)
+          .as("groups that pass from node %d to one successor", id)
           .isLessThanOrEqualTo(Math.ceilDiv(led.size(), 4));
     }
   }
 
   @ParameterizedTest
   @CsvSource({"5,6,0", "5,10,0", "10,20,0", "5,20,0", "20,21,0", "20,320,0", "6,12,3", "9,10,3"})
-  void growingMovesLittleMoreThanTheNewcomersGet(int from, int to, int zones) {
+  void growingMovesLittleMoreThanTheNewNodesGet(int from, int to, int zones) {
     ClusterMap small = cluster(from, zones);
     ClusterMap large = MapChanges.add(small, nodes(from + 1, to, zones));
 
@@ -97,12 +97,12 @@ class PlacementTest {
   @Test
   void aReplacementGetsExactlyTheLeaversReplicas() {
     ClusterMap before = cluster(12, 0);
-    NodeEntry newcomer = nodes(40, 40, 0).getFirst();
-    ClusterMap after = MapChanges.replace(before, 3, newcomer);
+    NodeEntry added = nodes(40, 40, 0).getFirst();
+    ClusterMap after = MapChanges.replace(before, 3, added);
 
     assertThat(replicas(after, 3)).isZero();
     assertThat(moves(before, after)).isEqualTo(replicas(before, 3)).isEqualTo(replicas(after, 40));
-    assertThat(MapChanges.replace(after, 3, newcomer)).isSameAs(after);
+    assertThat(MapChanges.replace(after, 3, added)).isSameAs(after);
   }
 
   @Test
@@ -216,9 +216,9 @@ class PlacementTest {
   private static int moves(ClusterMap from, ClusterMap to) {
     int moves = 0;
     for (int group = 0; group < GROUPS; group++) {
-      List<Integer> newcomers = new ArrayList<>(to.placement().get(group));
-      newcomers.removeAll(from.placement().get(group));
-      moves += newcomers.size();
+      List<Integer> addedNodes = new ArrayList<>(to.placement().get(group));
+      addedNodes.removeAll(from.placement().get(group));
+      moves += addedNodes.size();
     }
     return moves;
   }

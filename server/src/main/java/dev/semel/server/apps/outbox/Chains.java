@@ -26,8 +26,11 @@ final class Chains {
     this.outcomeRetention = outcomeRetention;
   }
 
-  /** {@code origin} is unique among the key's transactions. */
-  void start(Transaction tx, String origin, List<ChainedCall> calls) {
+  /**
+   * Emits a transaction's calls. {@code prefix} names their records, so it must be unique among the
+   * key's transactions.
+   */
+  void start(Transaction tx, String prefix, List<ChainedCall> calls) {
     for (ChainedCall call : ChainedCall.withFollowers(calls)) {
       if (call.name() != null) {
         if (tx.get(outcomeRecord(call.name()), byte[].class).isPresent()) {
@@ -36,7 +39,7 @@ final class Chains {
         tx.put(outcomeRecord(call.name()), OutcomeReport.PENDING);
       }
     }
-    emit(tx, origin, calls);
+    emit(tx, prefix, calls);
   }
 
   void answered(Transaction tx, Outcome outcome) {
@@ -72,11 +75,11 @@ final class Chains {
     return OUTCOME_PREFIX + new String(name.getBytes(UTF_8), UTF_8);
   }
 
-  private static void emit(Transaction tx, String origin, List<ChainedCall> calls) {
+  private static void emit(Transaction tx, String prefix, List<ChainedCall> calls) {
     for (int i = 0; i < calls.size(); i++) {
       ChainedCall call = calls.get(i);
       if (call.needsOutcome()) {
-        String place = origin + "." + i;
+        String place = prefix + "." + i;
         tx.put(
             FOLLOWERS_PREFIX + place,
             new Followers(call.name(), call.onSuccess(), call.onRefusal()));

@@ -51,7 +51,10 @@ public final class OutboxApplication implements Application {
     registry.query("outcome", (records, parameters) -> Chains.read(records, nameIn(parameters)));
   }
 
-  /** A client of this application chooses its own calls, so an operator may fence some off. */
+  /**
+   * A client of this application chooses its own calls, so an operator may limit which destinations
+   * it can call.
+   */
   private static Set<String> allowed(Set<String> configured, Settings settings) {
     String list = settings.text(DESTINATIONS, String.join(",", configured));
     Set<String> allowed =

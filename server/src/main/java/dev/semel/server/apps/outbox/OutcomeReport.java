@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What became of a named effect. An answer is stored as {@code base64} alone, which holds any bytes
- * in a size that is known beforehand, so no answer can keep its outcome from being taken.
+ * in a predictable size. So no answer can make the record too large to store, which would leave its
+ * outcome pending.
  *
  * @param state pending, succeeded, refused, or skipped if its branch was not taken
  * @param body the service's answer if that is JSON

@@ -18,7 +18,10 @@ record Transact(
     @Nullable Map<String, Verbatim> put,
     @Nullable List<String> delete,
     @Nullable List<ChainedCall> effects) {
-  /** Those that follow count too, so that no outcome can lead to more than one run may emit. */
+  /**
+   * Nested effects count too, so that handling an outcome never emits more effects than one
+   * handler's run may.
+   */
   private static final int MAX_EFFECTS = 64;
 
   private static final int MAX_NAME_LENGTH = 64;
@@ -33,7 +36,8 @@ record Transact(
     List<ChainedCall> all = ChainedCall.withFollowers(orNone(effects));
     require(all.size() <= MAX_EFFECTS, "at most " + MAX_EFFECTS + " effects, nested ones included");
     Set<String> names = new HashSet<>();
-    // These rules are not in Call, which must still bind the calls that release 1.0.0 stored.
+    // These rules are not in ChainedCall, which must still bind the calls that release 1.0.0
+    // stored.
     for (ChainedCall call : all) {
       if (call.name() != null) {
         checkName(call.name());

@@ -1,10 +1,8 @@
-package dev.semel.cli.system;
+package dev.semel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.cli.local.LocalCluster;
-import dev.semel.server.NodeOptions;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.Address;
 import java.io.IOException;
@@ -41,7 +39,8 @@ class NodeOptionsTest {
 
   private NodeOptions options(String settings, String bind, boolean insecure) throws IOException {
     Path file = folder.resolve("cluster.toml");
-    Files.writeString(file, settings + LocalCluster.nodeTable(1, 7001, 7101, ""));
+    String node = "\n[[nodes]]\nid = 1\nhttp = '127.0.0.1:7001'\npeer = '127.0.0.1:7101'\n";
+    Files.writeString(file, settings + node);
     return new NodeOptions(ClusterFile.read(file), 1, folder, bind, insecure);
   }
 }

@@ -1,4 +1,4 @@
-package dev.semel.cli.api;
+package dev.semel.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,28 +6,29 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.engine.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.RecoveryRoutes;
-import dev.semel.server.api.Access;
-import dev.semel.server.api.Api;
-import dev.semel.server.api.Problem;
-import dev.semel.server.api.Router;
-import dev.semel.server.api.Tokens;
 import dev.semel.server.monitor.Monitor;
 import io.swagger.v3.parser.OpenAPIV3Parser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.yaml.snakeyaml.Yaml;
 
-/** {@link Harness} also holds every response of a running node against the file. */
+/** The published OpenAPI file. The tests of the command also hold real responses against it. */
 class OpenApiTest {
+  private static final Path FILE = Path.of("../docs/openapi.yaml");
+  private static final JsonNode SPEC = read();
   private static final Set<String> PAGE = Set.of("GET /", "GET /status.css", "GET /status.js");
 
   @Test
   void isValid() throws Exception {
-    var parsed = new OpenAPIV3Parser().readContents(Files.readString(OpenApi.FILE));
+    var parsed = new OpenAPIV3Parser().readContents(Files.readString(FILE));
 
     assertThat(parsed.getMessages()).isEmpty();
     assertThat(parsed.getOpenAPI().getPaths()).isNotEmpty();
@@ -44,7 +45,7 @@ class OpenApiTest {
     served.keySet().removeAll(PAGE);
 
     Map<String, Access> described = new HashMap<>();
-    for (var path : OpenApi.SPEC.get("paths").properties()) {
+    for (var path : SPEC.get("paths").properties()) {
       for (var operation : path.getValue().properties()) {
         if (!operation.getKey().equals("parameters")) {
           described.put(
@@ -58,10 +59,18 @@ class OpenApiTest {
 
   @Test
   void listsEveryProblem() {
-    JsonNode codes = OpenApi.SPEC.at("/components/schemas/Problem/properties/code/enum");
+    JsonNode codes = SPEC.at("/components/schemas/Problem/properties/code/enum");
 
     assertThat(codes.valueStream().map(JsonNode::asText).filter(it -> !it.equals("refused")))
         .containsExactlyElementsOf(Arrays.stream(Problem.values()).map(Problem::code).toList());
+  }
+
+  private static JsonNode read() {
+    try {
+      return ReplyJson.JSON.valueToTree(new Yaml().load(Files.readString(FILE)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Access access(JsonNode security) {

@@ -1,6 +1,5 @@
-package dev.semel.cli.api;
+package dev.semel.server.api;
 
-import static dev.semel.cli.api.Harness.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,10 +12,6 @@ import dev.semel.http.Transport;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.http.server.HttpServer;
-import dev.semel.server.api.Api;
-import dev.semel.server.api.ClusterAccess;
-import dev.semel.server.api.Router;
-import dev.semel.server.api.Tokens;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
@@ -75,7 +70,7 @@ class GatewayTest {
   void ridesOutAViewChange() {
     replies.addAll(List.of(IN_DOUBT, NOT_PRIMARY, DONE));
 
-    assertThat(json(post(COMMAND)).get("result").asInt()).isEqualTo(7);
+    assertThat(ReplyJson.read(post(COMMAND).body()).get("result").asInt()).isEqualTo(7);
   }
 
   @Test
@@ -124,8 +119,10 @@ class GatewayTest {
   }
 
   private static void assertProblem(HttpResponse response, String code, String applied) {
-    assertThat(json(response).path("code").asText()).as(response.bodyText()).isEqualTo(code);
-    assertThat(json(response).path("applied").asText()).isEqualTo(applied);
+    assertThat(ReplyJson.read(response.body()).path("code").asText())
+        .as(response.bodyText())
+        .isEqualTo(code);
+    assertThat(ReplyJson.read(response.body()).path("applied").asText()).isEqualTo(applied);
   }
 
   private NodeEntry serve(int id) throws IOException {
