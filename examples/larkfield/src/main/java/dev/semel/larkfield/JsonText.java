@@ -3,7 +3,8 @@ package dev.semel.larkfield;
 import java.util.HexFormat;
 
 /**
- * Larkfield writes its few fixed shapes of JSON itself: binding them took a quarter of its time.
+ * Larkfield writes its few fixed shapes of JSON itself, because data binding took a quarter of its
+ * CPU time.
  */
 final class JsonText {
   private JsonText() {}
@@ -30,7 +31,7 @@ final class JsonText {
     return json.append('"').toString();
   }
 
-  /** Surrogates too, since UTF-8 has no way to write one that lacks its partner. */
+  /** Surrogates are escaped too, since UTF-8 has no way to write one that lacks its partner. */
   private static boolean needsEscape(char c) {
     return c < ' ' || c == '"' || c == '\\' || Character.isSurrogate(c);
   }

@@ -7,7 +7,7 @@ package dev.semel.larkfield;
  * @param held the bits of the steps that have succeeded and not been undone
  */
 record Progress(Status status, int held) {
-  /** Never stored: an order without a progress record is here. */
+  /** The state of an order that has no progress record yet. It is never stored. */
   static final Progress START = new Progress(Status.PLACED, 0);
 
   private static final Status[] STATUSES = Status.values();

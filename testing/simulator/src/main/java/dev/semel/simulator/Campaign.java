@@ -10,7 +10,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Many seeds, taken in order by several threads, so the lowest failing one is always found. */
+/**
+ * Runs many seeds on several threads. Seeds start in order, so the lowest one that fails is always
+ * found.
+ */
 public final class Campaign {
   private final Coverage coverage = new Coverage();
   private final List<Verdict> failures = new ArrayList<>();

@@ -48,10 +48,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run: load under faults, then, once they have healed, everything must finish. */
 public final class Simulation {
-  private static final long PATIENCE_NANOS = 90 * World.SECOND;
-  private static final long LOOK_NANOS = 100 * World.MILLI;
+  private static final long TIMEOUT_NANOS = 90 * World.SECOND;
+  private static final long POLL_NANOS = 100 * World.MILLI;
 
-  /** Far more than any sound run takes. A run that gets here is spinning. */
+  /** Far more steps than a correct run takes. A run that reaches this has a node in a busy loop. */
   private static final long MAX_STEPS = 5_000_000;
 
   private final World world;
@@ -126,13 +126,13 @@ public final class Simulation {
     await("P7 an old disk is given up", () -> unless(nemesis.hasHealed(), "it is still in use"));
 
     world.trace(() -> "HEALED");
-    operator.calmDown();
-    watcher.calmDown();
+    operator.stopInterfering();
+    watcher.stopInterfering();
     cluster.machines().forEach(machine -> machine.follow(cluster.assignment()));
     awaitService("progress once faults stop", history::unfinished);
 
     if (world.prng().nextBoolean()) {
-      nemesis.besiege();
+      nemesis.beginPermanentFaults();
       clients.finish();
       awaitService("progress with a connected majority", List::of);
     }
@@ -176,15 +176,17 @@ public final class Simulation {
     return done ? List.of() : List.of(outstanding);
   }
 
-  /** Steps until nothing is outstanding. The checkers have their say after every step. */
+  /**
+   * Steps until nothing is outstanding. A violation ends the run at the step in which it is found.
+   */
   private void await(String rule, Supplier<List<String>> outstanding) {
-    long deadlineNanos = world.now() + PATIENCE_NANOS;
+    long deadlineNanos = world.now() + TIMEOUT_NANOS;
     for (List<String> left = outstanding.get(); !left.isEmpty(); left = outstanding.get()) {
       if (world.now() > deadlineNanos) {
         cluster.machines().forEach(m -> world.trace(() -> m + " " + Cluster.statusOf(m)));
         throw new Violation(rule, String.join("; ", left));
       }
-      for (long untilNanos = world.now() + LOOK_NANOS; world.now() < untilNanos; ) {
+      for (long untilNanos = world.now() + POLL_NANOS; world.now() < untilNanos; ) {
         world.step();
         history.throwIfViolated();
         if (world.steps() > MAX_STEPS) {

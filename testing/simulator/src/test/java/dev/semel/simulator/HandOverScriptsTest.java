@@ -27,29 +27,29 @@ class HandOverScriptsTest {
   private int sent;
 
   @Test
-  void anHeirHasNoticeWhileThePrimaryStillServes() {
+  void theTransferTargetHasNoticeWhileThePrimaryStillServes() {
     requireNonNull(primary.process()).withHost(Host::handOverAll);
     semel.await("notice", () -> !heirs().isEmpty());
-    int heir = heirs().getFirst().node();
+    int nextPrimary = heirs().getFirst().node();
 
     semel.run(200 * MILLI);
     semel.store(0, 10);
     assertThat(semel.primary(0)).isEqualTo(primary);
     semel.run(SECOND);
-    assertThat(semel.primary(0).node()).isEqualTo(heir);
+    assertThat(semel.primary(0).node()).isEqualTo(nextPrimary);
   }
 
   @Test
-  void requestsWaitOutASwapAndTheNextMoveWaitsForThem() {
+  void requestsWaitOutAReconfigurationAndTheNextMoveWaitsForThem() {
     List<Integer> nodes = new ArrayList<>(List.of(primary.node()));
     IntStream.rangeClosed(1, 7).filter(node -> !members().contains(node)).forEach(nodes::add);
     members().stream().filter(node -> node != primary.node()).limit(2).forEach(nodes::add);
     semel.cluster.assign(List.of(nodes), Set.of());
     semel.cluster.machines().forEach(machine -> machine.follow(semel.cluster.assignment()));
 
-    semel.await("the first swap", () -> sendAndFind(1));
+    semel.await("the first reconfiguration", () -> sendAndFind(1));
     long firstNanos = semel.world.now();
-    semel.await("the second swap", () -> sendAndFind(2));
+    semel.await("the second reconfiguration", () -> sendAndFind(2));
 
     assertThat(semel.world.now() - firstNanos).isGreaterThan(2 * SECOND);
     assertThat(replies).hasSizeGreaterThan(250);
@@ -104,7 +104,7 @@ class HandOverScriptsTest {
   private boolean sendAndFind(int epoch) {
     GroupRequest command =
         new GroupRequest.Command("ballast", "key", "store", "" + sent++, "1".getBytes(UTF_8), 0);
-    primary.knock(handler -> handler.submit(0, command, replies::add));
+    primary.withHandler(handler -> handler.submit(0, command, replies::add));
     return status(primary, 0).orElseThrow().epoch() >= epoch;
   }
 

@@ -137,7 +137,7 @@ class HostScriptsTest {
     semel.store(0, RECORD_BYTES);
     semel.run(3 * SECOND);
 
-    Route requests = (_, to, track) -> to == source.node() && track == Network.SNAPSHOT_TRACK;
+    Route requests = (_, to, channel) -> to == source.node() && channel == Network.SNAPSHOT_TRACK;
     Hazard echo = new Hazard(requests, Harm.DUPLICATE, 1, 7 * SECOND);
     List<Runnable> echoes =
         Stream.generate(() -> semel.cluster.network().add(echo)).limit(20).toList();
@@ -199,12 +199,12 @@ class HostScriptsTest {
     semel.cluster.machines().forEach(machine -> machine.follow(semel.cluster.assignment()));
     for (Machine member : others) {
       semel.run(SECOND);
-      semel.await("the last swap is done", () -> semel.isWhole(0));
+      semel.await("the last reconfiguration is done", () -> semel.isWhole(0));
       member.wipe();
       member.start();
     }
     semel.run(SECOND);
-    semel.await("the last swap is done", () -> semel.isWhole(0));
+    semel.await("the last reconfiguration is done", () -> semel.isWhole(0));
 
     leaver.start();
     semel.await("it finds its copy", () -> status(leaver, 0).isPresent());

@@ -102,7 +102,7 @@ class LossScriptsTest {
     List<FakeDataFolder> copies = all.stream().map(machine -> machine.data().copy()).toList();
     node(5).wipe();
     node(5).start();
-    semel.await("a swap", () -> semel.isWhole(0) && primaryStatus().epoch() == 1);
+    semel.await("a reconfiguration", () -> semel.isWhole(0) && primaryStatus().epoch() == 1);
     semel.run(SECOND);
     List<Machine> four = nodes(1, 2, 3, 4);
 

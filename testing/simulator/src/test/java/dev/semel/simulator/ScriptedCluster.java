@@ -34,7 +34,7 @@ import java.util.function.BooleanSupplier;
 
 /** A simulated cluster with no faults and no clients but those of a test's own script. */
 final class ScriptedCluster {
-  private static final long PATIENCE_NANOS = 60 * World.SECOND;
+  private static final long TIMEOUT_NANOS = 60 * World.SECOND;
 
   /** One command stores bytes that do not compress, and the other counts up. */
   private static final class Ballast implements Application {
@@ -190,7 +190,7 @@ final class ScriptedCluster {
 
   private GroupReply ask(Machine machine, int group, GroupRequest command) {
     List<GroupReply> replies = new ArrayList<>();
-    machine.knock(handler -> handler.submit(group, command, replies::add));
+    machine.withHandler(handler -> handler.submit(group, command, replies::add));
     await("a reply", () -> !replies.isEmpty());
     return replies.getFirst();
   }
@@ -207,7 +207,7 @@ final class ScriptedCluster {
   }
 
   void await(String what, BooleanSupplier condition) {
-    long deadlineNanos = world.now() + PATIENCE_NANOS;
+    long deadlineNanos = world.now() + TIMEOUT_NANOS;
     while (!condition.getAsBoolean()) {
       if (world.now() > deadlineNanos) {
         throw new AssertionError("never happened: " + what);

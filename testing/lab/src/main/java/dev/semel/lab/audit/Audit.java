@@ -27,7 +27,10 @@ public final class Audit implements AutoCloseable {
   private static final long START_NOTICE_MICROS = 300_000;
   private static final long COMPARE_CLOCKS_MICROS = 5_000_000;
 
-  /** Two clocks that differ in speed by 400 in a million part by this between comparisons. */
+  /**
+   * How far two clocks drift apart between comparisons if their rates differ by 400 parts per
+   * million.
+   */
   private static final long CLOCK_DRIFT_MICROS = 2000;
 
   /** No stream is read further than this ahead of the others, which bounds the open orders. */
@@ -189,14 +192,15 @@ public final class Audit implements AutoCloseable {
         requireEveryStream();
       }
       long quietMicros = outstanding == 0 ? QUIET_MICROS : patienceMicros;
-      if (feeds().allMatch(RecordCursor::atEnd) && reachedMicros() - changedMicros > quietMicros) {
+      if (cursors().allMatch(RecordCursor::atEnd)
+          && reachedMicros() - changedMicros > quietMicros) {
         return;
       }
     }
   }
 
   private void step(AuditChecks checks) throws InterruptedException {
-    if (feeds().allMatch(cursor -> cursor.atEnd() || cursor.failure() != null)) {
+    if (cursors().allMatch(cursor -> cursor.atEnd() || cursor.failure() != null)) {
       Thread.sleep(IDLE_MILLIS);
     }
     if (WallClock.micros() - clocksComparedMicros > COMPARE_CLOCKS_MICROS) {
@@ -205,17 +209,17 @@ public final class Audit implements AutoCloseable {
     }
     long error = sources().mapToLong(RecordSource::clockErrorMicros).max().orElse(0);
     checks.setClockSlack(2 * error + CLOCK_DRIFT_MICROS);
-    long horizon = reachedMicros() + LEAD_MICROS;
-    var historyPages = fetch(histories, horizon, Audit::shopperOf);
-    var ledgerPages = fetch(ledgers, horizon, RecordCursor::name);
+    long limitMicros = reachedMicros() + LEAD_MICROS;
+    var historyPages = fetch(histories, limitMicros, Audit::shopperOf);
+    var ledgerPages = fetch(ledgers, limitMicros, RecordCursor::name);
     checks.take(join(historyPages), join(ledgerPages));
   }
 
   private <K, R> Map<K, CompletableFuture<List<R>>> fetch(
-      List<RecordCursor<R>> feeds, long horizonMicros, Function<RecordCursor<R>, K> key) {
+      List<RecordCursor<R>> cursors, long limitMicros, Function<RecordCursor<R>, K> key) {
     Map<K, CompletableFuture<List<R>>> pages = new HashMap<>();
-    for (RecordCursor<R> cursor : feeds) {
-      if (cursor.reachedMicros() <= horizonMicros || cursor.failure() != null) {
+    for (RecordCursor<R> cursor : cursors) {
+      if (cursor.reachedMicros() <= limitMicros || cursor.failure() != null) {
         pages.put(
             key.apply(cursor),
             CompletableFuture.supplyAsync(() -> cursor.fetch(discard), fetchers));
@@ -234,13 +238,13 @@ public final class Audit implements AutoCloseable {
     try {
       source.compareClocks();
     } catch (IOException down) {
-      // Its feeds report that.
+      // The source's cursors report that it is down.
     }
   }
 
   /** How far the slowest stream has been read, leaving out those whose source is down. */
   private long reachedMicros() {
-    return feeds()
+    return cursors()
         .filter(cursor -> cursor.failure() == null)
         .mapToLong(RecordCursor::reachedMicros)
         .min()
@@ -248,7 +252,7 @@ public final class Audit implements AutoCloseable {
   }
 
   private void requireEveryStream() throws IOException {
-    for (RecordCursor<?> cursor : feeds().toList()) {
+    for (RecordCursor<?> cursor : cursors().toList()) {
       IOException failure = cursor.failure();
       if (failure != null) {
         throw failure;
@@ -280,7 +284,7 @@ public final class Audit implements AutoCloseable {
     return Stream.concat(loads.stream(), services.stream());
   }
 
-  private Stream<RecordCursor<?>> feeds() {
+  private Stream<RecordCursor<?>> cursors() {
     return Stream.concat(histories.stream(), ledgers.stream());
   }
 }

@@ -4,7 +4,7 @@ import static dev.semel.lab.audit.Violations.Kind.INVENTED;
 import static dev.semel.lab.audit.Violations.Kind.LOST;
 import static dev.semel.lab.audit.Violations.Kind.STALE_VIEW_ACCEPT;
 
-import dev.semel.lab.audit.FenceCheck.Reign;
+import dev.semel.lab.audit.FenceCheck.ViewPeriod;
 import dev.semel.lab.audit.Findings.Doubt;
 import dev.semel.lab.audit.Findings.ViewChange;
 import dev.semel.lab.record.ClientRecord;
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /**
  * The whole audit, without its I/O. It takes the streams a batch at a time, each in its own order
- * but in any order among themselves, and checks the shards in parallel.
+ * but in any order among themselves, and checks the shoppers in parallel.
  */
 final class AuditChecks {
   /** A client saw a view, while the clocks of two processes were known to within the slack. */
@@ -35,7 +35,7 @@ final class AuditChecks {
 
   private final RunDescription run;
   private final Violations violations = new Violations();
-  private final List<ShopperAudit> shards = new ArrayList<>();
+  private final List<ShopperAudit> shopperAudits = new ArrayList<>();
   private final Map<String, FenceCheck> fences = new ConcurrentHashMap<>();
   private final List<Sighting> seenByClients = new ArrayList<>();
   private long slackMicros;
@@ -45,47 +45,50 @@ final class AuditChecks {
     int customers = Math.ceilDiv(run.customers(), run.shoppers());
     for (int shopper = 0; shopper < run.shoppers(); shopper++) {
       KeyCheck keys = new KeyCheck(violations, shopper, customers, run.preloaded() ? 1 : 0);
-      shards.add(new ShopperAudit(violations, keys, newTimeline()));
+      shopperAudits.add(new ShopperAudit(violations, keys, newTimeline()));
     }
   }
 
   /** How far the times in two streams may be apart although the events were simultaneous. */
   void setClockSlack(long micros) {
     slackMicros = micros;
-    shards.forEach(shard -> shard.setClockSlack(micros));
+    shopperAudits.forEach(shopperAudit -> shopperAudit.setClockSlack(micros));
   }
 
   void take(Map<Integer, List<ClientRecord>> histories, Map<String, List<LedgerRecord>> ledgers) {
     List<List<List<LedgerRecord>>> dealt =
         ledgers.entrySet().parallelStream().map(e -> deal(e.getKey(), e.getValue())).toList();
-    IntStream.range(0, shards.size())
+    IntStream.range(0, shopperAudits.size())
         .parallel()
         .forEach(
             shopper -> {
-              ShopperAudit shard = shards.get(shopper);
-              histories.getOrDefault(shopper, List.of()).forEach(record -> take(shard, record));
-              dealt.forEach(byShard -> byShard.get(shopper).forEach(shard::onAccepted));
+              ShopperAudit shopperAudit = shopperAudits.get(shopper);
+              histories
+                  .getOrDefault(shopper, List.of())
+                  .forEach(record -> take(shopperAudit, record));
+              dealt.forEach(byShopper -> byShopper.get(shopper).forEach(shopperAudit::onAccepted));
             });
   }
 
   /** The given second so far. */
   Timeline.Second second(int index) {
     Timeline.Second sum = new Timeline.Second();
-    shards.forEach(shard -> sum.add(shard.timeline().second(index)));
+    shopperAudits.forEach(shopperAudit -> sum.add(shopperAudit.timeline().second(index)));
     return sum;
   }
 
   /** Orders that wait for a call, and take-overs whose effects are not all closed. */
   long outstanding() {
-    return shards.stream().mapToLong(ShopperAudit::ordersOwingCalls).sum() + doubt().unsettled();
+    return shopperAudits.stream().mapToLong(ShopperAudit::ordersOwingCalls).sum()
+        + doubt().unsettled();
   }
 
   /** Judges what is left. */
   Findings finish() {
     Timeline timeline = newTimeline();
-    for (ShopperAudit shard : shards) {
-      shard.finish();
-      timeline.add(shard.timeline());
+    for (ShopperAudit shopperAudit : shopperAudits) {
+      shopperAudit.finish();
+      timeline.add(shopperAudit.timeline());
     }
     List<ViewChange> sightings = new ArrayList<>();
     seenByClients.forEach(sighting -> sightings.add(sighting.seen()));
@@ -93,9 +96,9 @@ final class AuditChecks {
       if (fence.doubt().unsettled() > 0) {
         violations.add(LOST, "effects in doubt at " + fence.ledger() + " were never closed");
       }
-      for (Reign reign : fence.reigns()) {
-        sightings.add(new ViewChange(reign.group(), reign.view(), reign.fromMicros()));
-        checkAgainstClients(fence.ledger(), reign);
+      for (ViewPeriod period : fence.periods()) {
+        sightings.add(new ViewChange(period.group(), period.view(), period.fromMicros()));
+        checkAgainstClients(fence.ledger(), period);
       }
     }
     return new Findings(
@@ -108,29 +111,29 @@ final class AuditChecks {
         seenByClients.stream().mapToLong(Sighting::slackMicros).max().orElse(0));
   }
 
-  /** Checks a ledger's views, and sorts the calls that it accepted by shard. */
+  /** Checks a ledger's views, and sorts the calls that it accepted by shopper. */
   private List<List<LedgerRecord>> deal(String ledger, List<LedgerRecord> records) {
     FenceCheck fence = fences.computeIfAbsent(ledger, name -> new FenceCheck(name, violations));
-    List<List<LedgerRecord>> byShard = new ArrayList<>();
-    shards.forEach(_ -> byShard.add(new ArrayList<>()));
+    List<List<LedgerRecord>> byShopper = new ArrayList<>();
+    shopperAudits.forEach(_ -> byShopper.add(new ArrayList<>()));
     for (LedgerRecord record : records) {
       fence.onRecord(record);
       if (record.answer() == Answer.DONE || record.answer() == Answer.DECLINED) {
         int shopper = OrderNumber.shopper(record.order());
-        if (shopper < shards.size()) {
-          byShard.get(shopper).add(record);
+        if (shopper < shopperAudits.size()) {
+          byShopper.get(shopper).add(record);
         } else {
           violations.add(INVENTED, record.order(), "had a call, but was never placed");
         }
       }
     }
-    return byShard;
+    return byShopper;
   }
 
-  private void take(ShopperAudit shard, ClientRecord record) {
+  private void take(ShopperAudit shopperAudit, ClientRecord record) {
     switch (record) {
-      case ClientRecord.Sent sent -> shard.onSent(sent);
-      case ClientRecord.Ended ended -> shard.onEnded(ended);
+      case ClientRecord.Sent sent -> shopperAudit.onSent(sent);
+      case ClientRecord.Ended ended -> shopperAudit.onEnded(ended);
       case ClientRecord.SawView saw -> {
         synchronized (seenByClients) {
           seenByClients.add(
@@ -141,19 +144,19 @@ final class AuditChecks {
   }
 
   /** Once any client has seen a higher view, no service accepts a call, whenever it was sent. */
-  private void checkAgainstClients(String ledger, Reign reign) {
+  private void checkAgainstClients(String ledger, ViewPeriod period) {
     seenByClients.stream()
-        .filter(sighting -> sighting.isSurelyBefore(reign.lastAcceptedMicros()))
+        .filter(sighting -> sighting.isSurelyBefore(period.lastAcceptedMicros()))
         .map(Sighting::seen)
-        .filter(seen -> seen.group() == reign.group() && seen.view() > reign.view())
+        .filter(seen -> seen.group() == period.group() && seen.view() > period.view())
         .min(Comparator.comparingLong(ViewChange::micros))
-        .ifPresent(seen -> violations.add(STALE_VIEW_ACCEPT, describe(ledger, reign, seen)));
+        .ifPresent(seen -> violations.add(STALE_VIEW_ACCEPT, describe(ledger, period, seen)));
   }
 
-  private static String describe(String ledger, Reign reign, ViewChange seen) {
-    long lateMillis = (reign.lastAcceptedMicros() - seen.micros()) / 1000;
+  private static String describe(String ledger, ViewPeriod period, ViewChange seen) {
+    long lateMillis = (period.lastAcceptedMicros() - seen.micros()) / 1000;
     return "%s accepted a call of group %d in view %d, %d ms after a client saw view %d"
-        .formatted(ledger, reign.group(), reign.view(), lateMillis, seen.view());
+        .formatted(ledger, period.group(), period.view(), lateMillis, seen.view());
   }
 
   /** The first sighting of each view but a group's lowest, in order of time. */

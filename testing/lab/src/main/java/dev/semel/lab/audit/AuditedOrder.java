@@ -89,7 +89,10 @@ final class AuditedOrder {
     return awaitedRequests == 0 && settled() && !mayYetBeFulfilled && !mayYetBeCancelled;
   }
 
-  /** Whether the cluster said of every request that it was not applied, and no call says else. */
+  /**
+   * Whether the cluster said of every request that it was not applied, and no service has had a
+   * call for it.
+   */
   boolean refused() {
     return awaitedRequests == 0 && !place.mayHaveRun() && accepted == 0;
   }

@@ -2,7 +2,9 @@ package dev.semel.lab.audit;
 
 /** What is known of one command, over every request that carried its idempotency key. */
 final class Command {
-  /** Its requests, less those of which the cluster said that they were not applied. */
+  /**
+   * How many of its requests may have been applied: those sent, minus those refused for certain.
+   */
   int liveAttempts;
 
   /** The highest version of the customer that anyone had seen when the first of those left. */

@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** Follows the views in one ledger: its fence, and the effects that each take-over inherits. */
 final class FenceCheck {
   /** A group's view at this service, from when it was stored until a higher one was. */
-  record Reign(int group, long view, long fromMicros, long lastAcceptedMicros) {}
+  record ViewPeriod(int group, long view, long fromMicros, long lastAcceptedMicros) {}
 
   private static final class Group {
     long view = -1;
     long fromMicros;
     long lastAcceptedMicros;
 
-    /** The old primary's last sign of life, while its effects are in doubt; otherwise 0. */
+    /**
+     * When the old primary's last call was accepted, while its effects are in doubt; otherwise 0.
+     */
     long doubtSinceMicros;
 
     /** While there is doubt, the calls accepted in the present view. Their repeats are retries. */
@@ -29,7 +31,7 @@ final class FenceCheck {
   private final String ledger;
   private final Violations violations;
   private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
-  private final List<Reign> pastReigns = new ArrayList<>();
+  private final List<ViewPeriod> pastPeriods = new ArrayList<>();
   private long inDoubt;
   private long longestDoubtMicros;
   private long sentAgain;
@@ -69,10 +71,10 @@ final class FenceCheck {
     return ledger;
   }
 
-  List<Reign> reigns() {
-    List<Reign> all = new ArrayList<>(pastReigns);
-    groups.forEach((number, group) -> all.add(reign(number, group)));
-    all.removeIf(reign -> reign.view < 0);
+  List<ViewPeriod> periods() {
+    List<ViewPeriod> all = new ArrayList<>(pastPeriods);
+    groups.forEach((number, group) -> all.add(period(number, group)));
+    all.removeIf(period -> period.view < 0);
     return all;
   }
 
@@ -117,15 +119,15 @@ final class FenceCheck {
 
   private void store(Group group, LedgerRecord record) {
     if (record.view() > group.view) {
-      pastReigns.add(reign(record.group(), group));
+      pastPeriods.add(period(record.group(), group));
       group.view = record.view();
       group.fromMicros = record.arrivedMicros();
       group.lastAcceptedMicros = 0;
     }
   }
 
-  private static Reign reign(int number, Group group) {
-    return new Reign(number, group.view, group.fromMicros, group.lastAcceptedMicros);
+  private static ViewPeriod period(int number, Group group) {
+    return new ViewPeriod(number, group.view, group.fromMicros, group.lastAcceptedMicros);
   }
 
   private static long call(LedgerRecord record) {

@@ -11,12 +11,13 @@ import java.util.Arrays;
  * <p>A customer is a counter: every command adds one to its version, and every answer shows the
  * version. So the versions dictate the only possible order, and it remains to check that no two
  * commands share one, that none exceeds the number of commands sent, and that the order respects
- * real time: a request sees at least what was seen before it left, and a command more.
+ * real time: a request sees at least what was seen before it left, and a command sees a higher
+ * version than that.
  */
 final class KeyCheck {
   private static final int SEEN = 0;
   private static final int SENT = 1;
-  private static final int DENSE = 2;
+  private static final int GAPLESS = 2;
   private static final int FIELDS = 3;
 
   private final Violations violations;
@@ -87,7 +88,7 @@ final class KeyCheck {
   }
 
   private boolean claim(int customer, int version) {
-    int at = customer * FIELDS + DENSE;
+    int at = customer * FIELDS + GAPLESS;
     long base = (long) customer << Integer.SIZE;
     if (version != customers[at] + 1) {
       return version > customers[at] && beyondGap.add(base + version);

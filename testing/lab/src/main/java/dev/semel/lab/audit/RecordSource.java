@@ -74,7 +74,7 @@ public final class RecordSource {
       }
     }
     long error = quickest / 2 + 1;
-    // A slow probe that agrees with the present estimate adds nothing to it.
+    // A slower probe replaces the estimate only if it contradicts it.
     if (clockErrorMicros == 0
         || error < clockErrorMicros
         || Math.abs(ahead - aheadMicros) > error) {

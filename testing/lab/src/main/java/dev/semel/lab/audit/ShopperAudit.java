@@ -20,7 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /**
  * Audits the keys and orders of one shopper. It holds only the orders that are under way, judging
- * and dropping each as it finishes; a call that comes after that has no excuse.
+ * and dropping each as it finishes. A call that comes after that is a violation.
  */
 final class ShopperAudit {
   private record Pending(Sent sent, int floor) {}

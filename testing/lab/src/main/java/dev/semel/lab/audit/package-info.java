@@ -1,7 +1,7 @@
 /**
  * Checks a run from outside, as it goes: {@link dev.semel.lab.audit.Audit} streams what the clients
- * and the services wrote down into {@code Checks}. It trusts nothing that the cluster says about
- * itself, and depends on {@code record} alone.
+ * and the services wrote down into {@code AuditChecks}. It trusts nothing that the cluster says
+ * about itself, and depends on {@code record} alone.
  */
 @NullMarked
 package dev.semel.lab.audit;

@@ -10,10 +10,10 @@ import java.util.List;
  * A node returns with a bad disk while another is down. With a third one down as well, its vote
  * would make a majority, so any answer in that time would show that it had voted.
  */
-record BadDisk(List<DiskCorruption> spoilages) implements Scenario {
+record BadDisk(List<DiskCorruption> corruptions) implements Scenario {
   @Override
   public void play(ScenarioContext context) throws Exception {
-    for (DiskCorruption corruption : spoilages) {
+    for (DiskCorruption corruption : corruptions) {
       play(context, corruption);
       context.nodes.healAll();
       context.awaitWhole();
@@ -22,7 +22,7 @@ record BadDisk(List<DiskCorruption> spoilages) implements Scenario {
   }
 
   /** Whether the node is a caught-up member of every group, with the disk that it has now. */
-  static boolean isSound(ClusterStatus clusterStatus, int node) {
+  static boolean isCaughtUpMember(ClusterStatus clusterStatus, int node) {
     return clusterStatus.serving()
         && clusterStatus.groups().stream().allMatch(group -> group.sound().contains(node));
   }
@@ -32,24 +32,25 @@ record BadDisk(List<DiskCorruption> spoilages) implements Scenario {
     int victim = order.get(0);
     int absent = order.get(1);
     int third = order.get(2);
-    context.stage.mark("killed node " + absent);
+    context.trial.mark("killed node " + absent);
     context.nodes.kill(absent);
-    corruption.befall(context, victim);
+    corruption.applyTo(context, victim);
     context.awaitService("three nodes serve");
     context.hold(3);
 
-    context.stage.mark("killed node " + third + ", and started node " + victim);
+    context.trial.mark("killed node " + third + ", and started node " + victim);
     context.nodes.kill(third);
     context.nodes.start(victim);
     withholdsItsVote(context, corruption, victim);
 
-    context.stage.mark("started node " + third);
+    context.trial.mark("started node " + third);
     context.nodes.start(third);
     long began = System.nanoTime();
-    context.await("it becomes a member again", clusterStatus -> isSound(clusterStatus, victim));
+    context.await(
+        "it becomes a member again", clusterStatus -> isCaughtUpMember(clusterStatus, victim));
     context.claims.timed(
         "it catches up in time", ScenarioContext.millisSince(began), 180_000, "ms");
-    context.stage.mark("killed node " + order.get(3));
+    context.trial.mark("killed node " + order.get(3));
     context.nodes.kill(order.get(3));
     context.awaitService("its vote counts again");
     context.hold(3);
@@ -70,7 +71,8 @@ record BadDisk(List<DiskCorruption> spoilages) implements Scenario {
               && context.nodes.changedIdentity(clusterStatus).contains(victim);
         });
     if (corruption == DiskCorruption.STORE_ROT) {
-      // Rot in rows may be found only after the boot. The votes until then rest on a sound log.
+      // Damaged rows may be found only after the boot. Votes until then are valid: the log is
+      // intact.
       attempts.clear();
     }
     for (int round = context.sized(4, 2); round > 0; round--) {

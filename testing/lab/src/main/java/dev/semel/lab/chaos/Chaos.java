@@ -28,15 +28,15 @@ public final class Chaos {
    * How a scenario went.
    *
    * @param report its notes hold every claim, and {@code passed}
-   * @param unshown the claims that did not hold
+   * @param failedClaims the claims that did not hold
    */
-  public record Outcome(Report report, List<String> unshown) {
+  public record Outcome(Report report, List<String> failedClaims) {
     public boolean passed() {
-      return report.audit().clean() && unshown.isEmpty();
+      return report.audit().clean() && failedClaims.isEmpty();
     }
 
     public String verdict() {
-      List<String> faults = new ArrayList<>(unshown);
+      List<String> faults = new ArrayList<>(failedClaims);
       if (!report.audit().clean()) {
         faults.addFirst("a clean audit");
       }
@@ -55,12 +55,12 @@ public final class Chaos {
     out.printf("Seed %d. Starting %d nodes and five services.%n", workload.seed, setup.nodes);
     Claims claims = new Claims(options.brief, out);
     try (Testbed bed = Testbed.start(setup, workload)) {
-      Report report = Trial.run(bed, workload, stage -> play(scenarios, stage, claims), out);
+      Report report = Trial.run(bed, workload, trial -> play(scenarios, trial, claims), out);
       scenarios.forEach((name, scenario) -> scenario.judge(report, claims.about(name)));
       claims.about("throughout");
       claims.atMost("a node's memory is bounded", report.maxRssBytes(), MAX_RSS_BYTES, "bytes");
       claims.atMost("a node's log is bounded", report.maxLogBytes(), MAX_LOG_BYTES, "bytes");
-      Outcome outcome = new Outcome(report, claims.unshown());
+      Outcome outcome = new Outcome(report, claims.failedClaims());
       report.notes().putAll(claims.notes());
       report.notes().put("passed", outcome.passed());
       if (!outcome.passed() && report.audit().clean()) {
@@ -70,12 +70,12 @@ public final class Chaos {
     }
   }
 
-  private static void play(Map<String, Scenario> scenarios, TrialContext stage, Claims claims)
+  private static void play(Map<String, Scenario> scenarios, TrialContext trial, Claims claims)
       throws Exception {
-    stage.at(0);
-    try (ScenarioContext context = new ScenarioContext(stage, claims)) {
+    trial.at(0);
+    try (ScenarioContext context = new ScenarioContext(trial, claims)) {
       ScenarioContext.until(
-          "orders flow", () -> context.outside.counters(Service.COURIER).accepted() >= 100);
+          "orders flow", () -> context.services.counters(Service.COURIER).accepted() >= 100);
       for (Map.Entry<String, Scenario> scenario : scenarios.entrySet()) {
         claims.about(scenario.getKey());
         context.hold(3);
@@ -83,7 +83,7 @@ public final class Chaos {
         attempt(ScenarioContext::finish, context);
       }
     } finally {
-      stage.endLoad();
+      trial.endLoad();
     }
   }
 

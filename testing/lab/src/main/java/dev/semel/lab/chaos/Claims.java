@@ -11,7 +11,7 @@ final class Claims {
   private final boolean brief;
   private final PrintWriter out;
   private final Map<String, Object> notes = new LinkedHashMap<>();
-  private final List<String> unshown = new ArrayList<>();
+  private final List<String> failedClaims = new ArrayList<>();
   private String scenario = "";
 
   Claims(boolean brief, PrintWriter out) {
@@ -32,7 +32,7 @@ final class Claims {
   synchronized void check(String claim, boolean holds, Object evidence) {
     note(claim, (holds ? "yes: " : "NO: ") + evidence);
     if (!holds) {
-      unshown.add(scenario + ": " + claim);
+      failedClaims.add(scenario + ": " + claim);
     }
   }
 
@@ -53,8 +53,8 @@ final class Claims {
     }
   }
 
-  synchronized List<String> unshown() {
-    return List.copyOf(unshown);
+  synchronized List<String> failedClaims() {
+    return List.copyOf(failedClaims);
   }
 
   synchronized Map<String, Object> notes() {

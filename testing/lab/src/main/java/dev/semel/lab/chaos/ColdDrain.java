@@ -40,21 +40,21 @@ final class ColdDrain implements Scenario {
   @Override
   public void play(ScenarioContext context) throws Exception {
     int backlog = context.sized(60_000, 20_000);
-    context.stage.mark("the payment service answers 503");
-    context.outside.set(SERVICE, "outage", Conditions.Outage.UNAVAILABLE);
-    context.stage.pace(context.sized(3, 8));
+    context.trial.mark("the payment service answers 503");
+    context.services.set(SERVICE, "outage", Conditions.Outage.UNAVAILABLE);
+    context.trial.pace(context.sized(3, 8));
     for (int step = 1; step <= STEPS; step++) {
       long wanted = (long) backlog * step / STEPS;
       context.await(wanted + " charges wait", clusterStatus -> open(clusterStatus) >= wanted);
     }
-    context.stage.pace(context.claims.brief() ? 1 : 0.1);
+    context.trial.pace(context.claims.brief() ? 1 : 0.1);
     context.hold(10);
 
-    context.nodes.afflict(context.nodes.all(), (_, faults) -> faults.readMicros = READ_MICROS);
-    context.stage.mark("it recovers, and each stored row takes a millisecond to read");
+    context.nodes.inject(context.nodes.all(), (_, faults) -> faults.readMicros = READ_MICROS);
+    context.trial.mark("it recovers, and each stored row takes a millisecond to read");
     long beganNanos = System.nanoTime();
     long waiting = open(context.await("the group has a primary", ClusterStatus::serving));
-    context.outside.set(SERVICE, "outage", Conditions.Outage.NONE);
+    context.services.set(SERVICE, "outage", Conditions.Outage.NONE);
     try {
       for (int step = STEPS - 1; step >= 1; step--) {
         long left = (long) backlog * step / STEPS;
@@ -79,7 +79,7 @@ final class ColdDrain implements Scenario {
   }
 
   private static long reads(ScenarioContext context) throws IOException {
-    return context.nodes.toll(context.nodes.all(), FaultCounts.SLOW_READS);
+    return context.nodes.faultCount(context.nodes.all(), FaultCounts.SLOW_READS);
   }
 
   private static long open(ClusterStatus clusterStatus) {

@@ -36,8 +36,8 @@ enum DiskCorruption {
     this.done = done;
   }
 
-  /** Kills a running node and spoils its disk. */
-  void befall(ScenarioContext context, int node) throws Exception {
+  /** Kills a running node and corrupts its disk. */
+  void applyTo(ScenarioContext context, int node) throws Exception {
     Path data = context.nodes.data(node);
     Path copy = data.resolveSibling(data.getFileName() + ".copy");
     if (this == SAME_BOOT || this == EARLIER_BOOT || this == COPIED) {
@@ -50,7 +50,7 @@ enum DiskCorruption {
           "node " + node + " has a checkpoint", () -> !files(data, ".sst").isEmpty());
     }
     context.nodes.kill(node);
-    context.stage.mark("node " + node + " is killed and " + done);
+    context.trial.mark("node " + node + " is killed and " + done);
     switch (this) {
       case EMPTIED -> Folders.delete(data);
       case SAME_BOOT, EARLIER_BOOT, COPIED -> {
@@ -71,7 +71,8 @@ enum DiskCorruption {
       context.nodes.resume(node);
     }
     context.await(
-        "node " + node + " is back", clusterStatus -> BadDisk.isSound(clusterStatus, node));
+        "node " + node + " is back",
+        clusterStatus -> BadDisk.isCaughtUpMember(clusterStatus, node));
     context.hold(3);
   }
 
@@ -98,8 +99,9 @@ enum DiskCorruption {
   }
 
   /**
-   * A snapshot of a volume keeps the inode of the stamp, by which a node recognises a copy. A hard
-   * link does so too, and keeps the old contents, because the node replaces that file by a rename.
+   * A snapshot of a volume keeps the inode of the fingerprint file {@code stamp}, by which a node
+   * recognises a copy. A hard link does so too, and keeps the old contents, because the node
+   * replaces that file by a rename.
    */
   private void copy(Path from, Path to) throws IOException {
     for (Path path : tree(from)) {
@@ -111,7 +113,7 @@ enum DiskCorruption {
       }
     }
     if (FolderFingerprint.read(to.resolve("current/log")).copied() != (this == COPIED)) {
-      throw new IOException("the stamp in " + to + " does not fit a disk that is " + done);
+      throw new IOException("the fingerprint in " + to + " does not fit a disk that is " + done);
     }
   }
 

@@ -13,15 +13,15 @@ final class FullDisk implements Scenario {
   @Override
   public void play(ScenarioContext context) throws Exception {
     List<Integer> all = context.nodes.all();
-    context.stage.mark("every disk has 400 MB left");
-    context.nodes.afflict(all, (_, faults) -> faults.freeBytes = LITTLE_BYTES);
+    context.trial.mark("every disk has 400 MB left");
+    context.nodes.inject(all, (_, faults) -> faults.freeBytes = LITTLE_BYTES);
     ScenarioContext.until(
         "commands get 429",
         () ->
             context.probe.writeToEveryGroup(all).stream().allMatch(write -> write.status() == 429));
     context.claims.atMost(
         "commands are refused before space runs out",
-        context.nodes.toll(all, FaultCounts.FAILED_WRITES),
+        context.nodes.faultCount(all, FaultCounts.FAILED_WRITES),
         0,
         "failed writes");
     context.await(
@@ -34,18 +34,18 @@ final class FullDisk implements Scenario {
     context.claims.timed(
         "every group answers a read", ScenarioContext.millisSince(began), 1000, "ms");
 
-    context.stage.mark("space is freed");
+    context.trial.mark("space is freed");
     context.nodes.clearFaults();
     context.awaitService("commands are taken again");
     context.hold(5);
 
     int full = context.busiest(1).getFirst();
-    context.stage.mark("node " + full + "'s disk has no space at all");
-    context.nodes.afflict(full, faults -> faults.freeBytes = 0);
+    context.trial.mark("node " + full + "'s disk has no space at all");
+    context.nodes.inject(full, faults -> faults.freeBytes = 0);
     int exit = context.nodes.awaitExit(full);
     context.claims.atLeast(
         "a write failed",
-        context.nodes.toll(List.of(full), FaultCounts.FAILED_WRITES),
+        context.nodes.faultCount(List.of(full), FaultCounts.FAILED_WRITES),
         1,
         "writes");
     context.claims.check("the node halts", exit == Halt.FATAL, "exit code " + exit);

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 /** Five nodes become ten and then five again: once calmly, and once with kills during the moves. */
 final class Grow implements Scenario {
   private static final String CALM_MARK = "calmly adding";
-  private static final int NEWCOMERS = 5;
+  private static final int NEW_NODES = 5;
 
   private int nextId = 6;
 
@@ -39,26 +39,26 @@ final class Grow implements Scenario {
   private void growAndShrink(ScenarioContext context, boolean withKills) throws Exception {
     ClusterStatus small = context.awaitWhole();
     List<Integer> founders = context.nodes.all();
-    List<NodeEntry> newcomers = startNewcomers(context);
-    List<Integer> ids = newcomers.stream().map(NodeEntry::id).toList();
+    List<NodeEntry> newNodes = startNewNodes(context);
+    List<Integer> ids = newNodes.stream().map(NodeEntry::id).toList();
 
-    context.stage.mark((withKills ? "adding" : CALM_MARK) + " nodes " + ids);
-    UnaryOperator<ClusterMap> add = map -> MapChanges.add(map, newcomers);
+    context.trial.mark((withKills ? "adding" : CALM_MARK) + " nodes " + ids);
+    UnaryOperator<ClusterMap> add = map -> MapChanges.add(map, newNodes);
     if (withKills) {
       changeAndKill(
           context, add, ids.getFirst(), founders.get(context.random.nextInt(founders.size())));
     } else {
       change(context, add);
     }
-    ClusterStatus large = awaitMoved(context, founders.size() + NEWCOMERS);
-    context.stage.mark("ten nodes are whole");
-    long least = ids.stream().mapToLong(id -> seats(large, id)).min().orElseThrow();
+    ClusterStatus large = awaitMoved(context, founders.size() + NEW_NODES);
+    context.trial.mark("ten nodes are whole");
+    long least = ids.stream().mapToLong(id -> replicasOn(large, id)).min().orElseThrow();
     context.claims.atLeast(
-        "each newcomer took its share", least, large.map().groups() / 2 - 1, "seats");
+        "each new node took its share", least, large.map().groups() / 2 - 1, "replicas");
     context.awaitService("ten nodes serve");
     context.hold(10);
 
-    context.stage.mark("removing nodes " + ids);
+    context.trial.mark("removing nodes " + ids);
     UnaryOperator<ClusterMap> remove = map -> MapChanges.remove(map, ids);
     if (withKills) {
       changeAndKill(
@@ -66,7 +66,7 @@ final class Grow implements Scenario {
     } else {
       change(context, remove);
     }
-    awaitMoved(context, founders.size() + NEWCOMERS);
+    awaitMoved(context, founders.size() + NEW_NODES);
     change(context, MapChanges::forgetLeavers);
     ids.forEach(context.nodes::retire);
     context.awaitService("five nodes serve again");
@@ -78,21 +78,21 @@ final class Grow implements Scenario {
     context.hold(5);
   }
 
-  private List<NodeEntry> startNewcomers(ScenarioContext context) throws Exception {
-    LocalCluster cluster = context.stage.bed().cluster();
-    List<NodeEntry> newcomers = new ArrayList<>();
-    for (; newcomers.size() < NEWCOMERS; nextId++) {
+  private List<NodeEntry> startNewNodes(ScenarioContext context) throws Exception {
+    LocalCluster cluster = context.trial.bed().cluster();
+    List<NodeEntry> newNodes = new ArrayList<>();
+    for (; newNodes.size() < NEW_NODES; nextId++) {
       cluster.declare(nextId, "");
-      newcomers.add(cluster.file().node(nextId));
+      newNodes.add(cluster.file().node(nextId));
     }
-    for (NodeEntry newcomer : newcomers) {
-      context.nodes.start(newcomer.id());
+    for (NodeEntry newNode : newNodes) {
+      context.nodes.start(newNode.id());
     }
     context.refreshOperator();
     context.await(
         "the new nodes answer",
         clusterStatus -> clusterStatus.answers().keySet().containsAll(context.nodes.all()));
-    return newcomers;
+    return newNodes;
   }
 
   /**
@@ -100,25 +100,28 @@ final class Grow implements Scenario {
    * stalls until then, since small groups could otherwise all move before the kill.
    */
   private static void changeAndKill(
-      ScenarioContext context, UnaryOperator<ClusterMap> change, int taker, int giver)
+      ScenarioContext context, UnaryOperator<ClusterMap> change, int gaining, int losing)
       throws Exception {
-    context.nodes.afflict(taker, faults -> faults.syncMillis = Faults.STALLED);
+    context.nodes.inject(gaining, faults -> faults.syncMillis = Faults.STALLED);
     change(context, change);
     context.await(
         "the change spreads",
         clusterStatus -> clusterStatus.moves() > 0 && nodesWithNewestMap(clusterStatus) > 2);
-    context.stage.mark("killed node " + taker + ", which takes replicas on");
-    context.nodes.kill(taker);
+    context.trial.mark("killed node " + gaining + ", which takes replicas on");
+    context.nodes.kill(gaining);
     Thread.sleep(context.random.nextInt(1000));
-    context.stage.mark("killed node " + giver + ", which gives replicas up");
-    context.nodes.kill(giver);
+    context.trial.mark("killed node " + losing + ", which gives replicas up");
+    context.nodes.kill(losing);
     context.claims.atLeast(
         "the kills came during moves", context.clusterStatus().moves(), 1, "moves left");
     context.hold(3);
     context.nodes.healAll();
   }
 
-  /** If more than two have it, one of them survives the kills. */
+  /**
+   * Counts the nodes that have the newest map. If more than two do, one of them survives both
+   * kills.
+   */
   private static long nodesWithNewestMap(ClusterStatus clusterStatus) {
     return clusterStatus.answers().values().stream()
         .filter(node -> node.mapVersion() == clusterStatus.map().version())
@@ -146,7 +149,7 @@ final class Grow implements Scenario {
         clusterStatus -> clusterStatus.map().nodes().size() == nodes && clusterStatus.healthy());
   }
 
-  private static long seats(ClusterStatus clusterStatus, int node) {
+  private static long replicasOn(ClusterStatus clusterStatus, int node) {
     return clusterStatus.groups().stream().filter(group -> group.members().contains(node)).count();
   }
 

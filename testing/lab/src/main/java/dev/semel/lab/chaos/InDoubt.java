@@ -55,12 +55,12 @@ final class InDoubt implements Scenario {
     successorDiesMidway(context);
     recover(context);
 
-    context.nodes.afflict(context.nodes.all(), (_, faults) -> faults.losesFences = true);
+    context.nodes.inject(context.nodes.all(), (_, faults) -> faults.losesFences = true);
     kill(context, buildDoubt(context));
     awaitClosed(context, "they all close after a lost fence request");
     context.claims.atLeast(
         "fence requests were lost",
-        context.nodes.toll(context.nodes.all(), FaultCounts.LOST_FENCES),
+        context.nodes.faultCount(context.nodes.all(), FaultCounts.LOST_FENCES),
         1,
         "requests");
   }
@@ -78,7 +78,7 @@ final class InDoubt implements Scenario {
     int primary = buildDoubt(context);
     long charges =
         Primaries.sum(context.clusterStatus(), "payment"::equals, DestinationReport::open);
-    context.nodes.afflict(
+    context.nodes.inject(
         context.nodes.runningExcept(List.of(primary)),
         (_, faults) -> faults.cutOffFrom.add("stock"));
     kill(context, primary);
@@ -90,7 +90,7 @@ final class InDoubt implements Scenario {
                     && Primaries.sum(clusterStatus, "payment"::equals, DestinationReport::inDoubt)
                         < charges / 2);
     int successor = primary(midway);
-    context.stage.mark("killed its successor, node " + successor);
+    context.trial.mark("killed its successor, node " + successor);
     context.nodes.kill(successor);
     context.claims.atLeast("the successor died midway", inDoubt(midway), 1, "effects left");
     context.nodes.clearFaults();
@@ -102,7 +102,7 @@ final class InDoubt implements Scenario {
     int primary = buildDoubt(context);
     Map<Service, Long> toClose = new EnumMap<>(Service.class);
     for (Service service : Service.values()) {
-      RunningService.Counters counters = context.outside.counters(service);
+      RunningService.Counters counters = context.services.counters(service);
       toClose.put(service, counters.doubt().closed() + counters.held());
     }
     long killedNanos = kill(context, primary);
@@ -120,7 +120,7 @@ final class InDoubt implements Scenario {
   private static boolean haveClosed(ScenarioContext context, Map<Service, Long> toClose)
       throws IOException {
     for (Map.Entry<Service, Long> wanted : toClose.entrySet()) {
-      RunningService.Doubt doubt = context.outside.counters(wanted.getKey()).doubt();
+      RunningService.Doubt doubt = context.services.counters(wanted.getKey()).doubt();
       if (doubt.open() > 0 || doubt.closed() < wanted.getValue()) {
         return false;
       }
@@ -133,7 +133,7 @@ final class InDoubt implements Scenario {
     int wanted = context.sized(200_000, 400);
     expected += wanted;
     for (Service service : FIRST_CALLED) {
-      context.outside.set(service, "holdReplies", true);
+      context.services.set(service, "holdReplies", true);
     }
     ScenarioContext.until(
         "the services hold " + wanted + " replies", () -> held(context) >= wanted);
@@ -141,10 +141,10 @@ final class InDoubt implements Scenario {
   }
 
   private static long kill(ScenarioContext context, int primary) throws Exception {
-    context.stage.mark("killed node " + primary + " with " + held(context) + " replies held");
+    context.trial.mark("killed node " + primary + " with " + held(context) + " replies held");
     long killedNanos = System.nanoTime();
     context.nodes.kill(primary);
-    context.outside.heal();
+    context.services.heal();
     return killedNanos;
   }
 
@@ -163,7 +163,7 @@ final class InDoubt implements Scenario {
   private static long held(ScenarioContext context) throws IOException {
     long held = 0;
     for (Service service : FIRST_CALLED) {
-      held += context.outside.counters(service).held();
+      held += context.services.counters(service).held();
     }
     return held;
   }

@@ -18,13 +18,13 @@ final class KillTwo implements Scenario {
         dead.stream().mapToLong(before::ledBy).min().orElseThrow(),
         1,
         "groups");
-    context.stage.mark(FIRST_MARK + dead);
+    context.trial.mark(FIRST_MARK + dead);
     dead.forEach(context.nodes::kill);
     context.awaitService("three nodes serve");
     context.hold(8);
 
     int third = context.busiest(1).getFirst();
-    context.stage.mark("killed node " + third);
+    context.trial.mark("killed node " + third);
     context.nodes.kill(third);
     dead.add(third);
     Probe.claimRefused(
@@ -36,7 +36,7 @@ final class KillTwo implements Scenario {
     context.hold(3);
 
     int back = dead.get(context.random.nextInt(dead.size()));
-    context.stage.mark("started node " + back);
+    context.trial.mark("started node " + back);
     context.nodes.start(back);
     context.awaitService("service resumes with one node back");
     context.hold(5);

@@ -120,7 +120,7 @@ final class Nodes {
   }
 
   /** Changes some nodes' faults, and waits until those that run have seen it. */
-  void afflict(Collection<Integer> nodes, BiConsumer<Integer, Faults> change)
+  void inject(Collection<Integer> nodes, BiConsumer<Integer, Faults> change)
       throws IOException, InterruptedException, TimeoutException {
     for (int node : nodes) {
       bed.faults(node).change(faults -> change.accept(node, faults));
@@ -128,15 +128,15 @@ final class Nodes {
     awaitInForce(nodes);
   }
 
-  void afflict(int node, Consumer<Faults> change)
+  void inject(int node, Consumer<Faults> change)
       throws IOException, InterruptedException, TimeoutException {
-    afflict(List.of(node), (_, faults) -> change.accept(faults));
+    inject(List.of(node), (_, faults) -> change.accept(faults));
   }
 
   /** Sets every link: frames get from one node to another only if the test allows. */
   void link(BiPredicate<Integer, Integer> carries)
       throws IOException, InterruptedException, TimeoutException {
-    afflict(
+    inject(
         members,
         (from, faults) -> {
           faults.muteTo.clear();
@@ -162,15 +162,15 @@ final class Nodes {
     }
   }
 
-  long toll(Collection<Integer> nodes, FaultCounts kind) throws IOException {
+  long faultCount(Collection<Integer> nodes, FaultCounts kind) throws IOException {
     long sum = 0;
     for (int node : nodes) {
-      sum += bed.faults(node).toll(kind);
+      sum += bed.faults(node).faultCount(kind);
     }
     return sum;
   }
 
-  /** Takes the identity that a node has in the survey for the one that it must keep. */
+  /** Records the node's disk identity in this status as the one that it must keep from now on. */
   void acceptIdentity(ClusterStatus clusterStatus, int node) {
     identities.put(node, Objects.requireNonNull(clusterStatus.answers().get(node)).disk());
   }

@@ -21,7 +21,7 @@ final class OneWay implements Scenario {
 
   private static void deafPrimary(ScenarioContext context) throws Exception {
     int deaf = context.busiest(1).getFirst();
-    context.stage.mark("node " + deaf + " can send but not hear");
+    context.trial.mark("node " + deaf + " can send but not hear");
     long dropped = dropped(context);
     context.nodes.link((_, to) -> to != deaf);
     context.awaitService(
@@ -36,7 +36,7 @@ final class OneWay implements Scenario {
   private static void chain(ScenarioContext context) throws Exception {
     List<Integer> chain = new ArrayList<>(context.busiest(5));
     Collections.rotate(chain, -1);
-    context.stage.mark("the nodes form the chain " + chain);
+    context.trial.mark("the nodes form the chain " + chain);
     long dropped = dropped(context);
     context.nodes.link((from, to) -> Math.abs(chain.indexOf(from) - chain.indexOf(to)) <= 1);
     context.awaitService("the middle of a chain leads", chain.subList(1, 4));
@@ -47,10 +47,10 @@ final class OneWay implements Scenario {
   private static void flapping(ScenarioContext context) throws Exception {
     List<Integer> pair = context.busiest(2);
     int node = pair.getFirst();
-    context.stage.mark("the link between nodes " + pair + " flaps");
+    context.trial.mark("the link between nodes " + pair + " flaps");
     long dropped = dropped(context);
     flap(context, (from, to) -> !pair.contains(from) || !pair.contains(to));
-    context.stage.mark("every link of node " + node + " flaps");
+    context.trial.mark("every link of node " + node + " flaps");
     flap(context, (from, to) -> from != node && to != node);
     settle(context, "a flapping link", dropped);
   }
@@ -67,15 +67,15 @@ final class OneWay implements Scenario {
 
   private static void noRouteToAService(ScenarioContext context) throws Exception {
     int node = context.busiest(1).getFirst();
-    context.stage.mark("node " + node + " alone cannot reach the payment service");
-    context.nodes.afflict(node, faults -> faults.cutOffFrom.add(Service.PAYMENT.destination()));
+    context.trial.mark("node " + node + " alone cannot reach the payment service");
+    context.nodes.inject(node, faults -> faults.cutOffFrom.add(Service.PAYMENT.destination()));
     context.awaitService("it hands its groups over", context.nodes.runningExcept(List.of(node)));
     ClusterStatus stable =
         context.awaitStable("primaries settle without that node", context.sized(5, 1));
     context.claims.atMost("none goes back to it", stable.ledBy(node), 0, "groups");
     context.claims.atLeast(
         "its calls had no route",
-        context.nodes.toll(List.of(node), FaultCounts.UNROUTED_CALLS),
+        context.nodes.faultCount(List.of(node), FaultCounts.UNROUTED_CALLS),
         1,
         "calls");
   }
@@ -91,6 +91,6 @@ final class OneWay implements Scenario {
   }
 
   private static long dropped(ScenarioContext context) throws IOException {
-    return context.nodes.toll(context.nodes.all(), FaultCounts.DROPPED_FRAMES);
+    return context.nodes.faultCount(context.nodes.all(), FaultCounts.DROPPED_FRAMES);
   }
 }

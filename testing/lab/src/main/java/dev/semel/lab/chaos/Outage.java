@@ -28,30 +28,30 @@ final class Outage implements Scenario {
     int backlog = context.sized(2_000_000, 1500);
     long othersBefore = open(context.clusterStatus(), false);
 
-    context.stage.mark("the notification service answers 503");
-    context.outside.set(SERVICE, "outage", Conditions.Outage.UNAVAILABLE);
+    context.trial.mark("the notification service answers 503");
+    context.services.set(SERVICE, "outage", Conditions.Outage.UNAVAILABLE);
     awaitBacklog(context, backlog / 3);
     context.claims.atLeast(
-        "calls were turned away", context.outside.counters(SERVICE).turnedAway(), 1, "calls");
-    context.stage.mark("it crashes");
-    context.outside.crash(SERVICE);
+        "calls were turned away", context.services.counters(SERVICE).turnedAway(), 1, "calls");
+    context.trial.mark("it crashes");
+    context.services.crash(SERVICE);
     awaitBacklog(context, backlog * 2 / 3);
-    context.stage.mark("it restarts, and answers 429");
-    context.outside.restart(SERVICE);
-    context.outside.set(SERVICE, "outage", Conditions.Outage.THROTTLED);
-    context.outside.set(SERVICE, "stuckRate", STUCK_RATE);
+    context.trial.mark("it restarts, and answers 429");
+    context.services.restart(SERVICE);
+    context.services.set(SERVICE, "outage", Conditions.Outage.THROTTLED);
+    context.services.set(SERVICE, "stuckRate", STUCK_RATE);
     context.claims.atLeast("effects wait", awaitBacklog(context, backlog), backlog, "effects");
     context.claims.timed(
         "the other services see no delay", othersAtWorst, othersBefore * 3 / 2, "effects open");
 
-    context.stage.mark("it recovers, but a few effects keep failing");
-    context.outside.set(SERVICE, "outage", Conditions.Outage.NONE);
+    context.trial.mark("it recovers, but a few effects keep failing");
+    context.services.set(SERVICE, "outage", Conditions.Outage.NONE);
     drain(context, backlog);
     context.hold(5);
     long oldest =
         Primaries.sum(context.clusterStatus(), SERVICE.destination()::equals, Outage::hasOldEffect);
     context.claims.atLeast("the failing few stay open, and block no other", oldest, 1, "groups");
-    context.stage.mark("it is healed");
+    context.trial.mark("it is healed");
   }
 
   private long awaitBacklog(ScenarioContext context, int effects) throws Exception {
@@ -73,13 +73,13 @@ final class Outage implements Scenario {
   /** Samples the accepted calls until most of the backlog has gone. */
   private static void drain(ScenarioContext context, int backlog) throws Exception {
     List<Long> samples = new ArrayList<>();
-    long[] accepted = {context.outside.counters(SERVICE).accepted()};
+    long[] accepted = {context.services.counters(SERVICE).accepted()};
     long enough = accepted[0] + backlog / 2;
     ScenarioContext.until(
         "the backlog starts to drain",
         () -> {
           Thread.sleep(SAMPLE);
-          long now = context.outside.counters(SERVICE).accepted();
+          long now = context.services.counters(SERVICE).accepted();
           samples.add(now - accepted[0]);
           accepted[0] = now;
           return now >= enough;

@@ -50,13 +50,13 @@ final class Overload implements Scenario {
   public void play(ScenarioContext context) throws Exception {
     List<Integer> all = context.nodes.all();
     long costMicros = Math.round(1e6 * BUSY_SHARE * all.size() / (rate * CALLS_AN_ORDER));
-    context.stage.mark(SLOWED_MARK + costMicros + " us more");
-    context.nodes.afflict(all, (_, faults) -> faults.callCostMicros = costMicros);
+    context.trial.mark(SLOWED_MARK + costMicros + " us more");
+    context.nodes.inject(all, (_, faults) -> faults.callCostMicros = costMicros);
     context.hold(10);
 
     ClusterStatus before = context.await("the slowed cluster serves", ClusterStatus::serving);
-    context.stage.mark(MARK + " to three times what the nodes can take");
-    context.stage.pace(scale * PACE);
+    context.trial.mark(MARK + " to three times what the nodes can take");
+    context.trial.pace(scale * PACE);
     List<Probe.Attempt> refusals = new ArrayList<>();
     long began = System.nanoTime();
     ScenarioContext.until(
@@ -69,18 +69,18 @@ final class Overload implements Scenario {
           return !refusals.isEmpty()
               && ScenarioContext.millisSince(began) > context.sized(30_000, 5_000);
         });
-    context.stage.mark(FALL_MARK);
-    context.stage.pace(scale * context.sized(HELD_PERCENT, BRIEF_HELD_PERCENT) / 100);
+    context.trial.mark(FALL_MARK);
+    context.trial.pace(scale * context.sized(HELD_PERCENT, BRIEF_HELD_PERCENT) / 100);
     List<Long> millis = refusals.stream().map(Probe.Attempt::millis).sorted().toList();
     context.claims.timed(
         "a 429 comes quickly", millis.get(millis.size() / 2), 250, "ms at the median");
 
     context.awaitService("the cluster recovers");
     context.hold(10);
-    context.stage.mark(AGAIN_MARK);
-    context.stage.pace(scale);
+    context.trial.mark(AGAIN_MARK);
+    context.trial.pace(scale);
     context.hold(10);
-    context.stage.mark("the nodes run at full speed");
+    context.trial.mark("the nodes run at full speed");
     context.nodes.clearFaults();
     context.awaitService("it serves the full rate");
     ClusterStatus after = context.await("every node answers", ClusterStatus::healthy);

@@ -14,13 +14,13 @@ final class PausePrimary implements Scenario {
 
   @Override
   public void play(ScenarioContext context) throws Exception {
-    int sleeper = context.busiest(1).getFirst();
-    context.nodes.afflict(sleeper, faults -> faults.callDelayMillis = CALL_DELAY_MILLIS);
+    int frozen = context.busiest(1).getFirst();
+    context.nodes.inject(frozen, faults -> faults.callDelayMillis = CALL_DELAY_MILLIS);
     Thread.sleep(CALL_DELAY_MILLIS);
-    List<Integer> groups = Primaries.groupsLedBy(context.clusterStatus(), sleeper);
+    List<Integer> groups = Primaries.groupsLedBy(context.clusterStatus(), frozen);
     context.claims.atLeast("the node was a primary", groups.size(), 1, "groups");
-    context.stage.mark("paused node " + sleeper);
-    context.nodes.pause(sleeper);
+    context.trial.mark("paused node " + frozen);
+    context.nodes.pause(frozen);
     context.nodes.clearFaults();
     ScenarioContext.until(
         "successors take over",
@@ -32,12 +32,12 @@ final class PausePrimary implements Scenario {
     List<CompletableFuture<Probe.Attempt>> reads = new ArrayList<>();
     for (int group : groups) {
       written.add(write(context, group));
-      reads.add(context.probe.readAlone(sleeper, group));
+      reads.add(context.probe.readAlone(frozen, group));
     }
     context.hold(1);
     long rejectedBefore = rejected(context);
-    context.stage.mark("woke node " + sleeper);
-    context.nodes.resume(sleeper);
+    context.trial.mark("woke node " + frozen);
+    context.nodes.resume(frozen);
     List<Probe.Attempt> answers = reads.stream().map(CompletableFuture::join).toList();
     context.claims.check(
         "it serves no stale read",
@@ -71,7 +71,7 @@ final class PausePrimary implements Scenario {
   private static long rejected(ScenarioContext context) throws IOException {
     long rejected = 0;
     for (Service service : Service.values()) {
-      rejected += context.outside.counters(service).staleViews();
+      rejected += context.services.counters(service).staleViews();
     }
     return rejected;
   }

@@ -27,8 +27,8 @@ final class PowerCut implements Scenario {
   static long strike(ScenarioContext context) throws Exception {
     List<Integer> running = context.nodes.running();
     long atMillis = System.currentTimeMillis() + NOTICE_MILLIS;
-    context.stage.mark("cut the power of nodes " + running);
-    context.nodes.afflict(
+    context.trial.mark("cut the power of nodes " + running);
+    context.nodes.inject(
         running,
         (_, faults) -> {
           faults.syncMillis = SYNC_MILLIS;
@@ -42,6 +42,6 @@ final class PowerCut implements Scenario {
         "the cut ended every node",
         exits.stream().allMatch(exit -> exit == FaultInjector.POWER_CUT),
         "exit codes " + exits);
-    return context.nodes.toll(running, FaultCounts.DISCARDED_BYTES);
+    return context.nodes.faultCount(running, FaultCounts.DISCARDED_BYTES);
   }
 }

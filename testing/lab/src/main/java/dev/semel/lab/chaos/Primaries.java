@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** Questions about the primaries in a survey. */
+/** Questions about the primaries in a cluster status. */
 final class Primaries {
   private Primaries() {}
 
@@ -26,7 +26,7 @@ final class Primaries {
         .toList();
   }
 
-  /** The groups whose view differs between two surveys. */
+  /** The groups whose view differs between two statuses. */
   static List<Integer> changed(ClusterStatus before, ClusterStatus after) {
     List<ClusterStatus.Group> earlier = before.groups();
     return after.groups().stream()
@@ -35,7 +35,7 @@ final class Primaries {
         .toList();
   }
 
-  /** How many views the replicas of one node have entered between two surveys. */
+  /** How many views the replicas of one node have entered between two statuses. */
   static long viewsEntered(ClusterStatus before, ClusterStatus after, int node) {
     return counters(after, node).viewChanges() - counters(before, node).viewChanges();
   }

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /**
  * Rounds of one to three faults at once, chosen by the seed. A round ends with every group whole,
- * and spoils at most two disks, so no group has more than two members that await a swap.
+ * and corrupts at most two disks, so no group has more than two members that wait to be replaced.
  */
 final class RandomMix implements Scenario {
   private static final int MAX_BAD_DISKS = 2;
@@ -60,14 +60,14 @@ final class RandomMix implements Scenario {
   }
 
   /**
-   * A disk is spoiled first, since that needs a working cluster; its node returns while the others
-   * last.
+   * Disks are corrupted first, since that needs a working cluster. Their nodes return while the
+   * other faults last.
    */
   private void playRound(ScenarioContext context, List<Fault> hand) throws Exception {
-    List<Integer> spoiled = new ArrayList<>();
-    while (hand.remove(Fault.BAD_DISK) && spoiled.size() < MAX_BAD_DISKS) {
-      spoiled.add(pick(context, context.nodes.running()));
-      pick(context, List.of(DiskCorruption.values())).befall(context, spoiled.getLast());
+    List<Integer> corrupted = new ArrayList<>();
+    while (hand.remove(Fault.BAD_DISK) && corrupted.size() < MAX_BAD_DISKS) {
+      corrupted.add(pick(context, context.nodes.running()));
+      pick(context, List.of(DiskCorruption.values())).applyTo(context, corrupted.getLast());
       struck.add(Fault.BAD_DISK);
     }
     for (Fault fault : hand) {
@@ -81,22 +81,22 @@ final class RandomMix implements Scenario {
         Thread.sleep(context.random.nextInt(context.sized(3000, 500)));
       }
     }
-    for (int node : spoiled) {
+    for (int node : corrupted) {
       context.nodes.start(node);
     }
     context.hold(context.random.nextInt(1, 6));
 
-    context.stage.mark("healed");
-    context.stage.pace(1);
-    context.outside.heal();
+    context.trial.mark("healed");
+    context.trial.pace(1);
+    context.services.heal();
     context.nodes.healAll();
     context.await(
-        "every spoiled disk is noticed, and its node swapped in",
+        "every bad disk is noticed, and its node is a member again",
         clusterStatus ->
             clusterStatus.healthy()
-                && context.nodes.changedIdentity(clusterStatus).containsAll(spoiled));
+                && context.nodes.changedIdentity(clusterStatus).containsAll(corrupted));
     ClusterStatus whole = context.awaitWhole();
-    spoiled.forEach(node -> context.nodes.acceptIdentity(whole, node));
+    corrupted.forEach(node -> context.nodes.acceptIdentity(whole, node));
     context.hold(3);
   }
 
@@ -105,7 +105,7 @@ final class RandomMix implements Scenario {
     Nodes nodes = context.nodes;
     Random random = context.random;
     if (fault != Fault.POWER_CUT) {
-      context.stage.mark(fault + " (node " + node + ", " + service.destination() + ")");
+      context.trial.mark(fault + " (node " + node + ", " + service.destination() + ")");
     }
     switch (fault) {
       case KILL -> nodes.kill(node);
@@ -116,24 +116,24 @@ final class RandomMix implements Scenario {
         nodes.link((from, to) -> side.contains(from) == side.contains(to));
       }
       case LOSSY_LINKS -> nodes.link((_, _) -> random.nextInt(3) > 0);
-      case SLOW_DISK -> nodes.afflict(node, faults -> faults.syncMillis = Faults.SLOW_SYNC_MILLIS);
-      case STALLED_DISK -> nodes.afflict(node, faults -> faults.syncMillis = Faults.STALLED);
+      case SLOW_DISK -> nodes.inject(node, faults -> faults.syncMillis = Faults.SLOW_SYNC_MILLIS);
+      case STALLED_DISK -> nodes.inject(node, faults -> faults.syncMillis = Faults.STALLED);
       case FULL_DISK -> {
-        nodes.afflict(node, faults -> faults.freeBytes = 0);
+        nodes.inject(node, faults -> faults.freeBytes = 0);
         nodes.awaitExit(node);
       }
       case CLOCK_JUMP -> {
         long millis =
             Duration.ofDays(random.nextInt(1, 40)).toMillis() * (random.nextBoolean() ? 1 : -1);
-        nodes.afflict(node, faults -> faults.wallClockAheadMillis = millis);
+        nodes.inject(node, faults -> faults.wallClockAheadMillis = millis);
       }
-      case NO_ROUTE -> nodes.afflict(node, faults -> faults.cutOffFrom.add(service.destination()));
+      case NO_ROUTE -> nodes.inject(node, faults -> faults.cutOffFrom.add(service.destination()));
       case LOST_FENCES -> {
-        nodes.afflict(nodes.all(), (_, faults) -> faults.losesFences = true);
+        nodes.inject(nodes.all(), (_, faults) -> faults.losesFences = true);
         nodes.kill(node);
       }
       case OUTAGE, SERVICE_CRASH, HELD_REPLIES -> strikeService(context, fault, service);
-      case SURGE -> context.stage.pace(3);
+      case SURGE -> context.trial.pace(3);
       case POWER_CUT -> PowerCut.strike(context);
       case BAD_DISK -> {}
     }
@@ -141,15 +141,15 @@ final class RandomMix implements Scenario {
 
   private static void strikeService(ScenarioContext context, Fault fault, Service service)
       throws Exception {
-    context.outside.heal();
+    context.services.heal();
     if (fault == Fault.HELD_REPLIES) {
-      context.outside.set(service, "holdReplies", true);
+      context.services.set(service, "holdReplies", true);
       return;
     }
     if (fault == Fault.SERVICE_CRASH) {
-      context.outside.crash(service);
+      context.services.crash(service);
     } else {
-      context.outside.set(
+      context.services.set(
           service, "outage", pick(context, List.of(Conditions.Outage.values()).subList(1, 4)));
     }
   }

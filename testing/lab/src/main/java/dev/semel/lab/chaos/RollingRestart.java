@@ -26,7 +26,7 @@ final class RollingRestart implements Scenario {
       ClusterStatus before = context.awaitWhole();
       JavaProcess process = context.nodes.process(node);
       int logged = process.output().length();
-      context.stage.mark(MARK + node);
+      context.trial.mark(MARK + node);
       context.nodes.stop(node);
       context.awaitService("service goes on");
       long handedOver =
@@ -39,7 +39,7 @@ final class RollingRestart implements Scenario {
       led += before.ledBy(node);
       unplanned += Math.max(0, before.ledBy(node) - handedOver);
       context.hold(2);
-      context.stage.mark("starting node " + node);
+      context.trial.mark("starting node " + node);
       context.nodes.start(node);
       long began = System.nanoTime();
       context.awaitWhole();

@@ -14,7 +14,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 
-/** A scenario's hands and eyes. Every wait is for an outcome, and gives up with what it awaited. */
+/**
+ * What a scenario uses to inject faults and observe the cluster. Each wait is for a condition, and
+ * its timeout names that condition.
+ */
 final class ScenarioContext implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration POLL = Duration.ofMillis(20);
@@ -24,24 +27,24 @@ final class ScenarioContext implements AutoCloseable {
     boolean holds() throws IOException, InterruptedException, TimeoutException;
   }
 
-  final TrialContext stage;
+  final TrialContext trial;
   final Claims claims;
   final Nodes nodes;
-  final ServiceControls outside;
+  final ServiceControls services;
   final Probe probe;
   final Random random;
   private ClusterAdmin operator;
 
-  ScenarioContext(TrialContext stage, Claims claims)
+  ScenarioContext(TrialContext trial, Claims claims)
       throws IOException, InterruptedException, TimeoutException {
-    this.stage = stage;
+    this.trial = trial;
     this.claims = claims;
-    operator = new ClusterAdmin(stage.bed().cluster().file());
+    operator = new ClusterAdmin(trial.bed().cluster().file());
     ClusterStatus first = operator.await(ClusterStatus::healthy, PATIENCE);
-    nodes = new Nodes(stage.bed(), first);
-    outside = new ServiceControls(stage.bed().services());
-    probe = new Probe(stage.bed().cluster(), first.map().groups());
-    random = new Random(new SplittableRandom(stage.run().seed()).nextLong());
+    nodes = new Nodes(trial.bed(), first);
+    services = new ServiceControls(trial.bed().services());
+    probe = new Probe(trial.bed().cluster(), first.map().groups());
+    random = new Random(new SplittableRandom(trial.run().seed()).nextLong());
   }
 
   static void until(String what, Condition condition)
@@ -59,7 +62,7 @@ final class ScenarioContext implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
 
-  /** The first for a full run, the second for a short one. */
+  /** Returns {@code full} in a full run, and {@code brief} in a short one. */
   int sized(int full, int brief) {
     return claims.brief() ? brief : full;
   }
@@ -76,10 +79,10 @@ final class ScenarioContext implements AutoCloseable {
   /** Reads the cluster file again, after nodes have been added to it. */
   void refreshOperator() throws IOException {
     operator.close();
-    operator = new ClusterAdmin(stage.bed().cluster().file());
+    operator = new ClusterAdmin(trial.bed().cluster().file());
   }
 
-  /** A survey that every running node has answered. */
+  /** A cluster status that every running node has answered. */
   ClusterStatus clusterStatus() throws InterruptedException, TimeoutException {
     return await(
         "every running node answers",
@@ -140,11 +143,11 @@ final class ScenarioContext implements AutoCloseable {
   void finish() throws IOException, InterruptedException, TimeoutException {
     List<Integer> dead = nodes.diedUnasked();
     claims.check("no node halted by itself", dead.isEmpty(), "halted: " + dead);
-    stage.pace(1);
-    outside.heal();
+    trial.pace(1);
+    services.heal();
     nodes.healAll();
-    List<Integer> strangers = nodes.changedIdentity(awaitWhole());
-    claims.check("intact disks kept their identity", strangers.isEmpty(), "changed: " + strangers);
+    List<Integer> changed = nodes.changedIdentity(awaitWhole());
+    claims.check("intact disks kept their identity", changed.isEmpty(), "changed: " + changed);
     awaitService("the healed cluster serves");
   }
 

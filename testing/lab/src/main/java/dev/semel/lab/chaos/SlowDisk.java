@@ -23,7 +23,7 @@ final class SlowDisk implements Scenario {
   @Override
   public void play(ScenarioContext context) throws Exception {
     oneDisk(context);
-    context.stage.mark("the disk is well again");
+    context.trial.mark("the disk is well again");
     context.nodes.clearFaults();
     context.awaitWhole();
     context.hold(5);
@@ -42,8 +42,8 @@ final class SlowDisk implements Scenario {
     List<Integer> led = Primaries.groupsLedBy(onset.before(), slow);
     context.awaitService("it hands its groups over", others);
     context.hold(10);
-    context.stage.mark(MARK + slow + " stall");
-    context.nodes.afflict(slow, faults -> faults.syncMillis = Faults.STALLED);
+    context.trial.mark(MARK + slow + " stall");
+    context.nodes.inject(slow, faults -> faults.syncMillis = Faults.STALLED);
     Thread.sleep(Duration.ofSeconds(context.sized(30, 3)));
     context.awaitService("service goes on during the stall", others);
 
@@ -68,14 +68,14 @@ final class SlowDisk implements Scenario {
     long changes =
         mostViewsEntered(onset.before(), context.clusterStatus(), all) - onset.balanced().size();
     context.claims.atMost("no view changes when every disk is slow", changes, 0, "changes");
-    context.stage.mark("every disk is well again");
+    context.trial.mark("every disk is well again");
   }
 
   /**
    * The start of a fault.
    *
-   * @param balanced the groups that moved to spread the load after the survey, and before any node
-   *     could know of a slow disk; once for each move
+   * @param balanced the groups that moved to spread the load after {@code before} was read, and
+   *     before any node could know of a slow disk; once for each move
    */
   private record Onset(ClusterStatus before, List<Integer> balanced) {}
 
@@ -84,12 +84,12 @@ final class SlowDisk implements Scenario {
     context.awaitStable("the primaries are stable", 1);
     Map<Integer, Long> earlierMoves = context.nodes.balancingMoves();
     ClusterStatus before = context.await("every group is whole", ClusterStatus::healthy);
-    long slowSyncs = context.nodes.toll(nodes, FaultCounts.SLOW_SYNCS);
-    context.stage.mark(mark);
-    context.nodes.afflict(nodes, (_, faults) -> faults.syncMillis = Faults.SLOW_SYNC_MILLIS);
+    long slowSyncs = context.nodes.faultCount(nodes, FaultCounts.SLOW_SYNCS);
+    context.trial.mark(mark);
+    context.nodes.inject(nodes, (_, faults) -> faults.syncMillis = Faults.SLOW_SYNC_MILLIS);
     ScenarioContext.until(
         "syncs are slow",
-        () -> context.nodes.toll(nodes, FaultCounts.SLOW_SYNCS) - slowSyncs >= nodes.size());
+        () -> context.nodes.faultCount(nodes, FaultCounts.SLOW_SYNCS) - slowSyncs >= nodes.size());
     context.await(
         "the nodes notice",
         clusterStatus ->

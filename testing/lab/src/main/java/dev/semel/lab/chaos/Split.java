@@ -9,7 +9,7 @@ final class Split implements Scenario {
   public void play(ScenarioContext context) throws Exception {
     List<Integer> minority = context.busiest(2);
     List<Integer> majority = context.nodes.runningExcept(minority);
-    context.stage.mark("split " + minority + " from " + majority);
+    context.trial.mark("split " + minority + " from " + majority);
     context.nodes.link((from, to) -> minority.contains(from) == minority.contains(to));
     Probe.claimRefused(context.claims, "the minority refuses", context.probe.askAlone(minority));
     context.awaitService("the majority serves", majority);
@@ -17,11 +17,11 @@ final class Split implements Scenario {
     Probe.claimRefused(context.claims, "it still refuses", context.probe.askAlone(minority));
     context.claims.atLeast(
         "frames were lost",
-        context.nodes.toll(context.nodes.all(), FaultCounts.DROPPED_FRAMES),
+        context.nodes.faultCount(context.nodes.all(), FaultCounts.DROPPED_FRAMES),
         1,
         "frames");
 
-    context.stage.mark("healed the split");
+    context.trial.mark("healed the split");
     context.nodes.clearFaults();
     context.awaitWhole();
     context.hold(5);

@@ -33,8 +33,8 @@ final class UnfencedService implements Scenario {
     List<Integer> others = context.nodes.runningExcept(List.of(old));
     String how = frozen ? "frozen" : "cut off";
     jam(context, old);
-    context.nodes.afflict(others, (_, faults) -> faults.cutOffFrom.add(SERVICE.destination()));
-    context.stage.mark("node " + old + " alone reaches the payment service, and is " + how);
+    context.nodes.inject(others, (_, faults) -> faults.cutOffFrom.add(SERVICE.destination()));
+    context.trial.mark("node " + old + " alone reaches the payment service, and is " + how);
     if (frozen) {
       context.nodes.pause(old);
     }
@@ -43,21 +43,21 @@ final class UnfencedService implements Scenario {
     ScenarioContext.until(
         "successors serve without the service",
         () -> context.probe.everyGroupTakesACommand(others));
-    Counters before = context.outside.counters(SERVICE);
+    Counters before = context.services.counters(SERVICE);
     context.hold(3);
 
-    context.stage.mark("its calls arrive");
-    long rejectedBefore = context.outside.counters(SERVICE).expiredLeases();
-    context.nodes.afflict(old, faults -> faults.jammedTo.clear());
+    context.trial.mark("its calls arrive");
+    long rejectedBefore = context.services.counters(SERVICE).expiredLeases();
+    context.nodes.inject(old, faults -> faults.jammedTo.clear());
     context.nodes.resume(old);
     ScenarioContext.until(
         "the late calls arrive",
         () -> {
-          Counters now = context.outside.counters(SERVICE);
+          Counters now = context.services.counters(SERVICE);
           return now.expiredLeases() > rejectedBefore || now.accepted() > before.accepted();
         });
     context.hold(3);
-    Counters after = context.outside.counters(SERVICE);
+    Counters after = context.services.counters(SERVICE);
     context.claims.atLeast(
         "the calls of a primary that was " + how + " are rejected for their lease",
         after.expiredLeases() - rejectedBefore,
@@ -69,10 +69,10 @@ final class UnfencedService implements Scenario {
   /** Holds up a node's calls to the service, until enough of them are on their way. */
   private static void jam(ScenarioContext context, int node) throws Exception {
     long wanted =
-        context.nodes.toll(List.of(node), FaultCounts.HELD_CALLS) + context.sized(1000, 20);
-    context.nodes.afflict(node, faults -> faults.jammedTo.add(SERVICE.destination()));
+        context.nodes.faultCount(List.of(node), FaultCounts.HELD_CALLS) + context.sized(1000, 20);
+    context.nodes.inject(node, faults -> faults.jammedTo.add(SERVICE.destination()));
     ScenarioContext.until(
         "calls are on their way",
-        () -> context.nodes.toll(List.of(node), FaultCounts.HELD_CALLS) >= wanted);
+        () -> context.nodes.faultCount(List.of(node), FaultCounts.HELD_CALLS) >= wanted);
   }
 }

@@ -43,11 +43,11 @@ final class ZoneLoss implements Scenario {
       context.claims.atMost("a zone holds a minority of each group", most, 2, "members");
       context.claims.atLeast(
           "it had primaries", nodes.stream().mapToLong(before::ledBy).sum(), 1, "groups");
-      context.stage.mark(MARK + zone + ", with nodes " + nodes);
+      context.trial.mark(MARK + zone + ", with nodes " + nodes);
       nodes.forEach(context.nodes::kill);
       context.awaitService("the other zones serve");
       context.hold(8);
-      context.stage.mark(zone + " returns");
+      context.trial.mark(zone + " returns");
       context.nodes.healAll();
       context.awaitWhole();
       context.hold(5);

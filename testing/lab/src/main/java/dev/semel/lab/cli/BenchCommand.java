@@ -28,7 +28,7 @@ final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "KIND",
       description =
-          "kill, silence, pause, slow or stop: befalls the node with the most primaries a quarter"
+          "kill, silence, pause, slow or stop: strikes the node with the most primaries a quarter"
               + " into the measured time, and ends at the half.")
   private @Nullable NodeFault fault;
 

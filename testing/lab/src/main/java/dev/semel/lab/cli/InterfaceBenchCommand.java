@@ -2,8 +2,8 @@ package dev.semel.lab.cli;
 
 import dev.semel.cli.terminal.Columns;
 import dev.semel.lab.load.InterfaceBench;
-import dev.semel.lab.load.InterfaceBench.Errand;
 import dev.semel.lab.load.InterfaceBench.Path;
+import dev.semel.lab.load.InterfaceBench.RequestKind;
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.testbed.Setup;
 import dev.semel.lab.testbed.Testbed;
@@ -26,20 +26,20 @@ import picocli.CommandLine.Spec;
       "Exits with 1 if any request failed."
     })
 final class InterfaceBenchCommand implements Callable<Integer> {
-  private record Way(Errand errand, Path path) {}
+  private record Way(RequestKind kind, Path path) {}
 
   private static final List<Way> WAYS =
       List.of(
-          new Way(Errand.ORDER, Path.JAVA_CLIENT),
-          new Way(Errand.ORDER, Path.HTTP_1_AT_PRIMARY),
-          new Way(Errand.ORDER, Path.HTTP_1_FORWARDED),
-          new Way(Errand.ORDER, Path.HTTP_2_FORWARDED),
-          new Way(Errand.SETTLED_ORDER, Path.JAVA_CLIENT),
-          new Way(Errand.LARGE_ORDER, Path.JAVA_CLIENT),
-          new Way(Errand.LARGE_ORDER, Path.HTTP_1_FORWARDED),
-          new Way(Errand.READ, Path.JAVA_CLIENT),
-          new Way(Errand.READ, Path.HTTP_1_FORWARDED),
-          new Way(Errand.READ, Path.HTTP_2_FORWARDED));
+          new Way(RequestKind.ORDER, Path.JAVA_CLIENT),
+          new Way(RequestKind.ORDER, Path.HTTP_1_AT_PRIMARY),
+          new Way(RequestKind.ORDER, Path.HTTP_1_FORWARDED),
+          new Way(RequestKind.ORDER, Path.HTTP_2_FORWARDED),
+          new Way(RequestKind.SETTLED_ORDER, Path.JAVA_CLIENT),
+          new Way(RequestKind.LARGE_ORDER, Path.JAVA_CLIENT),
+          new Way(RequestKind.LARGE_ORDER, Path.HTTP_1_FORWARDED),
+          new Way(RequestKind.READ, Path.JAVA_CLIENT),
+          new Way(RequestKind.READ, Path.HTTP_1_FORWARDED),
+          new Way(RequestKind.READ, Path.HTTP_2_FORWARDED));
 
   @Spec private CommandSpec spec;
 
@@ -64,7 +64,7 @@ final class InterfaceBenchCommand implements Callable<Integer> {
       paramLabel = "REQUEST",
       split = ",",
       description = "Only these, of ${COMPLETION-CANDIDATES}.")
-  private List<Errand> only = new ArrayList<>();
+  private List<RequestKind> only = new ArrayList<>();
 
   @Override
   public Integer call() throws Exception {
@@ -75,29 +75,29 @@ final class InterfaceBenchCommand implements Callable<Integer> {
     setup.instantServices = true;
     setup.syncDelay = syncDelay;
     try (Testbed bed = Testbed.start(setup, workload);
-        InterfaceBench ways = new InterfaceBench(bed.cluster().urls())) {
-      timeAll(bed, ways, new Columns("", "", "", "", "", ""));
+        InterfaceBench bench = new InterfaceBench(bed.cluster().urls())) {
+      timeAll(bed, bench, new Columns("", "", "", "", "", ""));
       Columns table = new Columns("REQUEST", "WAY", "P50 MS", "P99 MS", "NODE CPU US", "FAILED");
-      long failures = timeAll(bed, ways, table);
+      long failures = timeAll(bed, bench, table);
       spec.commandLine().getOut().printf("%d requests a second%n%s", rate, table);
       return failures == 0 ? 0 : 1;
     }
   }
 
   /** The CPU is all that the nodes used meanwhile, for an order its effects included. */
-  private long timeAll(Testbed bed, InterfaceBench ways, Columns table) throws Exception {
+  private long timeAll(Testbed bed, InterfaceBench bench, Columns table) throws Exception {
     long failures = 0;
     for (Way way : WAYS) {
-      if (!only.isEmpty() && !only.contains(way.errand)) {
+      if (!only.isEmpty() && !only.contains(way.kind)) {
         continue;
       }
       ClusterStatus before = bed.cluster().await(ClusterStatus::healthy);
       List<Integer> primaries = new ArrayList<>();
       before.groups().forEach(it -> primaries.add(Objects.requireNonNull(it.primary()) - 1));
-      InterfaceBench.Timing timing = ways.time(way.path, way.errand, primaries, rate, duration);
+      InterfaceBench.Timing timing = bench.time(way.path, way.kind, primaries, rate, duration);
       long cpuMicros = cpuMicros(bed.cluster().await(ClusterStatus::healthy)) - cpuMicros(before);
       table.add(
-          words(way.errand),
+          words(way.kind),
           words(way.path),
           String.format(Locale.ROOT, "%.2f", timing.medianMillis()),
           String.format(Locale.ROOT, "%.2f", timing.p99Millis()),

@@ -18,11 +18,11 @@ public final class FaultFiles {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path faults;
-  private final Path toll;
+  private final Path countsFile;
 
   public FaultFiles(Path data) {
     faults = data.resolveSibling(data.getFileName() + ".faults");
-    toll = data.resolveSibling(data.getFileName() + ".toll");
+    countsFile = data.resolveSibling(data.getFileName() + ".toll");
   }
 
   /** The node sees it within a few tens of milliseconds. One thread at a time may change them. */
@@ -41,12 +41,12 @@ public final class FaultFiles {
 
   /** Whether the node has seen the last change. */
   public boolean isInForce() throws IOException {
-    return toll(FaultCounts.CHANGES_SEEN) == faults().changes;
+    return faultCount(FaultCounts.CHANGES_SEEN) == faults().changes;
   }
 
-  public long toll(FaultCounts kind) throws IOException {
-    return Files.exists(toll)
-        ? JSON.readValue(toll.toFile(), new TypeReference<Map<FaultCounts, Long>>() {})
+  public long faultCount(FaultCounts kind) throws IOException {
+    return Files.exists(countsFile)
+        ? JSON.readValue(countsFile.toFile(), new TypeReference<Map<FaultCounts, Long>>() {})
             .getOrDefault(kind, 0L)
         : 0;
   }
@@ -56,7 +56,7 @@ public final class FaultFiles {
   }
 
   void report(Map<FaultCounts, Long> counts) throws IOException {
-    replace(toll, counts);
+    replace(countsFile, counts);
   }
 
   private static void replace(Path file, Object value) throws IOException {

@@ -17,7 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** A node's ports, with whatever faults its switchboard names. */
+/** A node's ports, wrapped to inject the faults that its {@link FaultFiles} name. */
 public final class FaultInjector implements Ports {
   /** The exit code of a node that has lost its power. */
   public static final int POWER_CUT = 71;
@@ -26,7 +26,7 @@ public final class FaultInjector implements Ports {
 
   private final FaultFiles faultFiles;
   private final long leastSyncNanos;
-  private final Map<FaultCounts, Long> toll = new ConcurrentHashMap<>();
+  private final Map<FaultCounts, Long> counts = new ConcurrentHashMap<>();
   private @Nullable Map<FaultCounts, Long> reported;
   private volatile Faults faults;
   private volatile @Nullable FaultyDisk disk;
@@ -40,7 +40,7 @@ public final class FaultInjector implements Ports {
   /** Every sync of the log is real, and takes at least {@code leastSync}. */
   public static FaultInjector start(FaultFiles faultFiles, Duration leastSync) throws IOException {
     FaultInjector injector = new FaultInjector(faultFiles, leastSync);
-    Thread.ofPlatform().name("saboteur").daemon().start(injector::follow);
+    Thread.ofPlatform().name("fault-injector").daemon().start(injector::follow);
     return injector;
   }
 
@@ -91,7 +91,7 @@ public final class FaultInjector implements Ports {
   }
 
   void count(FaultCounts kind, long amount) {
-    toll.merge(kind, amount, Long::sum);
+    counts.merge(kind, amount, Long::sum);
   }
 
   /** Blocks until a sync that began at this time may end. */
@@ -109,7 +109,7 @@ public final class FaultInjector implements Ports {
     }
   }
 
-  /** Fails a write if the disk is full. The node will halt, so the toll is reported first. */
+  /** Fails a write if the disk is full. The node will halt, so the counts are reported first. */
   void checkSpace() throws IOException {
     if (faults.freeBytes == 0) {
       count(FaultCounts.FAILED_WRITES, 1);
@@ -119,7 +119,7 @@ public final class FaultInjector implements Ports {
   }
 
   private synchronized void report() throws IOException {
-    Map<FaultCounts, Long> now = new HashMap<>(toll);
+    Map<FaultCounts, Long> now = new HashMap<>(counts);
     if (!now.equals(reported)) {
       faultFiles.report(now);
       reported = now;
@@ -129,7 +129,7 @@ public final class FaultInjector implements Ports {
   private void follow() {
     try {
       while (true) {
-        toll.put(FaultCounts.CHANGES_SEEN, faults.changes);
+        counts.put(FaultCounts.CHANGES_SEEN, faults.changes);
         report();
         LockSupport.parkNanos(POLL_NANOS);
         faults = faultFiles.faults();
@@ -141,7 +141,7 @@ public final class FaultInjector implements Ports {
         }
       }
     } catch (IOException broken) {
-      System.err.println("the fault switchboard has failed: " + broken);
+      System.err.println("cannot read or write the fault files: " + broken);
       Halt.with(1);
     }
   }

@@ -60,7 +60,7 @@ final class Arrivals implements Shopper.Job {
     return nextSinceStart >= lengthMicros && operations.finished();
   }
 
-  /** Slow at first, while the JVMs still interpret. */
+  /** The rate starts low, because the JVMs have not yet compiled their hot code. */
   private double shareOfRate() {
     double progress = nextSinceStart / rampMicros;
     return Math.max(FIRST_SHARE_OF_RATE, progress * progress);

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * One shopper's customers. The customers are ranked by how often they order, and dealt out to the
- * shoppers in that order, so that each key has one shopper and each shopper a like share.
+ * shoppers in that order, so that each key has one shopper and each shopper about the same load.
  */
 final class Customers {
   static final int SOMEONE_ELSES = -1;
@@ -36,7 +36,7 @@ final class Customers {
     return rank % shoppers == shopper ? rank / shoppers : SOMEONE_ELSES;
   }
 
-  /** Busy customers do not have neighbouring keys. */
+  /** Scatters the ranks over the keys, so that the busiest customers do not have adjacent keys. */
   String key(int customer) {
     long rank = (long) customer * shoppers + shopper;
     String key = "c" + (1_000_000 + rank * PRIME % workload.customers);

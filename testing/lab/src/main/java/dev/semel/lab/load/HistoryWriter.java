@@ -8,11 +8,14 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Gathers a shopper's records and writes them on another thread, so no disk can add to a wait. */
+/**
+ * Gathers a shopper's records and writes them on another thread, so that the disk does not add to
+ * the measured waits.
+ */
 final class HistoryWriter {
   private static final int BATCH_BYTES = 2048 * ClientRecord.BYTES;
 
-  /** A large sync would hold up those of any node on this disk. */
+  /** Syncs are kept small, since a large one would delay the syncs of any node on the same disk. */
   private static final long SYNC_EVERY_BYTES = 1 << 20;
 
   private final RecordFile file;

@@ -36,7 +36,7 @@ public final class InterfaceBench implements AutoCloseable {
   }
 
   /** What it asks. A large order is ten times the usual size. */
-  public enum Errand {
+  public enum RequestKind {
     ORDER,
     LARGE_ORDER,
     SETTLED_ORDER,
@@ -68,9 +68,9 @@ public final class InterfaceBench implements AutoCloseable {
   }
 
   /** {@code primaries} has, for each group, the position of its primary among the nodes. */
-  public Timing time(Path path, Errand errand, List<Integer> primaries, int rate, int seconds)
+  public Timing time(Path path, RequestKind kind, List<Integer> primaries, int rate, int seconds)
       throws InterruptedException {
-    Pass pass = new Pass(path, errand, primaries, rate, Math.multiplyExact(rate, seconds));
+    Pass pass = new Pass(path, kind, primaries, rate, Math.multiplyExact(rate, seconds));
     loop.execute(pass::sendDue);
     pass.open.await();
     return new Timing(
@@ -85,14 +85,14 @@ public final class InterfaceBench implements AutoCloseable {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  private Call call(Errand errand) {
+  private Call call(RequestKind kind) {
     String customer = "c" + random.nextInt(CUSTOMERS);
-    if (errand == Errand.READ) {
+    if (kind == RequestKind.READ) {
       return Call.query("larkfield", customer, "customer");
     }
-    byte[] order = (errand == Errand.LARGE_ORDER ? large : usual).next(orders++).json();
+    byte[] order = (kind == RequestKind.LARGE_ORDER ? large : usual).next(orders++).json();
     Call place = Call.command("larkfield", customer, "place", usual.idempotencyKey(), order);
-    return errand == Errand.SETTLED_ORDER ? place.awaitSettled(DEADLINE) : place;
+    return kind == RequestKind.SETTLED_ORDER ? place.awaitSettled(DEADLINE) : place;
   }
 
   private void sendByClient(Call call, IntConsumer onStatus) {
@@ -128,7 +128,7 @@ public final class InterfaceBench implements AutoCloseable {
   /** One measurement. It lives on the loop until the latch opens. */
   private final class Pass {
     final Path path;
-    final Errand errand;
+    final RequestKind kind;
     final List<Integer> primaries;
     final double meanGapNanos;
     final CountDownLatch open;
@@ -137,9 +137,9 @@ public final class InterfaceBench implements AutoCloseable {
     int unsent;
     long failures;
 
-    Pass(Path path, Errand errand, List<Integer> primaries, int rate, int requests) {
+    Pass(Path path, RequestKind kind, List<Integer> primaries, int rate, int requests) {
       this.path = path;
-      this.errand = errand;
+      this.kind = kind;
       this.primaries = primaries;
       this.meanGapNanos = 1e9 / rate;
       this.open = new CountDownLatch(requests);
@@ -149,7 +149,7 @@ public final class InterfaceBench implements AutoCloseable {
     void sendDue() {
       long nowNanos = System.nanoTime();
       for (; unsent > 0 && nowNanos - dueNanos >= 0; unsent--) {
-        send(call(errand), dueNanos);
+        send(call(kind), dueNanos);
         dueNanos += (long) (meanGapNanos * random.nextExponential());
       }
       if (unsent > 0) {

@@ -30,7 +30,7 @@ final class RequestSender {
    * @param order 0 if it is about the customer alone
    * @param retainedUntilMicros until when the cluster must know the order
    */
-  record Subject(
+  record RequestInfo(
       int customer,
       String key,
       long order,
@@ -61,7 +61,11 @@ final class RequestSender {
   }
 
   void send(
-      Kind kind, Subject about, Call call, long scheduledMicros, Consumer<LarkfieldReply> then) {
+      Kind kind,
+      RequestInfo about,
+      Call call,
+      long scheduledMicros,
+      Consumer<LarkfieldReply> then) {
     Request request = new Request(++lastTicket, kind, about, call, scheduledMicros, then);
     history.add(
         new Sent(
@@ -87,7 +91,7 @@ final class RequestSender {
   private final class Request implements Callback {
     final int ticket;
     final Kind kind;
-    final Subject about;
+    final RequestInfo about;
     final Call call;
     final long scheduledMicros;
     final Consumer<LarkfieldReply> then;
@@ -97,7 +101,7 @@ final class RequestSender {
     Request(
         int ticket,
         Kind kind,
-        Subject about,
+        RequestInfo about,
         Call call,
         long scheduled,
         Consumer<LarkfieldReply> then) {

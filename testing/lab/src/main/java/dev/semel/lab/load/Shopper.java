@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** One thread of load, with its own customers, client and history. It shares nothing. */
 final class Shopper implements AutoCloseable {
-  /** Arrivals leave at the next step. The delay is counted in their waits. */
+  /** Requests that are due are sent at the next step. That delay counts in their measured waits. */
   private static final long STEP_MICROS = 250;
 
   /** A step costs a write to each node, so from this many orders a second it is twice as long. */

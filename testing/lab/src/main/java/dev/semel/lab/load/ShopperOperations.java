@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import dev.semel.client.Call;
 import dev.semel.lab.load.Baskets.Basket;
-import dev.semel.lab.load.RequestSender.Subject;
+import dev.semel.lab.load.RequestSender.RequestInfo;
 import dev.semel.lab.record.ClientRecord.Ending;
 import dev.semel.lab.record.ClientRecord.Facts;
 import dev.semel.lab.record.ClientRecord.Kind;
@@ -77,8 +77,8 @@ final class ShopperOperations {
 
     String key = customers.key(customer);
     long retainedUntil = scheduledMicros + retentionMicros;
-    Subject order =
-        new Subject(customer, key, number, basket.cents(), digest, facts, retainedUntil);
+    RequestInfo order =
+        new RequestInfo(customer, key, number, basket.cents(), digest, facts, retainedUntil);
     Call call =
         Call.command(RequestSender.APP, key, "place", baskets.idempotencyKey(), basket.json());
     Consumer<LarkfieldReply> remember =
@@ -106,7 +106,7 @@ final class ShopperOperations {
       readOrder(Kind.READ_ORDER, sequence, 0, scheduledMicros, _ -> {});
     } else {
       String key = customers.key(customer);
-      Subject about = new Subject(customer, key, 0, 0, 0, 0, Long.MAX_VALUE);
+      RequestInfo about = new RequestInfo(customer, key, 0, 0, 0, 0, Long.MAX_VALUE);
       Call call = Call.query(RequestSender.APP, key, "customer");
       sender.send(Kind.READ_CUSTOMER, about, call, scheduledMicros, _ -> {});
     }
@@ -119,14 +119,15 @@ final class ShopperOperations {
     long number = OrderNumber.of(shopper, sequence);
     int facts = recentOrders.facts(sequence) | moreFacts;
     long retainedUntil = recentOrders.sentMicros(sequence) + retentionMicros;
-    Subject order =
-        new Subject(customer, key, number, 0, recentOrders.digest(sequence), facts, retainedUntil);
+    RequestInfo order =
+        new RequestInfo(
+            customer, key, number, 0, recentOrders.digest(sequence), facts, retainedUntil);
     Call call = Call.query(RequestSender.APP, key, "order", "id", Baskets.orderId(number));
     sender.send(kind, order, call, scheduled, then);
   }
 
   /** Draws at once, so that a seed gives the same requests whenever the answers come. */
-  private Consumer<LarkfieldReply> cancellation(Subject order, long sequence) {
+  private Consumer<LarkfieldReply> cancellation(RequestInfo order, long sequence) {
     byte[] json = ("{\"id\":\"" + Baskets.orderId(order.order()) + "\"}").getBytes(US_ASCII);
     Call call =
         Call.command(RequestSender.APP, order.key(), "cancel", baskets.idempotencyKey(), json);

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * Order numbers look random, so that they neither compress nor sort well, yet the audit can tell
- * from one which shopper placed the order and as its how-manieth.
+ * from one which shopper placed the order and its sequence among that shopper's orders.
  */
 public final class OrderNumber {
   private static final int SEQUENCE_BITS = 48;

@@ -15,7 +15,8 @@ public final class WallClock {
   }
 
   /**
-   * A delay between the two readings only lowers their difference, so the highest is the truest.
+   * A delay between the two readings only lowers their difference, so the highest difference is the
+   * most accurate.
    */
   private static long measureOffset() {
     long best = Long.MIN_VALUE;

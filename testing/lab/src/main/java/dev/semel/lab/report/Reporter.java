@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
-/** Works a {@link Report} out. */
+/** Computes a {@link Report} from the audit's findings and the gauges. */
 public final class Reporter {
   /** Something done to the run, at a time on the audit's clock. */
   public record Mark(long micros, String what) {}

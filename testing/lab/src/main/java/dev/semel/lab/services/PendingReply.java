@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reply to one effect call. It is worded at once, while the call is still in the processor's
+ * The reply to one effect call. It is encoded at once, while the call is still in the processor's
  * cache, and may leave when the journal's thread has said that its answer is durable.
  */
 final class PendingReply implements Consumer<Answer> {
@@ -28,7 +28,7 @@ final class PendingReply implements Consumer<Answer> {
     this.responder = responder;
   }
 
-  void word(Reply reply) {
+  void encode(Reply reply) {
     response = response(reply);
   }
 

@@ -42,7 +42,10 @@ public final class RunningService implements AutoCloseable {
    */
   public record Doubt(long open, long closed) {}
 
-  /** Replies wait far longer than this anyway, and the nodes may share the disk. */
+  /**
+   * The journal syncs at most every 5 ms. Replies are delayed far longer anyway, and the nodes may
+   * share the disk.
+   */
   private static final FileJournal.Settings JOURNAL =
       new FileJournal.Settings(Duration.ofMillis(5), 16 << 20);
 

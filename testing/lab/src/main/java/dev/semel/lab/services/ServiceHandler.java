@@ -31,10 +31,10 @@ final class ServiceHandler implements HttpHandler {
       new HttpResponse(429, Headers.of("retry-after", "1"), new byte[0]);
 
   /** What belongs to one event loop. */
-  private record Clerk(SplittableRandom random, DelayedReplies replies) {}
+  private record LoopState(SplittableRandom random, DelayedReplies replies) {}
 
   /** A call as it arrived, with the delay that was drawn for its reply. */
-  private record Arrival(Call call, RequestedAction job, int delayMillis) {
+  private record Arrival(Call call, RequestedAction requested, int delayMillis) {
     LedgerRecord line(long micros, LedgerRecord.Answer answer) {
       return new LedgerRecord(
           micros,
@@ -42,10 +42,10 @@ final class ServiceHandler implements HttpHandler {
           call.source().group(),
           call.view(),
           answer,
-          job.action(),
-          job.order(),
-          job.customer(),
-          job.amount());
+          requested.action(),
+          requested.order(),
+          requested.customer(),
+          requested.amount());
     }
   }
 
@@ -56,7 +56,7 @@ final class ServiceHandler implements HttpHandler {
   private final Receiver receiver;
   private final TakeOvers takeOvers;
   private final SplittableRandom seeds;
-  private final Map<EventLoop, Clerk> clerks = new ConcurrentHashMap<>();
+  private final Map<EventLoop, LoopState> loopStates = new ConcurrentHashMap<>();
   private volatile Conditions conditions;
 
   ServiceHandler(ServiceSettings settings, Journal journal, Ledger ledger) {
@@ -91,7 +91,9 @@ final class ServiceHandler implements HttpHandler {
   }
 
   int heldReplies() {
-    return clerks.values().stream().mapToInt(clerk -> clerk.replies().heldCount()).sum();
+    return loopStates.values().stream()
+        .mapToInt(loopState -> loopState.replies().heldCount())
+        .sum();
   }
 
   @Override
@@ -108,8 +110,9 @@ final class ServiceHandler implements HttpHandler {
       return;
     }
     if (call instanceof Call.Effect effect) {
-      RequestedAction job = RequestedAction.read(service.actionAt(request.path()), request.body());
-      onEffect(effect, job, now, responder);
+      RequestedAction requested =
+          RequestedAction.read(service.actionAt(request.path()), request.body());
+      onEffect(effect, requested, now, responder);
     } else if (now.outage() == Outage.UNAVAILABLE) {
       responder.respond(UNAVAILABLE);
     } else {
@@ -121,25 +124,26 @@ final class ServiceHandler implements HttpHandler {
   }
 
   private void onEffect(
-      Call.Effect call, RequestedAction job, Conditions now, Responder responder) {
-    Clerk clerk = clerk(responder.loop());
-    HttpResponse fault = fault(call, now, clerk.random());
+      Call.Effect call, RequestedAction requested, Conditions now, Responder responder) {
+    LoopState loopState = loopState(responder.loop());
+    HttpResponse fault = fault(call, now, loopState.random());
     if (fault != null) {
       synchronized (ledger) {
         ledger.add(
-            new Arrival(call, job, 0).line(WallClock.micros(), LedgerRecord.Answer.UNAVAILABLE));
+            new Arrival(call, requested, 0)
+                .line(WallClock.micros(), LedgerRecord.Answer.UNAVAILABLE));
         journal.whenDurable(() -> responder.respond(fault));
       }
       return;
     }
-    Arrival arrival = new Arrival(call, job, now.drawDelayMillis(clerk.random()));
+    Arrival arrival = new Arrival(call, requested, now.drawDelayMillis(loopState.random()));
     PendingReply reply = new PendingReply(responder);
     Answer answer = decide(arrival, now, reply);
     boolean lost =
-        answer instanceof Answer.Accepted && clerk.random().nextDouble() < now.lostRate();
+        answer instanceof Answer.Accepted && loopState.random().nextDouble() < now.lostRate();
     if (!lost) {
-      reply.word(FencedHttp.reply(call, answer));
-      clerk.replies().add(reply, arrival.delayMillis());
+      reply.encode(FencedHttp.reply(call, answer));
+      loopState.replies().add(reply, arrival.delayMillis());
     }
   }
 
@@ -162,7 +166,7 @@ final class ServiceHandler implements HttpHandler {
       long[] inDoubt = watch.inDoubtAt(call);
       // The audit dates an acceptance by this time, so no wait for the lock may follow it.
       long micros = WallClock.micros();
-      Answer answer = receiver.transact(call, () -> arrival.job().outcome(now), reply);
+      Answer answer = receiver.transact(call, () -> arrival.requested().outcome(now), reply);
       LedgerRecord.Answer kind = inLedgerTerms(answer);
       if (kind != LedgerRecord.Answer.STALE_VIEW && kind != LedgerRecord.Answer.UNAVAILABLE) {
         watch.onAdmitted(call, inDoubt, micros);
@@ -188,12 +192,12 @@ final class ServiceHandler implements HttpHandler {
     };
   }
 
-  private Clerk clerk(EventLoop loop) {
-    Clerk clerk = clerks.get(loop);
-    return clerk != null ? clerk : clerks.computeIfAbsent(loop, this::newClerk);
+  private LoopState loopState(EventLoop loop) {
+    LoopState loopState = loopStates.get(loop);
+    return loopState != null ? loopState : loopStates.computeIfAbsent(loop, this::newLoopState);
   }
 
-  private synchronized Clerk newClerk(EventLoop loop) {
-    return new Clerk(seeds.split(), new DelayedReplies(loop, () -> conditions.holdReplies()));
+  private synchronized LoopState newLoopState(EventLoop loop) {
+    return new LoopState(seeds.split(), new DelayedReplies(loop, () -> conditions.holdReplies()));
   }
 }

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
 
-/** Something that befalls the node with the most primaries, and from which it later returns. */
+/** A fault of the node with the most primaries, which is later healed. */
 public enum NodeFault {
   /** It crashes, so its connections close. */
   KILL("killed"),
@@ -30,18 +30,18 @@ public enum NodeFault {
 
   /** Strikes and heals at so many seconds after the warm-up, then times the node's catching up. */
   public Trial.Script between(double fromSeconds, double toSeconds) {
-    return stage -> {
-      stage.at(fromSeconds - 1);
-      int node = stage.bed().busiestNode();
-      stage.at(fromSeconds);
-      stage.mark("node " + node + " " + done);
-      strike(stage.bed(), node);
-      stage.at(toSeconds);
-      stage.mark("node " + node + " back");
+    return trial -> {
+      trial.at(fromSeconds - 1);
+      int node = trial.bed().busiestNode();
+      trial.at(fromSeconds);
+      trial.mark("node " + node + " " + done);
+      strike(trial.bed(), node);
+      trial.at(toSeconds);
+      trial.mark("node " + node + " back");
       long healedNanos = System.nanoTime();
-      heal(stage.bed(), node);
-      awaitCaughtUp(stage.bed().cluster(), node);
-      stage.note("catch_up_ms", (System.nanoTime() - healedNanos) / 1_000_000);
+      heal(trial.bed(), node);
+      awaitCaughtUp(trial.bed().cluster(), node);
+      trial.note("catch_up_ms", (System.nanoTime() - healedNanos) / 1_000_000);
     };
   }
 

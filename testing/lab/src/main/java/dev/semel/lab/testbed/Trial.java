@@ -29,7 +29,7 @@ public final class Trial {
   public interface Script {
     Script NOTHING = _ -> {};
 
-    void play(TrialContext stage) throws Exception;
+    void play(TrialContext trial) throws Exception;
   }
 
   private Trial() {}
@@ -58,19 +58,19 @@ public final class Trial {
         ClusterAdmin operator = new ClusterAdmin(bed.cluster().file())) {
       RunDescription run = audit.begin();
       Gauges gauges = new Gauges(run, operator, sources);
-      TrialContext stage = new TrialContext(bed, run, audit, gauges, out);
+      TrialContext trial = new TrialContext(bed, run, audit, gauges, out);
       FutureTask<TrialContext> playing =
           new FutureTask<>(
               () -> {
-                script.play(stage);
-                return stage;
+                script.play(trial);
+                return trial;
               });
       try (gauges) {
         Audit.Progress progress = Summary.progressTo(out);
         Thread.ofPlatform().name("script").daemon().start(playing);
         Findings findings = audit.follow(run, progress);
         playing.get();
-        return new Reporter(stage.run(), findings).report(gauges, stage.marks(), stage.notes());
+        return new Reporter(trial.run(), findings).report(gauges, trial.marks(), trial.notes());
       } catch (ExecutionException e) {
         throw new IOException("the fault script failed: " + e.getCause(), e);
       } finally {

@@ -55,7 +55,9 @@ class ChaosTest {
       claims.atLeast("frames were lost", 0, 1, "frames");
       claims.atMost("nothing is answered", 0, 0, "requests");
       claims.timed("refusals are prompt", 1001, 1000, "ms");
-      assertThat(claims.unshown()).startsWith("split: frames were lost").hasSize(brief ? 1 : 2);
+      assertThat(claims.failedClaims())
+          .startsWith("split: frames were lost")
+          .hasSize(brief ? 1 : 2);
     }
   }
 

@@ -56,7 +56,7 @@ final class Ingress implements Partition.Backend {
     replication.write(work, messages.getLast());
   }
 
-  /** All partitions keep one beat, so that their messages share a sync. */
+  /** All partitions flush at the same instants, so that their messages share a sync. */
   private void flushOnBeat() {
     long sinceBeat = Math.floorMod(System.nanoTime() / 1000, lingerMicros);
     loop.schedule(this::flush, lingerMicros - sinceBeat, MICROSECONDS);

@@ -67,7 +67,7 @@ public final class Front implements ClusterAccess {
     }
   }
 
-  /** A peer's process has no business going on after any of its threads has failed. */
+  /** Halts the process, since a measurement is invalid once any of its threads has failed. */
   public static void haltOn(Throwable failure) {
     failure.printStackTrace();
     Runtime.getRuntime().halt(1);

@@ -80,13 +80,13 @@ public final class PeerStateMachine {
   }
 
   private GroupReply command(GroupRequest.Command command, Results results) {
-    String receiptRow = RecordStore.receiptRow(command.key(), command.idempotencyKey());
+    String idempotencyRow = RecordStore.idempotencyRow(command.key(), command.idempotencyKey());
     CRC32C checksum = new CRC32C();
     checksum.update(command.body());
     int fingerprint = (int) checksum.getValue() ^ command.name().hashCode();
-    byte[] receipt = store.get(receiptRow);
-    if (receipt != null) {
-      return repeat(new ByteReader(receipt), fingerprint);
+    byte[] stored = store.get(idempotencyRow);
+    if (stored != null) {
+      return repeat(new ByteReader(stored), fingerprint);
     }
     PeerHandlerRun run = new PeerHandlerRun(store, command.key(), command.body());
     op++;
@@ -101,7 +101,7 @@ public final class PeerStateMachine {
     ByteWriter out = new ByteWriter(64).int32(fingerprint).varint(op).varint(reply.status());
     out.bytes(reply.body());
     out.list(reply.effects(), (id, to) -> to.varint(id.destination()).varint(id.sequence()));
-    store.put(receiptRow, out.toArray());
+    store.put(idempotencyRow, out.toArray());
     return reply;
   }
 

@@ -14,7 +14,7 @@ public interface RecordStore {
   }
 
   /** The row of a command's first answer. */
-  static String receiptRow(String key, String idempotencyKey) {
+  static String idempotencyRow(String key, String idempotencyKey) {
     return key + '\t' + idempotencyKey;
   }
 }

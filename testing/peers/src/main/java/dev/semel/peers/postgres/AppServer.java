@@ -22,7 +22,10 @@ public final class AppServer {
   private static final int CACHED_ROWS = 500_000;
   private static final int BARRIER_THREADS = 6;
 
-  /** The tables are empty when the statements are planned, and every look-up is by key. */
+  /**
+   * Forces index look-ups. The statements are planned while the tables are empty, when a scan would
+   * look cheaper.
+   */
   private static final String PLANNING =
       """
       SET plan_cache_mode = force_generic_plan; SET jit = off; SET enable_seqscan = off;

@@ -74,7 +74,7 @@ final class PartitionWriter implements Partition.Backend {
   private void wantRowsOf(Work work) {
     switch (work) {
       case Work.Ask(GroupRequest.Command command) -> {
-        want(RecordStore.receiptRow(command.key(), command.idempotencyKey()));
+        want(RecordStore.idempotencyRow(command.key(), command.idempotencyKey()));
         want(RecordStore.row(command.key(), CUSTOMER));
         wantOrder(command.key(), orderId(command.body()));
       }

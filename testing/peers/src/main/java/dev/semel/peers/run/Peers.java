@@ -128,7 +128,7 @@ public final class Peers implements Callable<Integer> {
       }
       try (Testbed bed = Testbed.start(setup, workload)) {
         try {
-          return Trial.run(bed, workload, stage -> meter(stage, processes), out);
+          return Trial.run(bed, workload, trial -> meter(trial, processes), out);
         } finally {
           processes.kill(); // Before the testbed deletes their files.
         }
@@ -137,21 +137,21 @@ public final class Peers implements Callable<Integer> {
   }
 
   /** The lab asks Semel's nodes for their CPU time, and a peer's must come from the system. */
-  private void meter(TrialContext stage, Processes processes) throws Exception {
-    stage.at(0);
+  private void meter(TrialContext trial, Processes processes) throws Exception {
+    trial.at(0);
     Map<String, Duration> before = processes.cpu();
-    stage.at(workload.duration);
+    trial.at(workload.duration);
     processes.checkRunning();
     processes.checkUnderFloor();
     double all = 0;
     for (Map.Entry<String, Duration> after : processes.cpu().entrySet()) {
       Duration used = after.getValue().minus(before.getOrDefault(after.getKey(), Duration.ZERO));
       double cores = used.toMillis() / 1000.0 / workload.duration;
-      stage.note(after.getKey() + "_cores", Math.round(100 * cores) / 100.0);
+      trial.note(after.getKey() + "_cores", Math.round(100 * cores) / 100.0);
       all += cores;
     }
     if (!before.isEmpty()) {
-      stage.note(PEER_CORES, Math.round(100 * all) / 100.0);
+      trial.note(PEER_CORES, Math.round(100 * all) / 100.0);
     }
   }
 

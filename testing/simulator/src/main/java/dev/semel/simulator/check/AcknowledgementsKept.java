@@ -16,18 +16,19 @@ import java.util.TreeMap;
 
 /**
  * A member with an intact disk never reports a log that lacks a committed entry which it has
- * acknowledged. Other copies usually hide such a loss, until the one time that they do not.
+ * acknowledged. This is checked directly, because the other replicas' copies would hide such a loss
+ * in nearly every run.
  *
  * <p>Only acknowledgements from the view of the commit on are binding. Before that, a rival primary
  * may rightly overwrite an entry that a later one brings back.
  */
 public final class AcknowledgementsKept implements Checker {
-  private record Seat(int group, int epoch, Member member) {}
+  private record GroupMember(int group, int epoch, Member member) {}
 
   private final CommittedLogs logs;
 
   /** The highest op acknowledged in each view. */
-  private final Map<Seat, NavigableMap<Long, Long>> acknowledged = new HashMap<>();
+  private final Map<GroupMember, NavigableMap<Long, Long>> acknowledged = new HashMap<>();
 
   /** For each group, the highest view that is known to have had a primary. */
   private final Map<Integer, Long> latestViews = new HashMap<>();
@@ -46,37 +47,38 @@ public final class AcknowledgementsKept implements Checker {
       if (learnt.entry().op() > views.size()) {
         views.add(latestViews.getOrDefault(learnt.group(), 0L));
       }
-    } else if (event instanceof Event.Said said) {
-      switch (said.message()) {
-        case Message.Prepare prepare -> latestViews.merge(said.group(), prepare.view(), Math::max);
+    } else if (event instanceof Event.MessageSent sent) {
+      switch (sent.message()) {
+        case Message.Prepare prepare -> latestViews.merge(sent.group(), prepare.view(), Math::max);
         case Message.PrepareOk ok -> {
-          latestViews.merge(said.group(), ok.view(), Math::max);
-          opsOf(said).merge(ok.view(), ok.op(), Math::max);
+          latestViews.merge(sent.group(), ok.view(), Math::max);
+          opsOf(sent).merge(ok.view(), ok.op(), Math::max);
         }
-        case Message.PrepareNack nack -> check(said, nack.end().op());
-        case Message.DoViewChange report -> check(said, report.op());
+        case Message.PrepareNack nack -> check(sent, nack.end().op());
+        case Message.DoViewChange report -> check(sent, report.op());
         default -> {}
       }
     }
   }
 
-  private void check(Event.Said said, long lastOp) {
-    List<Long> views = commitViews.getOrDefault(said.group(), List.of());
+  private void check(Event.MessageSent sent, long lastOp) {
+    List<Long> views = commitViews.getOrDefault(sent.group(), List.of());
     if (lastOp >= views.size()) {
       return;
     }
-    Point before = logs.of(said.group()).get((int) lastOp);
-    // A newcomer has no vote, and may give its copy up.
-    if (before.members().epoch() == Members.epochOf(said.message().view())
-        && before.members().contains(said.member())
-        && opsOf(said).tailMap(views.get((int) lastOp)).values().stream()
+    Point before = logs.of(sent.group()).get((int) lastOp);
+    // A learner has no vote, so it may discard its log.
+    if (before.members().epoch() == Members.epochOf(sent.message().view())
+        && before.members().contains(sent.member())
+        && opsOf(sent).tailMap(views.get((int) lastOp)).values().stream()
             .anyMatch(op -> op > lastOp)) {
-      throw new Violation("an acknowledged entry is kept", said + " lacks op " + (lastOp + 1));
+      throw new Violation("an acknowledged entry is kept", sent + " lacks op " + (lastOp + 1));
     }
   }
 
-  private NavigableMap<Long, Long> opsOf(Event.Said said) {
-    Seat seat = new Seat(said.group(), Members.epochOf(said.message().view()), said.member());
-    return acknowledged.computeIfAbsent(seat, _ -> new TreeMap<>());
+  private NavigableMap<Long, Long> opsOf(Event.MessageSent sent) {
+    GroupMember member =
+        new GroupMember(sent.group(), Members.epochOf(sent.message().view()), sent.member());
+    return acknowledged.computeIfAbsent(member, _ -> new TreeMap<>());
   }
 }

@@ -20,7 +20,10 @@ public final class AnsweredOnce implements Checker {
   private final World world;
   private final Map<Integer, Attempt> open = new LinkedHashMap<>();
 
-  /** For each order: the attempts that may have been applied, less the times that it ran. */
+  /**
+   * For each command, the attempts that may have been applied minus the times that it ran. It must
+   * never be negative.
+   */
   private final Map<ClientCommand, Integer> slack = new HashMap<>();
 
   public AnsweredOnce(World world) {
@@ -32,14 +35,14 @@ public final class AnsweredOnce implements Checker {
     switch (event) {
       case Event.Asked(Attempt attempt) -> {
         open.put(attempt.number(), attempt);
-        adjust(attempt.order(), 1);
+        adjust(attempt.clientCommand(), 1);
       }
       case Event.Answered answered -> onAnswered(answered.attempt(), answered.reply());
       case Event.Ended(int node) -> open.values().removeIf(attempt -> attempt.node() == node);
       case Event.Committed(Decision decision)
           when decision.cause() instanceof Decision.Command command -> {
         world.reached(Rare.COMMAND_COMMITTED);
-        adjust(command.order(), -1);
+        adjust(command.clientCommand(), -1);
       }
       default -> {}
     }
@@ -60,9 +63,10 @@ public final class AnsweredOnce implements Checker {
       throw new Violation("a request is answered once", attempt + " got " + reply);
     }
     switch (reply) {
-      case GroupReply.NotPrimary _ -> adjust(attempt.order(), -1);
+      case GroupReply.NotPrimary _ -> adjust(attempt.clientCommand(), -1);
       case GroupReply.Failure failure -> onFailure(attempt, failure);
-      case GroupReply.Done _ when attempt.order() == null -> world.reached(Rare.READ_ANSWERED);
+      case GroupReply.Done _ when attempt.clientCommand() == null ->
+          world.reached(Rare.READ_ANSWERED);
       default -> {}
     }
   }
@@ -74,20 +78,20 @@ public final class AnsweredOnce implements Checker {
       case NO_MAJORITY -> {}
       default -> {
         if (!(attempt.request() instanceof GroupRequest.Operation)) {
-          throw new Violation("a sound request does not fail", attempt + " got " + failure);
+          throw new Violation("a valid request does not fail", attempt + " got " + failure);
         }
       }
     }
     if (failure.maybeApplied()) {
       world.reached(Rare.COMMAND_IN_DOUBT);
     } else {
-      adjust(attempt.order(), -1);
+      adjust(attempt.clientCommand(), -1);
     }
   }
 
-  private void adjust(@Nullable ClientCommand order, int change) {
-    if (order != null && slack.merge(order, change, Integer::sum) < 0) {
-      throw new Violation("a refused attempt is not applied", order + " ran all the same");
+  private void adjust(@Nullable ClientCommand clientCommand, int change) {
+    if (clientCommand != null && slack.merge(clientCommand, change, Integer::sum) < 0) {
+      throw new Violation("a refused attempt is not applied", clientCommand + " ran all the same");
     }
   }
 }

@@ -24,12 +24,12 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Agreement: all replicas commit the same entry at each op. It keeps that one true log of each
- * group, with the state after every entry, and tells the other checkers which decisions are in it.
+ * Agreement: all replicas commit the same entry at each op. This class keeps each group's committed
+ * log, with the state after every entry, and tells the other checkers which decisions are in it.
  */
 public final class CommittedLogs implements Checker {
   /** A group just after an entry, first known to be committed at {@code nanos}. */
-  public record Point(long op, long entryView, Members members, GroupImage table, long nanos) {}
+  public record Point(long op, long entryView, Members members, GroupImage image, long nanos) {}
 
   private final World world;
   private final History history;
@@ -76,7 +76,8 @@ public final class CommittedLogs implements Checker {
     Entry first = log.get((int) entry.op() - 1);
     if (first.view() != entry.view() || !Arrays.equals(first.body(), entry.body())) {
       throw new Violation(
-          "committed logs agree", "%s, but stamp %x was".formatted(event, first.view()));
+          "committed logs agree",
+          "%s, but the entry of view %x was".formatted(event, first.view()));
     }
   }
 
@@ -92,11 +93,11 @@ public final class CommittedLogs implements Checker {
           "an entry is committed by the members of its epoch",
           "group " + group + " op " + entry.op() + " under " + last.members());
     }
-    StoreChanges changes = Engine.fold(last.table(), List.of(entry));
-    GroupImage table = last.table().with(changes.changes(), changes.watermarkSeconds());
+    StoreChanges changes = Engine.fold(last.image(), List.of(entry));
+    GroupImage image = last.image().with(changes.changes(), changes.watermarkSeconds());
     Members members = last.members().after(entry);
     entries.get(group).add(entry);
-    of(group).add(new Point(entry.op(), entry.view(), members, table, world.now()));
+    of(group).add(new Point(entry.op(), entry.view(), members, image, world.now()));
     count(entry, last.members(), members);
     for (Change change : changes.changes()) {
       byte[] value = change.value();
@@ -133,7 +134,7 @@ public final class CommittedLogs implements Checker {
     for (int slot = 0; slot < before.size(); slot++) {
       if (!before.slots().get(slot).equals(after.slots().get(slot))) {
         boolean sameNode = before.slots().get(slot).node() == after.slots().get(slot).node();
-        world.reached(sameNode ? Rare.MEMBER_SWAPPED : Rare.MEMBER_MOVED);
+        world.reached(sameNode ? Rare.MEMBER_DISK_REPLACED : Rare.MEMBER_MOVED);
       }
     }
   }

@@ -9,7 +9,9 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** P1: a command is answered only once it has committed, and all that follows builds on it. */
+/**
+ * P1: a command is answered only once it has committed, and each later decision on its key sees it.
+ */
 public final class Durability implements Checker {
   private final Map<String, Decision> heads = new HashMap<>();
   private final Set<Decision> committed = new HashSet<>();

@@ -48,7 +48,7 @@ public final class ExactlyOnce implements Checker {
   private void onActed(ObservedCall call) {
     owed.remove(call.intent());
     ObservedCall first = acted.putIfAbsent(call.intent(), call);
-    // A key's lifetime is judged by the wall clock, which is the stated limit of that kind.
+    // An idempotency key's age is measured by the wall clock, so a clock jump may repeat a call.
     if (first != null && (call.provider() != Provider.CARDS || clocksAreRight)) {
       throw new Violation("P3 an effect happens at most once", call + " repeats " + first);
     }

@@ -8,7 +8,10 @@ import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 
-/** A record lasts its lifetime, and while an open effect needs it. Once gone, it stays gone. */
+/**
+ * A record is kept for its lifetime, and for as long as an open effect needs it. A record that has
+ * expired or been deleted never returns.
+ */
 public final class Expiry implements Checker {
   private final World world;
 
@@ -26,7 +29,7 @@ public final class Expiry implements Checker {
   }
 
   private void check(Decision decision) {
-    if (decision.cause() instanceof Decision.Outcome outcome && !outcome.foundReceipt()) {
+    if (decision.cause() instanceof Decision.Outcome outcome && !outcome.foundShortLived()) {
       throw new Violation("nothing expires that an open effect needs", decision.toString());
     }
     Decision parent = decision.parent();

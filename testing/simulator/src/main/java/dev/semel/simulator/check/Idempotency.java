@@ -31,9 +31,9 @@ public final class Idempotency implements Checker {
       tookEffect(decision);
     } else if (event instanceof Event.Answered(var attempt, GroupReply.Done done, Decision decision)
         && decision != null
-        && attempt.order() != null) {
+        && attempt.clientCommand() != null) {
       if (!(decision.cause() instanceof Decision.Command ran
-          && ran.order().equals(attempt.order()))) {
+          && ran.clientCommand().equals(attempt.clientCommand()))) {
         throw new Violation("P6 a key reused with another body is refused", event.toString());
       }
       tookEffect(decision);
@@ -47,7 +47,7 @@ public final class Idempotency implements Checker {
       return;
     }
     List<Decision> earlier =
-        runs.computeIfAbsent(command.order().idempotencyKey(), _ -> new ArrayList<>());
+        runs.computeIfAbsent(command.clientCommand().idempotencyKey(), _ -> new ArrayList<>());
     if (earlier.contains(decision)) {
       return;
     }

@@ -26,14 +26,14 @@ import java.util.function.Predicate;
 public final class OldViewsRejected implements Checker {
   private static final long CLOCKLESS_WAIT_NANOS = 500 * World.MILLI;
 
-  private record Gate(Provider provider, int group) {}
+  private record FenceKey(Provider provider, int group) {}
 
   private final World world;
   private final CommittedLogs logs;
   private final Predicate<Provider> hasClock;
 
   /** For each service and group, when each view was first answered. */
-  private final Map<Gate, NavigableMap<Long, Long>> answered = new HashMap<>();
+  private final Map<FenceKey, NavigableMap<Long, Long>> answered = new HashMap<>();
 
   private final Set<ObservedCall> staleOnArrival = new HashSet<>();
 
@@ -111,6 +111,6 @@ public final class OldViewsRejected implements Checker {
   }
 
   private NavigableMap<Long, Long> views(Provider provider, int group) {
-    return answered.computeIfAbsent(new Gate(provider, group), _ -> new TreeMap<>());
+    return answered.computeIfAbsent(new FenceKey(provider, group), _ -> new TreeMap<>());
   }
 }

@@ -25,7 +25,10 @@ public final class OperatorInformed implements Checker {
   /** For each intent that has acted, the last attempt that had reached a node by then. */
   private final Map<Integer, Integer> actedAfter = new HashMap<>();
 
-  /** A report repeats an operator's own word on these, which may be wrong. */
+  /**
+   * The intents that an operator gave up. Reports on them repeat the operator's decision, which may
+   * be wrong.
+   */
   private final Set<Integer> givenUp = new HashSet<>();
 
   private final Set<Integer> resolved = new HashSet<>();

@@ -15,8 +15,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P7: a disk answers for a group only in a view that it leads as a member. In the end every group
- * is whole again, on the nodes of the cluster map and with their present disks, and caught up.
+ * P7: a node answers for a group only if its present disk identity is the primary of the answer's
+ * view. In the end every group is whole again, on the nodes of the cluster map and with their
+ * present disks, and caught up.
  */
 public final class Rejoining implements Checker {
   private final Cluster cluster;

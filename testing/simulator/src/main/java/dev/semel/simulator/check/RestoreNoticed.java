@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  * group. There is no alarm without a restore. A receiver is restored once in a run at most.
  */
 public final class RestoreNoticed implements Checker {
-  private record Lane(Provider provider, int group) {}
+  private record GroupDestination(Provider provider, int group) {}
 
   private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
   private final List<ObservedCall> lost = new ArrayList<>();
-  private final Set<Lane> alarmed = new HashSet<>();
+  private final Set<GroupDestination> alarmed = new HashSet<>();
   private final List<EffectId> resolved = new ArrayList<>();
 
   @Override
@@ -39,7 +39,7 @@ public final class RestoreNoticed implements Checker {
         if (!restored.contains(provider)) {
           throw new Violation("there is no alarm without a restore", event.toString());
         }
-        alarmed.add(new Lane(provider, group));
+        alarmed.add(new GroupDestination(provider, group));
       }
       default -> {}
     }
@@ -48,14 +48,16 @@ public final class RestoreNoticed implements Checker {
   @Override
   public @Nullable String unfinished() {
     return lost.stream()
-        .filter(call -> !alarmed.contains(new Lane(call.provider(), call.id().group())))
+        .filter(call -> !alarmed.contains(new GroupDestination(call.provider(), call.id().group())))
         .filter(call -> !isForgiven(call.id()))
         .findFirst()
         .map(call -> "no alarm follows the loss of " + call)
         .orElse(null);
   }
 
-  /** The fenced protocol vouches only for the sequences above the last that was given up. */
+  /**
+   * A receiver's loss is detected only for sequences above the highest that an operator gave up.
+   */
   private boolean isForgiven(EffectId id) {
     return resolved.stream()
         .anyMatch(

@@ -29,9 +29,9 @@ public final class StoredState implements Checker {
     if (!checkpoint.equals(new Checkpoint(point.op(), point.entryView(), point.members()))) {
       throw new Violation("a checkpoint lies on the committed log", stored.toString());
     }
-    long horizonSeconds = point.table().horizonSeconds();
-    List<Row> wanted = point.table().liveAt(horizonSeconds);
-    List<Row> found = stored.table().liveAt(horizonSeconds);
+    long watermarkSeconds = point.image().watermarkSeconds();
+    List<Row> wanted = point.image().liveAt(watermarkSeconds);
+    List<Row> found = stored.image().liveAt(watermarkSeconds);
     for (int i = 0; i < Math.max(wanted.size(), found.size()); i++) {
       if (i == wanted.size() || i == found.size() || !isSame(wanted.get(i), found.get(i))) {
         throw new Violation(

@@ -98,7 +98,10 @@ public final class Cluster {
     world.prng().pick(machines).follow(assignment);
   }
 
-  /** For scripts that go beyond what is promised, to see a group stop for a lost commit. */
+  /**
+   * Lets a group stop for a lost commit without failing the run. It is for scripts that exceed the
+   * promised fault limits.
+   */
   public void allowDivergence() {
     mayDiverge = true;
   }
@@ -113,22 +116,22 @@ public final class Cluster {
     return () -> taps.remove(tap);
   }
 
-  /** What a machine says of its replicas; nothing while it is down. */
+  /** The status of a machine's replicas, or an empty list while it is down. */
   public static List<GroupStatus> statusOf(Machine machine) {
     Host host = machine.process() == null ? null : machine.process().host();
     return host == null ? List.of() : host.status().groups();
   }
 
-  void send(Machine from, int to, int track, byte[] frame) {
-    if (track != Network.HEARTBEAT_TRACK) {
+  void send(Machine from, int to, int channel, byte[] frame) {
+    if (channel != Network.HEARTBEAT_TRACK) {
       for (FrameInspector.Part part : FrameInspector.read(frame)) {
         taps.forEach(tap -> tap.onPart(from, machine(to), part));
         if (part.message() instanceof Message message && !from.isTampered()) {
-          history.record(new Event.Said(from.member(), part.group(), message));
+          history.record(new Event.MessageSent(from.member(), part.group(), message));
         }
       }
     }
-    network.send(from.node(), to, track, frame);
+    network.send(from.node(), to, channel, frame);
   }
 
   void announceDisconnect(int node) {
@@ -139,8 +142,8 @@ public final class Cluster {
     }
   }
 
-  private void deliver(int from, int to, int track, byte[] frame) {
-    if (track != Network.HEARTBEAT_TRACK) {
+  private void deliver(int from, int to, int channel, byte[] frame) {
+    if (channel != Network.HEARTBEAT_TRACK) {
       world.trace(() -> from + " -> " + to + " " + FrameInspector.read(frame));
     }
     call(machine(to), host -> host.receive(frame));

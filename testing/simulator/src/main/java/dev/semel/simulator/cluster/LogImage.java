@@ -17,7 +17,7 @@ public record LogImage(List<LogRecord> records, long end) {
   static final int BLOCK_BYTES = 64;
 
   private static final SharedLog.Sizes SIZES = new SharedLog.Sizes(BLOCK_BYTES, 1024, 1024, 1024);
-  private static final SharedLog.Listener DEAF =
+  private static final SharedLog.Listener IGNORING =
       new SharedLog.Listener() {
         @Override
         public void onDurable(long position) {}
@@ -32,7 +32,7 @@ public record LogImage(List<LogRecord> records, long end) {
     SharedLog.Ports idle =
         new SharedLog.Ports(folder.open(reader), _ -> {}, _ -> {}, reader::nanos, world.prng());
     List<LogRecord> records = new ArrayList<>();
-    try (SharedLog log = SharedLog.open(idle, SIZES, DEAF, (chunk, _) -> add(chunk, records))) {
+    try (SharedLog log = SharedLog.open(idle, SIZES, IGNORING, (chunk, _) -> add(chunk, records))) {
       return new LogImage(records, log.appended());
     } catch (DamagedDisk | IOException failure) {
       throw Violation.of(failure);
@@ -46,7 +46,8 @@ public record LogImage(List<LogRecord> records, long end) {
         return identity.reboot(0, end);
       }
     }
-    throw new Violation("a log that has been spoken for has an identity", "it ends at " + end);
+    throw new Violation(
+        "the log of a node that has sent a heartbeat has an identity", "it ends at " + end);
   }
 
   private static void add(byte[] chunk, List<LogRecord> records) {

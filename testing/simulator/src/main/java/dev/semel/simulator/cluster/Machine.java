@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: its drive, its data, its wall clock, and the process that it may be running. */
-public final class Machine implements FakeClient.Door {
+public final class Machine implements FakeClient.NodeEndpoint {
   private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
 
   final Cluster cluster;
@@ -33,10 +33,13 @@ public final class Machine implements FakeClient.Door {
   private long wallErrorMillis;
   private @Nullable NodeProcess process;
 
-  /** The data has been harmed, so the node has the right to give it up. */
+  /** Whether a fault has damaged or rolled back the data, so that the node may discard it. */
   private boolean tampered;
 
-  /** The files show that they are copies. A node renews its stamp once its log records that. */
+  /**
+   * Whether the folder's fingerprint shows the files to be copies. A node renews the fingerprint
+   * once its log has recorded the copy.
+   */
   private boolean copied;
 
   private boolean destroyed;
@@ -58,7 +61,7 @@ public final class Machine implements FakeClient.Door {
   }
 
   @Override
-  public boolean knock(Consumer<FakeClient.Handler> submit) {
+  public boolean withHandler(Consumer<FakeClient.Handler> submit) {
     return process != null && process.withHost(host -> submit.accept(host::submit));
   }
 
@@ -136,7 +139,7 @@ public final class Machine implements FakeClient.Door {
   /**
    * Kills the process and gives it a copy of its data, made file by file.
    *
-   * @param old whether the copy may lack writes, so that peers have the right to expose it
+   * @param old whether the copy may lack writes, so that peers may report it as old
    */
   public void putBack(FakeDataFolder copy, boolean old) {
     kill();
@@ -201,7 +204,7 @@ public final class Machine implements FakeClient.Door {
       return false;
     }
     copied &= !process.hasBooted();
-    process.life().end();
+    process.fakeProcess().end();
     process = null;
     drive.setTrap(0, null);
     data.store().loseUnflushed();

@@ -38,7 +38,7 @@ public final class NodeProcess implements HostListener {
   private final Cluster cluster;
   private final World world;
   private final Prng prng;
-  private final FakeProcess life;
+  private final FakeProcess fakeProcess;
 
   /** Stands for the threads that read sockets. */
   private final Loop sockets;
@@ -51,13 +51,13 @@ public final class NodeProcess implements HostListener {
     cluster = machine.cluster;
     world = cluster.world;
     prng = world.prng();
-    life = new FakeProcess(world, this::onFatal);
+    fakeProcess = new FakeProcess(world, this::onFatal);
     sockets = newLoop();
     sockets.execute(() -> open(bootstrap, assignment));
   }
 
-  public FakeProcess life() {
-    return life;
+  public FakeProcess fakeProcess() {
+    return fakeProcess;
   }
 
   /** Null while it boots. */
@@ -71,7 +71,7 @@ public final class NodeProcess implements HostListener {
   }
 
   /** Whether it has got as far as sending heartbeats. */
-  public boolean hasSpoken() {
+  public boolean hasSentHeartbeat() {
     return !lastHeartbeats.isEmpty();
   }
 
@@ -81,8 +81,8 @@ public final class NodeProcess implements HostListener {
   }
 
   public void pause(long nanos) {
-    life.pause(nanos);
-    cluster.history.record(new Event.Paused(machine.node(), life.pausedUntilNanos()));
+    fakeProcess.pause(nanos);
+    cluster.history.record(new Event.Paused(machine.node(), fakeProcess.pausedUntilNanos()));
   }
 
   /** Calls the host from one of the process's threads. Returns false if there is none yet. */
@@ -96,14 +96,14 @@ public final class NodeProcess implements HostListener {
 
   @Override
   public void onCommit(int group, Entry entry) {
-    if (life.isAlive()) {
+    if (fakeProcess.isAlive()) {
       cluster.history.record(new Event.Learnt(machine.node(), group, entry));
     }
   }
 
   @Override
   public void onDiverged(int group, Divergence proof) {
-    if (life.isAlive() && !cluster.mayDiverge()) {
+    if (fakeProcess.isAlive() && !cluster.mayDiverge()) {
       cluster.history.fail(
           new Violation("no group stops for a lost commit", "group " + group + ": " + proof));
     }
@@ -118,7 +118,7 @@ public final class NodeProcess implements HostListener {
 
   @Override
   public void onFatal(Throwable cause) {
-    if (!life.isAlive()) {
+    if (!fakeProcess.isAlive()) {
       return;
     }
     if ((cause instanceof IOException || cause instanceof UncheckedIOException)
@@ -169,38 +169,38 @@ public final class NodeProcess implements HostListener {
         newPool(),
         this::send,
         new SharedLog.Ports(
-            machine.data().log().open(life), newLoop(), newLoop(), life::nanos, prng),
+            machine.data().log().open(fakeProcess), newLoop(), newLoop(), fakeProcess::nanos, prng),
         machine
             .data()
             .store()
             .open(
-                life,
-                (group, checkpoint, table, snapshot) ->
+                fakeProcess,
+                (group, checkpoint, image, snapshot) ->
                     cluster.history.record(
-                        new Event.Stored(node, group, checkpoint, table, snapshot))),
+                        new Event.Stored(node, group, checkpoint, image, snapshot))),
         machine::wallMillis,
         () -> cluster.services.unreachableFrom(node),
         this);
   }
 
-  private void send(int node, int track, byte[] frame) {
-    if (life.isAlive()) {
-      if (track == Network.HEARTBEAT_TRACK) {
+  private void send(int node, int channel, byte[] frame) {
+    if (fakeProcess.isAlive()) {
+      if (channel == Network.HEARTBEAT_TRACK) {
         lastHeartbeats.put(node, frame);
       }
-      cluster.send(machine, node, track, frame);
+      cluster.send(machine, node, channel, frame);
     }
   }
 
   /** A thread that is usually prompt, and now and then loses its core for a while. */
   private Loop newLoop() {
-    return life.thread(() -> prng.nextLong(prng.chance(0.002) ? 15 * MILLI : 50 * MICRO));
+    return fakeProcess.thread(() -> prng.nextLong(prng.chance(0.002) ? 15 * MILLI : 50 * MICRO));
   }
 
   /** Threads that wait for the drive, and so finish their tasks in any order. */
   private Executor newPool() {
     List<Loop> threads =
-        Stream.generate(() -> life.thread(machine.drive()::syncNanos)).limit(3).toList();
+        Stream.generate(() -> fakeProcess.thread(machine.drive()::syncNanos)).limit(3).toList();
     return task -> prng.pick(threads).execute(task);
   }
 }

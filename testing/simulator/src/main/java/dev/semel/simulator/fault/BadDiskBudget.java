@@ -8,7 +8,10 @@ import dev.semel.vsr.log.Members;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The promises hold while at most two of five members have a bad disk or await their swap. */
+/**
+ * Limits bad disks to a minority of each group, since the promises hold only then. A disk counts as
+ * bad until a reconfiguration has replaced it.
+ */
 final class BadDiskBudget {
   /** A bad disk may still be named by a reconfiguration that was under way as it went bad. */
   private static final long SETTLING_OPS = 2;
@@ -42,7 +45,7 @@ final class BadDiskBudget {
     return true;
   }
 
-  /** Whether no disk is bad or awaits its swap. */
+  /** Whether no disk is bad or waits to be replaced. */
   boolean isUnspent() {
     return !allAreCopies
         && lostNanos.entrySet().stream()

@@ -19,16 +19,17 @@ import java.util.function.Consumer;
 /**
  * Disks that come back empty, damaged or old.
  *
- * <p>A copy made file by file can tell, and may come back under any other faults. A disk that is
- * rolled back whole cannot. So a rollback either has a witness, whose link to the victim is kept
- * whole, or happens in a power cut, after which the other nodes boot within the restart wait.
+ * <p>A node recognises a copy made file by file, so such a copy may return under any other faults.
+ * It cannot recognise a disk that was rolled back whole. A rollback therefore happens only in two
+ * cases: a peer has seen the lost writes and its link to the victim is kept working, or all nodes
+ * lose power and the others boot within the restart wait.
  */
 final class BadDisks {
   private static final long CALM_NANOS = 4 * SECOND;
 
   private final FaultContext context;
   private final BadDiskBudget budget;
-  private boolean witnessing;
+  private boolean awaitingDetection;
   private long calmUntilNanos;
 
   BadDisks(FaultContext context, BadDiskBudget budget) {
@@ -54,7 +55,7 @@ final class BadDisks {
         new Fault("put an old copy back behind a split", this::putBackBehindSplit));
   }
 
-  /** Whether an unwitnessed rollback forbids all other faults just now. */
+  /** Whether other faults must wait, because a rollback that no peer can detect is under way. */
   boolean needsCalm() {
     return context.world.now() < calmUntilNanos;
   }
@@ -67,9 +68,12 @@ final class BadDisks {
     }
   }
 
-  /** Rot in a log's very last batch, after a power cut, is a rollback by another name. */
+  /**
+   * Flips a bit in the log. Power is not cut first, since damage to the last batch would then be an
+   * undetectable rollback.
+   */
   private void rotLog(Machine victim) {
-    if (hasSpoken(victim) && !victim.drive().isFailing() && budget.spendOn(victim)) {
+    if (hasSentHeartbeat(victim) && !victim.drive().isFailing() && budget.spendOn(victim)) {
       victim.tamper(victim.data());
       victim.data().log().rot();
       context.after(context.span(), victim::start);
@@ -96,7 +100,7 @@ final class BadDisks {
 
   /** Copies the victim's data, and hands the copy on later if that is still its identity. */
   private void backUp(Machine victim, long nanos, Consumer<FakeDataFolder> restore) {
-    if (hasSpoken(victim) && !victim.isTampered()) {
+    if (hasSentHeartbeat(victim) && !victim.isTampered()) {
       Member before = victim.member();
       FakeDataFolder old = victim.data().copy();
       context.after(
@@ -109,23 +113,23 @@ final class BadDisks {
     }
   }
 
-  /** Does nothing unless there is a witness. */
+  /** Rolls the victim back, but only if some peer has seen a write that the old copy lacks. */
   private void rollBack(Machine victim, FakeDataFolder old) {
     Identity identity = LogImage.read(old.log(), context.world).nextIdentity();
-    Machine witness =
+    Machine peer =
         context.prng.shuffled(context.cluster.machines()).stream()
             .filter(other -> canProveOld(other, victim, identity))
             .findFirst()
             .orElse(null);
-    if (witnessing || witness == null || !budget.spendOn(victim)) {
+    if (awaitingDetection || peer == null || !budget.spendOn(victim)) {
       return;
     }
-    context.world.trace(() -> victim + " is rolled back, which " + witness + " can prove");
-    witnessing = true;
-    List<Integer> pair = List.of(victim.node(), witness.node());
+    context.world.trace(() -> victim + " is rolled back, which " + peer + " can prove");
+    awaitingDetection = true;
+    List<Integer> pair = List.of(victim.node(), peer.node());
     Runnable unshield =
         context.cluster.network().shield((from, to, _) -> pair.containsAll(List.of(from, to)));
-    Runnable unspare = context.spare(witness);
+    Runnable unspare = context.spare(peer);
     victim.tamper(old);
     context.after(context.prng.millis(1, 200), victim::start);
     untilReplaced(
@@ -133,7 +137,7 @@ final class BadDisks {
         () -> {
           unshield.run();
           unspare.run();
-          witnessing = false;
+          awaitingDetection = false;
         });
   }
 
@@ -155,7 +159,7 @@ final class BadDisks {
         });
   }
 
-  /** So little is lost that the others' durable marks may not show it. */
+  /** Loses so few writes that the durable positions which the peers remember may not reveal it. */
   private void rollBackInPowerCut(Machine victim) {
     backUp(
         victim,
@@ -176,13 +180,14 @@ final class BadDisks {
 
   /**
    * Some members are down while the victim acknowledges commands. After a power cut it has
-   * forgotten them, and boots with those that were down: a majority that has no witness.
+   * forgotten them, and boots with those that were down: a majority in which no member can detect
+   * the rollback.
    */
   private void rollBackWithHoldersLate(Machine victim) {
     List<Machine> machines = context.cluster.machines();
     if (!context.isQuiet()
         || !machines.stream().allMatch(context::mayHarm)
-        || !hasSpoken(victim)
+        || !hasSentHeartbeat(victim)
         || machines.stream().anyMatch(Machine::isTampered)
         || !budget.spendOn(victim)) {
       return;
@@ -210,7 +215,7 @@ final class BadDisks {
 
   /** Nothing is lost, so the disk must keep its identity. */
   private void moveFolder(Machine victim) {
-    if (hasSpoken(victim) && !victim.drive().isFailing() && budget.spendOn(victim)) {
+    if (hasSentHeartbeat(victim) && !victim.drive().isFailing() && budget.spendOn(victim)) {
       victim.kill();
       victim.putBack(victim.data(), /* old= */ false);
       context.after(context.span(), victim::start);
@@ -255,7 +260,10 @@ final class BadDisks {
     }
   }
 
-  /** A node that holds no group and will be given none has no neighbour to tell it, and no vote. */
+  /**
+   * Whether the node holds no group and will be given none. No peer will then detect its old disk,
+   * and it never votes.
+   */
   private boolean isLeftOut(Machine machine) {
     return context.isOver()
         && machine.data().store().holdsNoGroup()
@@ -263,22 +271,22 @@ final class BadDisks {
             .noneMatch(nodes -> nodes.contains(machine.node()));
   }
 
-  private boolean canProveOld(Machine witness, Machine victim, Identity old) {
-    NodeProcess process = witness.process();
+  private boolean canProveOld(Machine peer, Machine victim, Identity old) {
+    NodeProcess process = peer.process();
     Heartbeat heartbeat = process == null ? null : process.lastHeartbeatTo(victim.node());
     return process != null
-        && !process.life().isPaused()
-        && !witness.isTampered()
-        && !witness.drive().isFailing()
+        && !process.fakeProcess().isPaused()
+        && !peer.isTampered()
+        && !peer.drive().isFailing()
         && context.cluster.assignment().groups().stream()
-            .allMatch(nodes -> !nodes.contains(victim.node()) || nodes.contains(witness.node()))
+            .allMatch(nodes -> !nodes.contains(victim.node()) || nodes.contains(peer.node()))
         && heartbeat != null
         && heartbeat.wantsReplies()
         && heartbeat.remembered().disk() == old.disk()
         && !old.covers(heartbeat.remembered());
   }
 
-  private static boolean hasSpoken(Machine machine) {
-    return machine.process() != null && machine.process().hasSpoken();
+  private static boolean hasSentHeartbeat(Machine machine) {
+    return machine.process() != null && machine.process().hasSentHeartbeat();
   }
 }

@@ -10,7 +10,10 @@ import dev.semel.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What all faults share: the cluster, what they have yet to undo, and whom they must spare. */
+/**
+ * What all faults share: the cluster, the count of faults that have not ended, and the machines
+ * that no fault may harm.
+ */
 final class FaultContext {
   final World world;
   final Prng prng;

@@ -23,15 +23,15 @@ final class IsolateEachPrimary implements Cluster.Tap {
     this.group = context.prng.nextInt(context.cluster.shape().groups());
   }
 
-  static void loose(FaultContext context, Machine first) {
-    IsolateEachPrimary hound = new IsolateEachPrimary(context);
-    hound.cutOff(first);
-    Runnable untap = context.cluster.tap(hound);
+  static void begin(FaultContext context, Machine first) {
+    IsolateEachPrimary fault = new IsolateEachPrimary(context);
+    fault.cutOff(first);
+    Runnable untap = context.cluster.tap(fault);
     context.after(
         context.prng.millis(1_500, 4_000),
         () -> {
           untap.run();
-          hound.release.run();
+          fault.release.run();
         });
   }
 

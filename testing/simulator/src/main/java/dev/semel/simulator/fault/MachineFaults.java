@@ -84,7 +84,7 @@ record MachineFaults(FaultContext context) {
     context.after(nanos, () -> {});
   }
 
-  /** Whatever a node promises meanwhile without its disk, it forgets. */
+  /** A node that acknowledged something before syncing it loses that write in the power cut. */
   private void stallThenCutPower(Machine victim) {
     long nanos = context.span();
     for (Machine machine : some(victim)) {
@@ -93,18 +93,21 @@ record MachineFaults(FaultContext context) {
     }
   }
 
-  /** Two nodes help to replace the victim without their disks, forget it, and wake at its side. */
+  /**
+   * Two nodes with stalled disks take part in a view change away from the victim. They then lose
+   * power, and restart in a partition with the victim.
+   */
   private void changeSides(Machine victim) {
     List<Machine> three = context.around(victim, 3);
-    List<Machine> turncoats = three.subList(1, 3).stream().filter(context::mayHarm).toList();
+    List<Machine> stalled = three.subList(1, 3).stream().filter(context::mayHarm).toList();
     long nanos = context.prng.millis(300, 1_000);
     context.split(List.of(victim), nanos);
-    turncoats.forEach(machine -> machine.drive().stall(nanos));
+    stalled.forEach(machine -> machine.drive().stall(nanos));
     context.after(
         nanos - 1,
         () -> {
           context.split(three, context.prng.millis(1_000, 3_000));
-          turncoats.forEach(machine -> stop(machine, Machine::cutPower));
+          stalled.forEach(machine -> stop(machine, Machine::cutPower));
         });
   }
 

@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses faults and their moments. Each seed uses only some kinds, since a run with every kind
- * seldom gets far. Some faults come at random times, and some lie in wait for a delicate message.
+ * seldom gets far. Some faults come at random times, and some are triggered by a message of a view
+ * change, a snapshot or a commit.
  */
 public final class Nemesis {
-  private static final List<Predicate<Object>> DELICATE =
+  private static final List<Predicate<Object>> TRIGGERS =
       List.of(
           message -> message instanceof Message.Announce,
           message -> message instanceof Message.DoViewChange,
@@ -43,8 +44,8 @@ public final class Nemesis {
   private final long meanGapNanos;
   private final long endNanos;
 
-  /** How many faults lie in wait. */
-  private int ambushes;
+  /** How many faults are waiting for a trigger message. */
+  private int armedFaults;
 
   public Nemesis(
       World world,
@@ -77,13 +78,13 @@ public final class Nemesis {
       // Most mistakes with effects show only when two faults of services meet.
       faults.addAll(serviceFaults.all());
     }
-    awaited = prng.shuffled(DELICATE).subList(0, prng.between(1, 3));
+    awaited = prng.shuffled(TRIGGERS).subList(0, prng.between(1, 3));
   }
 
   public void start() {
     context.cluster.tap(this::onPart);
     if (prng.nextBoolean()) {
-      serviceFaults.sour(endNanos);
+      serviceFaults.degradeAllCalls(endNanos);
     }
     continueLater();
   }
@@ -99,9 +100,9 @@ public final class Nemesis {
   }
 
   /** Begins the faults that never heal. The cluster must be whole. */
-  public void besiege() {
+  public void beginPermanentFaults() {
     Machine primary = somePrimary();
-    new PermanentFaults(context).lay(primary == null ? chooseVictim() : primary);
+    new PermanentFaults(context).begin(primary == null ? chooseVictim() : primary);
   }
 
   private void continueLater() {
@@ -109,7 +110,7 @@ public final class Nemesis {
         prng.nextLong(2 * meanGapNanos),
         () -> {
           if (prng.chance(0.35)) {
-            ambushes++;
+            armedFaults++;
           } else {
             strike(chooseVictim());
           }
@@ -120,8 +121,8 @@ public final class Nemesis {
   }
 
   private void onPart(Machine from, Machine to, FrameInspector.Part part) {
-    if (ambushes > 0 && isAwaited(part.message()) && prng.chance(0.3)) {
-      ambushes--;
+    if (armedFaults > 0 && isAwaited(part.message()) && prng.chance(0.3)) {
+      armedFaults--;
       Machine victim = prng.chance(0.6) ? from : to;
       context.world.after(prng.chance(0.3) ? 0 : prng.millis(0.05, 30), () -> strike(victim));
     }

@@ -17,7 +17,7 @@ record NetworkFaults(FaultContext context) {
         new Fault("deafen", victim -> cut((_, to, _) -> to == victim.node())),
         new Fault("mute", victim -> cut((from, _, _) -> from == victim.node())),
         new Fault("split one way", this::splitOneWay),
-        new Fault("hound primaries", victim -> IsolateEachPrimary.loose(context, victim)),
+        new Fault("isolate each new primary", victim -> IsolateEachPrimary.begin(context, victim)),
         new Fault("chain", this::chain),
         new Fault("cut links at random", _ -> cutAtRandom()),
         new Fault("cut all but heartbeats", victim -> cut(withoutHeartbeats(aroundSide(victim)))),
@@ -28,12 +28,13 @@ record NetworkFaults(FaultContext context) {
 
   private void isolate(Machine victim) {
     long nanos = context.span();
-    // The link to a rollback's witness is never cut. It makes a majority only in a group of three.
+    // The link to a peer that detects a rollback is never cut, and in a group of three the two are
+    // a majority.
     if (context.cluster.shape().groupSize() == 5) {
       context.history.record(new Event.Isolated(victim.node(), context.world.now() + nanos));
     }
     context.split(List.of(victim), nanos);
-    // Late answers from before would rightly make it believe that it still has a majority.
+    // Frames in flight are dropped too, since late replies would show the victim a majority.
     context.after(nanos, context.cluster.network().sever(context.between(List.of(victim))));
   }
 
@@ -87,7 +88,8 @@ record NetworkFaults(FaultContext context) {
   }
 
   static Route withoutHeartbeats(Route route) {
-    return (from, to, track) -> track != Network.HEARTBEAT_TRACK && route.includes(from, to, track);
+    return (from, to, channel) ->
+        channel != Network.HEARTBEAT_TRACK && route.includes(from, to, channel);
   }
 
   private static List<Integer> nodes(List<Machine> machines) {

@@ -12,37 +12,37 @@ import java.util.List;
 
 /**
  * Faults that never heal, and touch only a minority. The rest are up and connected, so they must
- * keep serving however the minority meddles. A healed cluster would hide such a stall.
+ * keep serving whatever the minority sends. A healed cluster would hide such a stall.
  */
 record PermanentFaults(FaultContext context) {
   private static final long FOREVER_NANOS = 3600 * World.SECOND;
 
-  void lay(Machine victim) {
+  void begin(Machine victim) {
     int most = context.cluster.shape().groupSize() / 2;
-    int heir = context.prng.chance(0.7) ? heirOf(victim) : victim.node();
-    // A machine with harm that is yet to be found may drop out at any time, so it is one of them.
-    List<Machine> outsiders =
+    int nextPrimary = context.prng.chance(0.7) ? nextPrimaryAfter(victim) : victim.node();
+    // A machine with undetected damage may drop out at any time, so it joins the minority.
+    List<Machine> candidates =
         context.around(victim, Integer.MAX_VALUE).stream()
             .sorted(
                 Comparator.comparing((Machine machine) -> !machine.isTampered())
                     .thenComparing(machine -> !machine.equals(victim))
-                    .thenComparing(machine -> machine.node() != heir))
+                    .thenComparing(machine -> machine.node() != nextPrimary))
             .toList();
-    int count = outsiders.get(most - 1).isTampered() ? most : context.prng.oneOf(1, most, most);
-    for (Machine outsider : outsiders.subList(0, count)) {
-      // The first is usually a primary. Its death starts a view change for the other to spoil.
-      if (context.prng.chance(outsider.equals(victim) ? 0.4 : 0.05)) {
-        note(outsider, "is dead").cutPower();
+    int count = candidates.get(most - 1).isTampered() ? most : context.prng.oneOf(1, most, most);
+    for (Machine faulty : candidates.subList(0, count)) {
+      // The first is usually a primary. Its death starts a view change that the second can disturb.
+      if (context.prng.chance(faulty.equals(victim) ? 0.4 : 0.05)) {
+        note(faulty, "is dead").cutPower();
       } else if (context.prng.chance(0.1)) {
-        note(outsider, "has a stalled disk").drive().stall(FOREVER_NANOS);
+        note(faulty, "has a stalled disk").drive().stall(FOREVER_NANOS);
       } else {
-        cutSomeLinks(outsider);
+        cutSomeLinks(faulty);
       }
     }
   }
 
   /** The node that is next in line for a group that the machine leads; else the machine's own. */
-  private static int heirOf(Machine machine) {
+  private static int nextPrimaryAfter(Machine machine) {
     for (GroupStatus group : Cluster.statusOf(machine)) {
       if (group.report() != null) {
         return new Members(group.epoch(), group.members())
@@ -53,20 +53,20 @@ record PermanentFaults(FaultContext context) {
     return machine.node();
   }
 
-  private void cutSomeLinks(Machine outsider) {
+  private void cutSomeLinks(Machine faulty) {
     double chance = context.prng.oneOf(0.25, 0.5, 0.75, 1.0, 1.0);
     double heartbeatChance = context.prng.oneOf(0.0, 0.0, 0.6, 0.6, 1.0);
     for (Machine other : context.cluster.machines()) {
-      if (other.equals(outsider) || !context.prng.chance(chance)) {
+      if (other.equals(faulty) || !context.prng.chance(chance)) {
         continue;
       }
       boolean heartbeatsPass = context.prng.chance(heartbeatChance);
       int ways = context.prng.nextInt(4);
       if (ways != 0) {
-        cut(outsider, other, heartbeatsPass);
+        cut(faulty, other, heartbeatsPass);
       }
       if (ways != 1) {
-        cut(other, outsider, heartbeatsPass);
+        cut(other, faulty, heartbeatsPass);
       }
     }
   }
@@ -78,10 +78,10 @@ record PermanentFaults(FaultContext context) {
         .network()
         .add(
             Hazard.cut(
-                (from, to, track) ->
+                (from, to, channel) ->
                     from == sender.node()
                         && to == recipient.node()
-                        && !(heartbeatsPass && track == Network.HEARTBEAT_TRACK)));
+                        && !(heartbeatsPass && channel == Network.HEARTBEAT_TRACK)));
   }
 
   private Machine note(Machine machine, String what) {

@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 /**
  * Every node comes back on a copy, and an operator lets the groups go on while other faults
  * continue. The copies lack nothing, so every other checker still applies. Besides, no group may
- * commit before the operator's command, nor serve without its mark and its jump of epochs.
+ * commit before the operator's command, nor serve before it has logged the restore and jumped to a
+ * later epoch.
  */
 final class Restore {
   private static final Set<State> SETTLED = Set.of(State.PRIMARY, State.BACKUP);

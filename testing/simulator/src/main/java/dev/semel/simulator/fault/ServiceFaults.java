@@ -6,7 +6,7 @@ import dev.semel.simulator.cluster.NodeProcess;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.Configuration;
-import dev.semel.simulator.service.Configuration.Slip;
+import dev.semel.simulator.service.Configuration.NameError;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.service.ServiceTrouble;
 import dev.semel.simulator.workload.Clients;
@@ -27,7 +27,10 @@ final class ServiceFaults {
   private final FakeServices services;
   private final Clients clients;
 
-  /** Nobody watches a name that no node declares, so a provider is not both of these. */
+  /**
+   * A provider is never both restored and renamed, because no alarm is shown for a destination that
+   * no node declares.
+   */
   private final Set<Provider> restored = EnumSet.noneOf(Provider.class);
 
   private final Set<Provider> renamed = EnumSet.noneOf(Provider.class);
@@ -54,30 +57,34 @@ final class ServiceFaults {
   }
 
   /** Every call of this run may be late or lose its reply, until faults stop. */
-  void sour(long nanos) {
+  void degradeAllCalls(long nanos) {
     for (Provider provider : context.cluster.shape().providers()) {
-      for (CallFault mishap : CallFault.values()) {
+      for (CallFault callFault : CallFault.values()) {
         double chance = prng.oneOf(0.0, 0.0, 0.02, 0.2);
         if (chance > 0) {
-          impose(new ServiceTrouble(provider, ServiceTrouble.ANY_NODE, mishap, chance), nanos);
+          impose(new ServiceTrouble(provider, ServiceTrouble.ANY_NODE, callFault, chance), nanos);
         }
       }
     }
   }
 
   private void trouble(int node) {
-    CallFault mishap = prng.pick(CallFault.OF_NETWORK);
-    impose(new ServiceTrouble(provider(), node, mishap, prng.oneOf(0.5, 1.0, 1.0)), context.span());
+    CallFault callFault = prng.pick(CallFault.OF_NETWORK);
+    impose(
+        new ServiceTrouble(provider(), node, callFault, prng.oneOf(0.5, 1.0, 1.0)), context.span());
   }
 
   private void troubleGateway(Provider provider) {
-    CallFault mishap = prng.pick(CallFault.OF_GATEWAY);
+    CallFault callFault = prng.pick(CallFault.OF_GATEWAY);
     impose(
-        new ServiceTrouble(provider, ServiceTrouble.ANY_NODE, mishap, prng.oneOf(0.5, 1.0)),
+        new ServiceTrouble(provider, ServiceTrouble.ANY_NODE, callFault, prng.oneOf(0.5, 1.0)),
         context.span());
   }
 
-  /** The victim loses its groups to peers that cannot reach a service, which its late calls do. */
+  /**
+   * Moves the victim's groups to peers that cannot reach a service, while the victim's late calls
+   * still reach it.
+   */
   private void leaveTo(Machine victim) {
     Provider provider = provider();
     long leadNanos = prng.millis(100, 500);
@@ -95,10 +102,10 @@ final class ServiceFaults {
           } else {
             context.split(List.of(victim), nanos);
           }
-          CallFault mishap = prng.oneOf(CallFault.REFUSED_CONNECTION, CallFault.LOST_REQUEST);
+          CallFault callFault = prng.oneOf(CallFault.REFUSED_CONNECTION, CallFault.LOST_REQUEST);
           for (Machine other : context.cluster.machines()) {
             if (!other.equals(victim)) {
-              impose(new ServiceTrouble(provider, other.node(), mishap, 1), nanos);
+              impose(new ServiceTrouble(provider, other.node(), callFault, 1), nanos);
             }
           }
         });
@@ -123,7 +130,10 @@ final class ServiceFaults {
         });
   }
 
-  /** Under a light load, a fault that strikes at that time would find no call under way. */
+  /**
+   * Sends a burst of requests just before that time, so that a fault then finds calls in flight
+   * even under a light load.
+   */
   private void burstBefore(long nanos) {
     context.after(nanos - prng.millis(20, 100), () -> clients.burst(prng.between(10, 40)));
   }
@@ -151,21 +161,22 @@ final class ServiceFaults {
    */
   private void misname(Machine victim) {
     Configuration configuration = services.configuration();
-    if (configuration.hasSlip()) {
+    if (configuration.hasNameError()) {
       return;
     }
     Provider provider = provider();
-    Slip slip = restored.contains(provider) ? Slip.MISSING : prng.oneOf(Slip.values());
-    if (slip == Slip.RENAMED) {
+    NameError nameError =
+        restored.contains(provider) ? NameError.MISSING : prng.oneOf(NameError.values());
+    if (nameError == NameError.RENAMED) {
       renamed.add(provider);
     }
-    context.world.trace(() -> provider + " is " + slip);
+    context.world.trace(() -> provider + " is " + nameError);
     List<NodeProcess> unaware =
         context.cluster.machines().stream()
             .map(Machine::process)
             .filter(process -> process != null && process.host() != null)
             .toList();
-    configuration.make(provider, slip);
+    configuration.make(provider, nameError);
     restartSome(victim);
     context.after(
         prng.millis(1_000, 4_000),

@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request to one node.
  *
- * @param order null unless the request is a command
+ * @param clientCommand null unless the request is a command
  */
 public record Attempt(
-    int number, int node, int group, GroupRequest request, @Nullable ClientCommand order) {
+    int number, int node, int group, GroupRequest request, @Nullable ClientCommand clientCommand) {
   @Override
   public String toString() {
-    Object what = order == null ? request : order;
+    Object what = clientCommand == null ? request : clientCommand;
     return "attempt " + number + " at node " + node + " group " + group + " " + what;
   }
 }

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * Numbers things from 1. Bodies, records and replies carry only such a number, as a mark that can
- * be found again whatever the engine wraps around it.
+ * Numbers things from 1. Bodies, records and replies carry only such a number, as a tag that can be
+ * found again whatever the engine wraps around it.
  */
 public final class Catalogue<T> {
   private final String prefix;
@@ -28,11 +28,11 @@ public final class Catalogue<T> {
     return items.get(number - 1);
   }
 
-  public String mark(int number) {
+  public String tag(int number) {
     return prefix + number + ">";
   }
 
-  /** The number of the first mark in the bytes, or 0. */
+  /** The number of the first tag in the bytes, or 0. */
   public int find(byte[] bytes) {
     String text = new String(bytes, ISO_8859_1);
     int start = text.indexOf(prefix);

@@ -1,8 +1,8 @@
 package dev.semel.simulator.history;
 
-/** Everything of a run that travels by number. */
+/** The commands, decisions and effects of a run. Bodies and records refer to them by number. */
 public record Catalogues(
-    Catalogue<ClientCommand> orders,
+    Catalogue<ClientCommand> clientCommands,
     Catalogue<Decision> decisions,
     Catalogue<EmittedEffect> intents) {
   public Catalogues() {

@@ -2,6 +2,6 @@ package dev.semel.simulator.history;
 
 /**
  * One command that a client wants run, however many attempts that takes. Its body is its number, so
- * two orders with one idempotency key are a misuse of that key.
+ * two commands with one idempotency key are a misuse of that key.
  */
 public record ClientCommand(int number, String key, String idempotencyKey) {}

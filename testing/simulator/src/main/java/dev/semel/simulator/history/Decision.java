@@ -29,7 +29,7 @@ public record Decision(
   public sealed interface Cause {}
 
   /** A command that was carried out, or that the application refused without writing. */
-  public record Command(ClientCommand order, boolean refused) implements Cause {}
+  public record Command(ClientCommand clientCommand, boolean refused) implements Cause {}
 
   /** A query. */
   public record Read() implements Cause {}
@@ -37,9 +37,11 @@ public record Decision(
   /**
    * An effect's outcome.
    *
-   * @param foundReceipt whether the short-lived record that its root command wrote was still there
+   * @param foundShortLived whether the short-lived record that its root command wrote was still
+   *     there
    */
-  public record Outcome(EmittedEffect intent, int status, boolean succeeded, boolean foundReceipt)
+  public record Outcome(
+      EmittedEffect intent, int status, boolean succeeded, boolean foundShortLived)
       implements Cause {}
 
   /** A record that {@code writer} stored, to last until {@code keptUntilNanos} at least. */

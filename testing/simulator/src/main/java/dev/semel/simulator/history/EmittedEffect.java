@@ -1,7 +1,8 @@
 package dev.semel.simulator.history;
 
 /**
- * One effect that a handler emitted, whatever ID the engine gave it. Its body is its number.
+ * One effect that a handler emitted, whatever ID the engine gave it. Its body is its number. The
+ * checkers call it an intent, as the log does.
  *
  * @param root the decision of the command that it follows from
  * @param handled whether it names the outcome handler

@@ -16,13 +16,13 @@ public sealed interface Event {
   record Learnt(int node, int group, Entry entry) implements Event {
     @Override
     public String toString() {
-      return "node %d group %d commits op %d stamp %x %s"
+      return "node %d group %d commits op %d view %x %s"
           .formatted(node, group, entry.op(), entry.view(), entry.kind());
     }
   }
 
   /** A node's store has moved a group to a checkpoint, its own or a snapshot's. */
-  record Stored(int node, int group, Checkpoint checkpoint, GroupImage table, boolean snapshot)
+  record Stored(int node, int group, Checkpoint checkpoint, GroupImage image, boolean snapshot)
       implements Event {
     @Override
     public String toString() {
@@ -36,7 +36,7 @@ public sealed interface Event {
   }
 
   /** A replica whose disk is intact has sent a message. The trace shows it when it arrives. */
-  record Said(Member member, int group, Message message) implements Event {}
+  record MessageSent(Member member, int group, Message message) implements Event {}
 
   /** A decision is in a committed entry. */
   record Committed(Decision decision) implements Event {}
@@ -54,7 +54,7 @@ public sealed interface Event {
   /** A process is frozen. */
   record Paused(int node, long untilNanos) implements Event {}
 
-  /** A node is parted from every other, until then at least. */
+  /** A node is cut off from every other, until then at least. */
   record Isolated(int node, long untilNanos) implements Event {}
 
   /** A primary has handed an effect to its sender. */

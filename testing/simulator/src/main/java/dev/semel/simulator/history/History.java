@@ -23,7 +23,7 @@ public final class History {
 
   /** Never throws: the caller may be shipped code that would catch a violation and carry on. */
   public void record(Event event) {
-    if (!(event instanceof Event.Said)) {
+    if (!(event instanceof Event.MessageSent)) {
       world.trace(event::toString);
     }
     try {

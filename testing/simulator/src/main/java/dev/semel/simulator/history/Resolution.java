@@ -4,7 +4,7 @@ import dev.semel.engine.port.ServiceAnswer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An operator's word on an effect. Each has a status that no service gives as a verdict. */
+/** How an operator resolves an effect. Each has a status that no service gives as a verdict. */
 public enum Resolution {
   /** The service's records show that it happened. */
   SUCCEEDED(299),

@@ -9,30 +9,30 @@ import java.util.stream.Stream;
 
 /** The edits to the destinations' settings. A node reads them only when it starts. */
 public final class Configuration {
-  /** A slip that leaves a node without the name under which effects are open. */
-  public enum Slip {
+  /** A mistake in the settings that leaves a node without the name under which effects are open. */
+  public enum NameError {
     MISSING,
     RENAMED
   }
 
   private final Map<Provider, Integer> moves = new EnumMap<>(Provider.class);
-  private final Map<Provider, Slip> slips = new EnumMap<>(Provider.class);
+  private final Map<Provider, NameError> nameErrors = new EnumMap<>(Provider.class);
 
   /** Gives a third party a new address, which knows none of the old one's keys. */
   public void move(Provider provider) {
     moves.merge(provider, 1, Integer::sum);
   }
 
-  public void make(Provider provider, Slip slip) {
-    slips.put(provider, slip);
+  public void make(Provider provider, NameError nameError) {
+    nameErrors.put(provider, nameError);
   }
 
   public void mend(Provider provider) {
-    slips.remove(provider);
+    nameErrors.remove(provider);
   }
 
-  public boolean hasSlip() {
-    return !slips.isEmpty();
+  public boolean hasNameError() {
+    return !nameErrors.isEmpty();
   }
 
   List<Destination> apply(List<Destination> destinations) {
@@ -41,13 +41,13 @@ public final class Configuration {
 
   private Stream<Destination> edit(Destination usual) {
     Provider provider = Provider.named(usual.name());
-    Slip slip = slips.get(provider);
-    if (slip == Slip.MISSING) {
+    NameError nameError = nameErrors.get(provider);
+    if (nameError == NameError.MISSING) {
       return Stream.empty();
     }
     return Stream.of(
         new Destination(
-            slip == Slip.RENAMED ? provider.mistakenName() : usual.name(),
+            nameError == NameError.RENAMED ? provider.mistakenName() : usual.name(),
             usual.kind(),
             usual.keyLifetime(),
             usual.concurrency(),

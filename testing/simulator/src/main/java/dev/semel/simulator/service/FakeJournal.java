@@ -48,7 +48,10 @@ final class FakeJournal implements Journal {
     sync();
   }
 
-  /** For what commits with the records so far: it happens exactly if they last. */
+  /**
+   * Runs the action if and only if the records so far become durable, even when a crash comes
+   * first.
+   */
   void commitWith(Runnable action) {
     waiters.add(new Waiter(records.size(), action, true));
     sync();

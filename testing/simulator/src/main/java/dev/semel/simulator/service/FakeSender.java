@@ -56,7 +56,7 @@ final class FakeSender implements Sender {
           case EffectCall.ThirdParty sent -> () -> writeToThirdParty(channel, call, sent, exchange);
         };
     long queuedNanos =
-        exchange.befalls(CallFault.SLOW_CONNECTION) ? prng.millis(50, 400) : prng.millis(0.01, 2);
+        exchange.suffers(CallFault.SLOW_CONNECTION) ? prng.millis(50, 400) : prng.millis(0.01, 2);
     world.after(queuedNanos, () -> loop.execute(write));
   }
 
@@ -71,7 +71,7 @@ final class FakeSender implements Sender {
     } else if (exchange.leaves()) {
       history.record(new Event.Written(call, sent.idempotencyKey()));
       Runnable end = services.ledger().begin(call);
-      Predicate<CallFault> befalls = exchange::befalls;
+      Predicate<CallFault> suffers = exchange::suffers;
       Consumer<Result.Response> reply =
           response -> {
             end.run();
@@ -80,7 +80,7 @@ final class FakeSender implements Sender {
       ThirdParty service = services.thirdParty(call.provider());
       world.after(
           exchange.travelNanos(),
-          () -> service.onEffect(channel, call, sent.idempotencyKey(), befalls, reply));
+          () -> service.onEffect(channel, call, sent.idempotencyKey(), suffers, reply));
     }
   }
 
@@ -88,7 +88,7 @@ final class FakeSender implements Sender {
   public void fence(
       DestinationChannel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
     Exchange<Result.OfFence> exchange = new Exchange<>(channel, Result.OfFence.class, then);
-    boolean lost = exchange.befalls(CallFault.LOST_FENCE);
+    boolean lost = exchange.suffers(CallFault.LOST_FENCE);
     exchange.write(
         receiver -> {
           if (!lost) {
@@ -138,28 +138,31 @@ final class FakeSender implements Sender {
 
     /** Connects and starts the timeout. Returns whether the request will arrive. */
     boolean leaves() {
-      if (befalls(CallFault.REFUSED_CONNECTION)) {
+      if (suffers(CallFault.REFUSED_CONNECTION)) {
         fail(prng.millis(0.1, 5), "connection refused", /* maybeTaken= */ false);
         return false;
       }
       fail(timeoutNanos, "timeout", /* maybeTaken= */ true);
-      return !befalls(CallFault.LOST_REQUEST);
+      return !suffers(CallFault.LOST_REQUEST);
     }
 
-    /** No sender can help a keyed request that travels for over a tenth of the key's lifetime. */
+    /**
+     * A call with an idempotency key takes under a tenth of the key's lifetime, which is the limit
+     * of the promise.
+     */
     long travelNanos() {
       double longestMillis =
           provider == Provider.CARDS ? FakeServices.KEY_LIFETIME.toMillis() / 11.0 : 3_000;
-      if (type == Result.OfSend.class && befalls(CallFault.LATE_EFFECT)) {
+      if (type == Result.OfSend.class && suffers(CallFault.LATE_EFFECT)) {
         return prng.nextLong((long) (longestMillis * World.MILLI));
       }
-      return befalls(CallFault.LATE_REQUEST)
+      return suffers(CallFault.LATE_REQUEST)
           ? prng.millis(20, longestMillis)
           : prng.millis(0.1, 10);
     }
 
     void reply(R result) {
-      if (!befalls(CallFault.LOST_REPLY)) {
+      if (!suffers(CallFault.LOST_REPLY)) {
         end(prng.millis(0.1, 30), result);
       }
     }
@@ -168,8 +171,8 @@ final class FakeSender implements Sender {
       end(delayNanos, type.cast(new Result.Failed(why, maybeTaken, 0)));
     }
 
-    boolean befalls(CallFault mishap) {
-      return services.befalls(provider, node, mishap);
+    boolean suffers(CallFault callFault) {
+      return services.suffers(provider, node, callFault);
     }
 
     private void end(long delayNanos, R result) {

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
-/** The outside services, and what troubles the way from the nodes to them. */
+/** The outside services, and the faults on the routes from the nodes to them. */
 public final class FakeServices {
   /** How long the service that takes idempotency keys remembers one. */
   static final Duration KEY_LIFETIME = Duration.ofSeconds(3);
@@ -70,7 +70,7 @@ public final class FakeServices {
   public Set<String> unreachableFrom(int node) {
     Set<String> names = new TreeSet<>();
     for (ServiceTrouble trouble : troubles) {
-      if (trouble.mishap() == CallFault.REFUSED_CONNECTION
+      if (trouble.callFault() == CallFault.REFUSED_CONNECTION
           && trouble.chance() == 1
           && trouble.affects(node)) {
         names.add(trouble.provider().destination());
@@ -122,10 +122,10 @@ public final class FakeServices {
         catalogues.intents().named(effect.body()).number());
   }
 
-  boolean befalls(Provider provider, int node, CallFault mishap) {
+  boolean suffers(Provider provider, int node, CallFault callFault) {
     for (ServiceTrouble trouble : troubles) {
       if (trouble.provider() == provider
-          && trouble.mishap() == mishap
+          && trouble.callFault() == callFault
           && trouble.affects(node)
           && world.prng().chance(trouble.chance())) {
         return true;

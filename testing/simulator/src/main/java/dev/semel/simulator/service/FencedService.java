@@ -65,7 +65,10 @@ final class FencedService {
     return hasClock;
   }
 
-  /** Each life has a clock with a new identity, any origin, and a rate within a tenth of true. */
+  /**
+   * Each start of the receiver has a clock with a new identity, any origin, and a rate within a
+   * tenth of true.
+   */
   private Receiver open() {
     double rate = world.prng().oneOf(0.9, 0.9, 1.0, 1.1);
     long originMillis = world.prng().scaled(1, 1L << 40);

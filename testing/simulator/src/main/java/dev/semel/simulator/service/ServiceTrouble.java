@@ -2,8 +2,8 @@ package dev.semel.simulator.service;
 
 import dev.semel.simulator.history.Provider;
 
-/** A mishap that befalls calls from a node to a provider with some chance. */
-public record ServiceTrouble(Provider provider, int node, CallFault mishap, double chance) {
+/** A fault that affects calls from a node to a provider with some chance. */
+public record ServiceTrouble(Provider provider, int node, CallFault callFault, double chance) {
   /** Stands for every node. */
   public static final int ANY_NODE = -1;
 

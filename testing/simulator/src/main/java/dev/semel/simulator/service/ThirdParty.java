@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A service that knows no views, and the gateway before it. Each of its addresses remembers an
+ * A service that knows no views, and the gateway in front of it. Each of its addresses remembers an
  * idempotency key for just the key lifetime, which may be zero.
  */
 final class ThirdParty {
@@ -48,12 +48,12 @@ final class ThirdParty {
       DestinationChannel channel,
       ObservedCall call,
       String key,
-      Predicate<CallFault> befalls,
+      Predicate<CallFault> suffers,
       Consumer<Response> reply) {
-    if (befalls.test(CallFault.GATEWAY_ANSWERS)) {
+    if (suffers.test(CallFault.GATEWAY_ANSWERS)) {
       world.reached(Rare.GATEWAY_ANSWERED);
       reply.accept(Responses.fromGateway(prng));
-    } else if (befalls.test(CallFault.SAME_REJECTION)) {
+    } else if (suffers.test(CallFault.SAME_REJECTION)) {
       reply.accept(reject(call, Responses.json(400, "unknown account", 0)));
     } else {
       long lifetimeNanos = channel.destination().keyLifetime().toNanos();
@@ -61,7 +61,7 @@ final class ThirdParty {
           call,
           new Key(channel.address(), key),
           lifetimeNanos,
-          response -> reply.accept(onTheWayBack(response, befalls)));
+          response -> reply.accept(onTheWayBack(response, suffers)));
     }
   }
 
@@ -110,13 +110,13 @@ final class ThirdParty {
     return response;
   }
 
-  private Response onTheWayBack(Response response, Predicate<CallFault> befalls) {
+  private Response onTheWayBack(Response response, Predicate<CallFault> suffers) {
     Response spoilt;
-    if (befalls.test(CallFault.GATEWAY_FAILS_LATE)) {
+    if (suffers.test(CallFault.GATEWAY_FAILS_LATE)) {
       spoilt = Responses.page(prng.oneOf(500, 502, 503, 504));
-    } else if (befalls.test(CallFault.FIREWALL_REWRITES)) {
+    } else if (suffers.test(CallFault.FIREWALL_REWRITES)) {
       spoilt = prng.nextBoolean() ? Responses.page(403) : Responses.json(403, "blocked", 0);
-    } else if (befalls.test(CallFault.CUT_BODY)) {
+    } else if (suffers.test(CallFault.CUT_BODY)) {
       spoilt = Responses.cut(response);
     } else {
       return response;

@@ -38,9 +38,9 @@ public final class ChainApp implements Application {
   public static final String HEAD = "head";
 
   private static final String NOTE = "note";
-  private static final String RECEIPT = "receipt";
+  private static final String SHORT_LIVED = "receipt";
   private static final String OUTCOME = "outcome";
-  private static final Duration RECEIPT_LIFETIME = Duration.ofSeconds(1);
+  private static final Duration SHORT_LIFETIME = Duration.ofSeconds(1);
 
   private final World world;
   private final Prng prng;
@@ -63,7 +63,7 @@ public final class ChainApp implements Application {
   @Override
   public void register(Registry registry, Settings settings) {
     registry.command(COMMAND, byte[].class, registry.destinations(), this::onCommand);
-    registry.query(QUERY, (records, _) -> json(mark(observe(records, new Decision.Read()))));
+    registry.query(QUERY, (records, _) -> json(tag(observe(records, new Decision.Read()))));
     registry.outcome(OUTCOME, this::onOutcome);
   }
 
@@ -73,15 +73,15 @@ public final class ChainApp implements Application {
 
   private Object onCommand(Transaction transaction, byte[] body) {
     Decision.Command command =
-        new Decision.Command(catalogues.orders().named(body), prng.chance(0.05));
+        new Decision.Command(catalogues.clientCommands().named(body), prng.chance(0.05));
     if (command.refused()) {
-      throw Refusal.conflict(mark(observe(transaction, command)));
+      throw Refusal.conflict(tag(observe(transaction, command)));
     }
     Decision decision = extend(transaction, command, prng.between(0, 2));
     if (decision.intents().stream().anyMatch(EmittedEffect::handled)) {
-      transaction.put(RECEIPT + decision.number(), json(""), RECEIPT_LIFETIME);
+      transaction.put(SHORT_LIVED + decision.number(), json(""), SHORT_LIFETIME);
     }
-    return json(mark(decision));
+    return json(tag(decision));
   }
 
   private void onOutcome(Transaction transaction, Outcome outcome) {
@@ -90,8 +90,10 @@ public final class ChainApp implements Application {
       throw new IllegalStateException("a simulated bug in an outcome handler");
     }
     EmittedEffect intent = catalogues.intents().named(outcome.context().getBytes(UTF_8));
-    boolean foundReceipt = transaction.get(RECEIPT + intent.root(), byte[].class).isPresent();
-    Cause cause = new Decision.Outcome(intent, outcome.status(), outcome.succeeded(), foundReceipt);
+    boolean foundShortLived =
+        transaction.get(SHORT_LIVED + intent.root(), byte[].class).isPresent();
+    Cause cause =
+        new Decision.Outcome(intent, outcome.status(), outcome.succeeded(), foundShortLived);
     extend(transaction, cause, prng.chance(0.3) ? 1 : 0);
   }
 
@@ -136,12 +138,12 @@ public final class ChainApp implements Application {
                         noteSeen,
                         prng.chance(0.15) ? rewriteNote(transaction, number) : kept,
                         emit(transaction, effects, rootOf(cause, number))));
-    transaction.put(HEAD, json(HEAD + " " + mark(decision)));
+    transaction.put(HEAD, json(HEAD + " " + tag(decision)));
     return decision;
   }
 
   private Note rewriteNote(Transaction transaction, int writer) {
-    byte[] value = json(catalogues.decisions().mark(writer));
+    byte[] value = json(catalogues.decisions().tag(writer));
     int roll = prng.nextInt(6);
     if (roll == 0) {
       transaction.delete(NOTE);
@@ -165,9 +167,9 @@ public final class ChainApp implements Application {
           catalogues
               .intents()
               .add(number -> new EmittedEffect(number, root, provider, prng.chance(0.6)));
-      String mark = catalogues.intents().mark(intent.number());
-      Effect effect = Effect.call(destination, intent.path(), json(mark));
-      transaction.emit(intent.handled() ? effect.then(OUTCOME, mark) : effect);
+      String tag = catalogues.intents().tag(intent.number());
+      Effect effect = Effect.call(destination, intent.path(), json(tag));
+      transaction.emit(intent.handled() ? effect.then(OUTCOME, tag) : effect);
       intents.add(intent);
     }
     return intents;
@@ -181,7 +183,7 @@ public final class ChainApp implements Application {
     return records.get(name, byte[].class).map(catalogues.decisions()::named).orElse(null);
   }
 
-  private String mark(Decision decision) {
-    return catalogues.decisions().mark(decision.number());
+  private String tag(Decision decision) {
+    return catalogues.decisions().tag(decision.number());
   }
 }

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Places orders, repeats and misuses old ones, and reads, without waiting for earlier answers. */
+/**
+ * Sends new commands, repeats and misuses old ones, and reads, without waiting for earlier answers.
+ */
 public final class Clients {
   private static final int KEYS_A_GROUP = 3;
   private static final int TRIES = 6;
@@ -22,7 +24,7 @@ public final class Clients {
   private final FakeClient client;
   private final List<ClientCommand> placed = new ArrayList<>();
   private boolean stopped;
-  private int lastWordsDue;
+  private int finalRequestsDue;
 
   public Clients(World world, Catalogues catalogues, FakeClient client) {
     this.world = world;
@@ -50,19 +52,24 @@ public final class Clients {
     }
   }
 
-  /** Ends the load with one more command and then one more read for each key, however long. */
+  /**
+   * Ends the load with one more command and then one more read for each key, which are retried
+   * until they succeed.
+   */
   public void finish() {
     stopped = true;
     for (int index = 0; index < client.groups() * KEYS_A_GROUP; index++) {
       String key = key(index);
-      lastWordsDue++;
+      finalRequestsDue++;
       place(
-          newOrder(key), Integer.MAX_VALUE, _ -> read(key, Integer.MAX_VALUE, _ -> lastWordsDue--));
+          newCommand(key),
+          Integer.MAX_VALUE,
+          _ -> read(key, Integer.MAX_VALUE, _ -> finalRequestsDue--));
     }
   }
 
   public boolean isFinished() {
-    return stopped && lastWordsDue == 0;
+    return stopped && finalRequestsDue == 0;
   }
 
   private void request() {
@@ -71,34 +78,39 @@ public final class Clients {
     if (roll < 30) {
       read(key, TRIES, _ -> {});
     } else if (roll < 85 || placed.isEmpty()) {
-      place(newOrder(key), TRIES, _ -> {});
+      place(newCommand(key), TRIES, _ -> {});
     } else if (roll < 98) {
       place(prng.pick(placed), TRIES, _ -> {});
     } else {
       ClientCommand old = prng.pick(placed);
       ClientCommand misuse =
-          catalogues.orders().add(n -> new ClientCommand(n, old.key(), old.idempotencyKey()));
+          catalogues
+              .clientCommands()
+              .add(n -> new ClientCommand(n, old.key(), old.idempotencyKey()));
       place(misuse, TRIES, _ -> {});
     }
   }
 
-  private ClientCommand newOrder(String key) {
-    placed.add(catalogues.orders().add(number -> new ClientCommand(number, key, "once-" + number)));
+  private ClientCommand newCommand(String key) {
+    placed.add(
+        catalogues
+            .clientCommands()
+            .add(number -> new ClientCommand(number, key, "once-" + number)));
     return placed.getLast();
   }
 
-  private void place(ClientCommand order, int tries, Consumer<GroupReply> then) {
-    byte[] body = ChainApp.json(catalogues.orders().mark(order.number()));
+  private void place(ClientCommand clientCommand, int tries, Consumer<GroupReply> then) {
+    byte[] body = ChainApp.json(catalogues.clientCommands().tag(clientCommand.number()));
     long settleMillis = prng.chance(0.1) ? prng.between(1, 300) : 0;
     GroupRequest command =
         new GroupRequest.Command(
             ChainApp.NAME,
-            order.key(),
+            clientCommand.key(),
             ChainApp.COMMAND,
-            order.idempotencyKey(),
+            clientCommand.idempotencyKey(),
             body,
             settleMillis);
-    client.send(groupOf(order.key()), command, order, tries, then);
+    client.send(groupOf(clientCommand.key()), command, clientCommand, tries, then);
   }
 
   private void read(String key, int tries, Consumer<GroupReply> then) {

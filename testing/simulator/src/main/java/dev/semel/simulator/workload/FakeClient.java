@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Carries clients' requests to nodes, follows primaries, retries, and records every attempt. */
 public final class FakeClient {
   /** A node as clients reach it. No partition comes between them. */
-  public interface Door {
+  public interface NodeEndpoint {
     int node();
 
     /** Runs {@code submit} with the node's request handler, unless the node is down. */
-    boolean knock(Consumer<Handler> submit);
+    boolean withHandler(Consumer<Handler> submit);
   }
 
   /** What a running node does with a request. */
@@ -29,68 +29,72 @@ public final class FakeClient {
     void submit(int group, GroupRequest request, Consumer<GroupReply> then);
   }
 
-  private static final long PATIENCE_NANOS = 400 * World.MILLI;
+  private static final long TIMEOUT_NANOS = 400 * World.MILLI;
 
   private final World world;
   private final Prng prng;
   private final History history;
   private final Catalogues catalogues;
-  private final List<Door> doors;
+  private final List<NodeEndpoint> nodes;
 
   /** For each group, the nodes that gave the latest answer and, in another view, the one before. */
-  private final int[] leaders;
+  private final int[] primaries;
 
-  private final int[] formerLeaders;
+  private final int[] formerPrimaries;
   private int attempts;
 
   public FakeClient(
-      World world, History history, Catalogues catalogues, List<? extends Door> doors, int groups) {
+      World world,
+      History history,
+      Catalogues catalogues,
+      List<? extends NodeEndpoint> nodes,
+      int groups) {
     this.world = world;
     this.prng = world.prng();
     this.history = history;
     this.catalogues = catalogues;
-    this.doors = List.copyOf(doors);
-    this.leaders = new int[groups];
-    this.formerLeaders = new int[groups];
+    this.nodes = List.copyOf(nodes);
+    this.primaries = new int[groups];
+    this.formerPrimaries = new int[groups];
   }
 
   public int groups() {
-    return leaders.length;
+    return primaries.length;
   }
 
   /** Tries until the group gives a final answer, or {@code tries} attempts have failed. */
   void send(
       int group,
       GroupRequest request,
-      @Nullable ClientCommand order,
+      @Nullable ClientCommand clientCommand,
       int tries,
       Consumer<GroupReply> then) {
-    new Errand(group, request, order, tries, then).tryAt(firstChoice(group));
+    new PendingRequest(group, request, clientCommand, tries, then).tryAt(firstChoice(group));
   }
 
-  /** Clients with stale knowledge are the ones that find a deposed primary. */
+  /** Sometimes picks the former primary, so that deposed primaries get requests too. */
   private int firstChoice(int group) {
-    return prng.chance(0.75) ? leaders[group] : formerLeaders[group];
+    return prng.chance(0.75) ? primaries[group] : formerPrimaries[group];
   }
 
-  private final class Errand {
+  private final class PendingRequest {
     private final int group;
     private final GroupRequest request;
-    private final @Nullable ClientCommand order;
+    private final @Nullable ClientCommand clientCommand;
     private final Consumer<GroupReply> then;
     private int triesLeft;
     private int awaited;
     private boolean done;
 
-    Errand(
+    PendingRequest(
         int group,
         GroupRequest request,
-        @Nullable ClientCommand order,
+        @Nullable ClientCommand clientCommand,
         int tries,
         Consumer<GroupReply> then) {
       this.group = group;
       this.request = request;
-      this.order = order;
+      this.clientCommand = clientCommand;
       this.triesLeft = tries;
       this.then = then;
     }
@@ -100,16 +104,17 @@ public final class FakeClient {
       if (done || triesLeft-- <= 0) {
         return;
       }
-      Door door = doors.stream().filter(d -> d.node() == node).findAny().orElse(prng.pick(doors));
-      Attempt attempt = new Attempt(++attempts, door.node(), group, request, order);
+      NodeEndpoint endpoint =
+          nodes.stream().filter(d -> d.node() == node).findAny().orElse(prng.pick(nodes));
+      Attempt attempt = new Attempt(++attempts, endpoint.node(), group, request, clientCommand);
       awaited = attempt.number();
       boolean up =
-          door.knock(
+          endpoint.withHandler(
               handler -> {
                 history.record(new Event.Asked(attempt));
                 handler.submit(group, request, reply -> onReply(attempt, reply));
               });
-      retryAfter(up ? PATIENCE_NANOS : prng.millis(5, 100), attempt, GroupReply.NotPrimary.UNKNOWN);
+      retryAfter(up ? TIMEOUT_NANOS : prng.millis(5, 100), attempt, GroupReply.NotPrimary.UNKNOWN);
     }
 
     private void onReply(Attempt attempt, GroupReply reply) {
@@ -119,7 +124,7 @@ public final class FakeClient {
           boolean known = hint.node() != GroupReply.NotPrimary.UNKNOWN;
           retryAfter(known ? prng.millis(0.2, 20) : prng.millis(10, 200), attempt, hint.node());
         }
-        case GroupReply.Failure failure when isPassing(failure.problem()) ->
+        case GroupReply.Failure failure when isTransient(failure.problem()) ->
             retryAfter(prng.millis(10, 300), attempt, GroupReply.NotPrimary.UNKNOWN);
         default -> finish(attempt.node(), reply);
       }
@@ -136,9 +141,9 @@ public final class FakeClient {
     }
 
     private void finish(int node, GroupReply reply) {
-      if (leaders[group] != node) {
-        formerLeaders[group] = leaders[group];
-        leaders[group] = node;
+      if (primaries[group] != node) {
+        formerPrimaries[group] = primaries[group];
+        primaries[group] = node;
       }
       if (!done) {
         done = true;
@@ -151,7 +156,7 @@ public final class FakeClient {
     return reply instanceof GroupReply.Done done ? catalogues.decisions().named(done.body()) : null;
   }
 
-  private static boolean isPassing(GroupReply.Problem problem) {
+  private static boolean isTransient(GroupReply.Problem problem) {
     return problem == GroupReply.Problem.OVERLOADED || problem == GroupReply.Problem.NO_MAJORITY;
   }
 }

@@ -19,8 +19,8 @@ import java.util.List;
 
 /**
  * An honest operator. It lists each group's open effects now and then, looks one up in the
- * service's records some time later, and decides by what it finds. It does not remember what it has
- * in hand, so its decisions race with each other, and it sends some twice.
+ * service's records some time later, and decides by what it finds. It does not remember which
+ * effects it is already deciding, so its decisions race with each other, and it sends some twice.
  */
 public final class FakeOperator {
   private static final int PAGE = 50;
@@ -36,7 +36,7 @@ public final class FakeOperator {
   private final List<Listing> listings = new ArrayList<>();
 
   /** How often it gives up an effect or an outcome that Semel is still working on. */
-  private double impatience;
+  private double giveUpChance;
 
   private record Listing(long askedNanos, List<EffectReport> effects) {}
 
@@ -49,7 +49,7 @@ public final class FakeOperator {
   }
 
   public void start() {
-    impatience = prng.oneOf(0.0, 0.0, 0.03, 0.3);
+    giveUpChance = prng.oneOf(0.0, 0.0, 0.03, 0.3);
     for (int group = 0; group < client.groups(); group++) {
       listings.add(new Listing(-1, List.of()));
       listLater(group);
@@ -57,8 +57,8 @@ public final class FakeOperator {
   }
 
   /** From now on it does only what needs an operator, so that it cannot hide a stall. */
-  public void calmDown() {
-    impatience = 0;
+  public void stopInterfering() {
+    giveUpChance = 0;
   }
 
   /** Why the groups are not known to have had no open effect since then; empty if they are. */
@@ -89,21 +89,23 @@ public final class FakeOperator {
         reply -> {
           if (reply instanceof GroupReply.Effects listed) {
             listings.set(group, new Listing(askedNanos, listed.effects()));
-            listed.effects().forEach(seen -> world.after(prng.millis(1, 1_500), () -> treat(seen)));
+            listed
+                .effects()
+                .forEach(seen -> world.after(prng.millis(1, 1_500), () -> handle(seen)));
           }
         });
     listLater(group);
   }
 
-  private void treat(EffectReport seen) {
+  private void handle(EffectReport seen) {
     State state = seen.state();
     Finding finding = ledger.lookUp(EmittedEffect.numberIn(seen.path()));
     boolean misnamed = Provider.named(seen.destination()).mistakenName().equals(seen.destination());
-    if (state == State.REFUSED || (state == State.OUTCOME_PENDING && prng.chance(impatience))) {
+    if (state == State.REFUSED || (state == State.OUTCOME_PENDING && prng.chance(giveUpChance))) {
       send(seen, new GroupRequest.DiscardEffect(seen.id(), state), Rare.EFFECT_DISCARDED);
     } else if (state == State.UNKNOWN) {
       settle(seen, finding);
-    } else if (misnamed || prng.chance(impatience)) {
+    } else if (misnamed || prng.chance(giveUpChance)) {
       resolve(seen, resolutionOf(finding, Resolution.GIVEN_UP), Rare.OPEN_EFFECT_GIVEN_UP);
     } else if (prng.chance(0.02)) {
       send(seen, new GroupRequest.RetryEffect(seen.id()), Rare.EFFECT_RETRIED);

@@ -48,7 +48,7 @@ public final class StatusWatcher {
   }
 
   /** From now on it pauses nothing. */
-  public void calmDown() {
+  public void stopInterfering() {
     pauseChance = 0;
   }
 
@@ -56,13 +56,13 @@ public final class StatusWatcher {
     for (PrimaryReport primary : status.get()) {
       if (primary.opened()) {
         tell(new Event.Shown(primary.group(), primary.view()));
-        primary.destinations().forEach(destination -> treat(primary.group(), destination));
+        primary.destinations().forEach(destination -> handle(primary.group(), destination));
       }
     }
     world.after(prng.millis(10, 50), this::look);
   }
 
-  private void treat(int group, DestinationReport destination) {
+  private void handle(int group, DestinationReport destination) {
     String name = destination.name();
     String alarm = destination.alarm();
     if (alarm != null) {

@@ -59,14 +59,14 @@ public final class Drive {
   }
 
   /** Every call that changes something begins here. */
-  void beginChange(FakeProcess life) throws IOException {
-    life.checkAlive();
+  void beginChange(FakeProcess fakeProcess) throws IOException {
+    fakeProcess.checkAlive();
     Runnable action = trap;
     if (action != null && --callsUntilTrap <= 0) {
       trap = null;
       world.reached(Rare.KILLED_INSIDE_DISK_CALL);
       action.run();
-      life.checkAlive();
+      fakeProcess.checkAlive();
     }
     if (failing) {
       throw new IOException("no space left on device");

@@ -39,8 +39,8 @@ public final class FakeFolder {
     this.drive = drive;
   }
 
-  public Disk open(FakeProcess life) {
-    return new Handle(life);
+  public Disk open(FakeProcess fakeProcess) {
+    return new Handle(fakeProcess);
   }
 
   /** A backup of the folder as processes see it now. */
@@ -106,10 +106,10 @@ public final class FakeFolder {
   }
 
   private final class Handle implements Disk {
-    private final FakeProcess life;
+    private final FakeProcess fakeProcess;
 
-    Handle(FakeProcess life) {
-      this.life = life;
+    Handle(FakeProcess fakeProcess) {
+      this.fakeProcess = fakeProcess;
     }
 
     @Override
@@ -119,7 +119,7 @@ public final class FakeFolder {
 
     @Override
     public void create(String name, long size) throws IOException {
-      drive.beginChange(life);
+      drive.beginChange(fakeProcess);
       if (visible.containsKey(name)) {
         throw new FileAlreadyExistsException(name);
       }
@@ -144,19 +144,19 @@ public final class FakeFolder {
 
     @Override
     public void write(String name, long offset, byte[] bytes, int length) throws IOException {
-      drive.beginChange(life);
+      drive.beginChange(fakeProcess);
       file(name).write(Math.toIntExact(offset), Arrays.copyOf(bytes, length));
     }
 
     @Override
     public void rename(String from, String to) throws IOException {
-      drive.beginChange(life);
+      drive.beginChange(fakeProcess);
       relink(from, to, file(from));
     }
 
     @Override
     public void delete(String name) throws IOException {
-      drive.beginChange(life);
+      drive.beginChange(fakeProcess);
       relink(name, null, file(name));
       world.reached(Rare.SEGMENT_FREED);
     }
@@ -180,11 +180,11 @@ public final class FakeFolder {
     }
 
     private void afterSync(Runnable makeDurable, Runnable whenDurable) throws IOException {
-      drive.beginChange(life);
+      drive.beginChange(fakeProcess);
       world.after(
           drive.syncNanos(),
           () -> {
-            if (life.isAlive()) {
+            if (fakeProcess.isAlive()) {
               makeDurable.run();
               whenDurable.run();
             }

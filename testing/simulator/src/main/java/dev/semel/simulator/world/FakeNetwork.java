@@ -7,24 +7,24 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Carries frames between nodes. Each track is in order and reliable, like a connection, except as
+ * Carries frames between nodes. Each channel is in order and reliable, like a connection, except as
  * far as a {@link Hazard} says otherwise.
  */
 public final class FakeNetwork {
   /** Where frames end up. */
   public interface Endpoints {
-    void deliver(int from, int to, int track, byte[] frame);
+    void deliver(int from, int to, int channel, byte[] frame);
   }
 
   /** Which frames a hazard applies to. */
   public interface Route {
-    boolean includes(int from, int to, int track);
+    boolean includes(int from, int to, int channel);
   }
 
   /** What a hazard does to a frame. */
   public enum Harm {
     LOSE,
-    /** The frames behind it on its track wait too. */
+    /** The frames behind it on its channel wait too. */
     DELAY,
     /** Later frames overtake it. */
     REORDER,
@@ -32,14 +32,14 @@ public final class FakeNetwork {
     DUPLICATE
   }
 
-  /** A harm that befalls the frames of a route with some chance, delaying by up to the bound. */
+  /** A harm that affects the frames of a route with some chance, delaying by up to the bound. */
   public record Hazard(Route route, Harm harm, double chance, long maxDelayNanos) {
     public static Hazard cut(Route route) {
       return new Hazard(route, Harm.LOSE, 1, 0);
     }
   }
 
-  private record Connection(int from, int to, int track) {}
+  private record Connection(int from, int to, int channel) {}
 
   private final World world;
   private final long usualDelayNanos;
@@ -70,47 +70,47 @@ public final class FakeNetwork {
   /** Exempts a route from every hazard, and returns what ends that. */
   public Runnable shield(Route route) {
     shields.add(route);
-    busyUntilNanos.keySet().removeIf(it -> route.includes(it.from(), it.to(), it.track()));
+    busyUntilNanos.keySet().removeIf(it -> route.includes(it.from(), it.to(), it.channel()));
     return () -> shields.remove(route);
   }
 
-  /** Whether every frame on this track is lost. */
-  public boolean isCut(int from, int to, int track) {
-    return !isShielded(from, to, track)
+  /** Whether every frame on this channel is lost. */
+  public boolean isCut(int from, int to, int channel) {
+    return !isShielded(from, to, channel)
         && hazards.stream()
             .anyMatch(
                 h ->
                     h.harm() == Harm.LOSE
                         && h.chance() == 1
-                        && h.route().includes(from, to, track));
+                        && h.route().includes(from, to, channel));
   }
 
-  private void arrive(int from, int to, int track, byte[] frame) {
-    if (!anyIncludes(severed, from, to, track) || isShielded(from, to, track)) {
-      endpoints.deliver(from, to, track, frame);
+  private void arrive(int from, int to, int channel, byte[] frame) {
+    if (!anyIncludes(severed, from, to, channel) || isShielded(from, to, channel)) {
+      endpoints.deliver(from, to, channel, frame);
     }
   }
 
-  private boolean isShielded(int from, int to, int track) {
-    return anyIncludes(shields, from, to, track);
+  private boolean isShielded(int from, int to, int channel) {
+    return anyIncludes(shields, from, to, channel);
   }
 
-  private static boolean anyIncludes(List<Route> routes, int from, int to, int track) {
+  private static boolean anyIncludes(List<Route> routes, int from, int to, int channel) {
     for (Route route : routes) {
-      if (route.includes(from, to, track)) {
+      if (route.includes(from, to, channel)) {
         return true;
       }
     }
     return false;
   }
 
-  public void send(int from, int to, int track, byte[] frame) {
+  public void send(int from, int to, int channel, byte[] frame) {
     world.absorb(Arrays.hashCode(frame));
     long now = world.now();
-    Runnable arrival = () -> arrive(from, to, track, frame);
+    Runnable arrival = () -> arrive(from, to, channel, frame);
     long delayNanos = world.prng().nextLong(usualDelayNanos / 2, 2 * usualDelayNanos);
-    for (Hazard hazard : isShielded(from, to, track) ? List.<Hazard>of() : hazards) {
-      if (!hazard.route().includes(from, to, track) || !world.prng().chance(hazard.chance())) {
+    for (Hazard hazard : isShielded(from, to, channel) ? List.<Hazard>of() : hazards) {
+      if (!hazard.route().includes(from, to, channel) || !world.prng().chance(hazard.chance())) {
         continue;
       }
       long extraNanos = world.prng().nextLong(hazard.maxDelayNanos() + 1);
@@ -127,7 +127,7 @@ public final class FakeNetwork {
       }
     }
     long dueNanos =
-        busyUntilNanos.merge(new Connection(from, to, track), now + delayNanos, Math::max);
+        busyUntilNanos.merge(new Connection(from, to, channel), now + delayNanos, Math::max);
     world.after(dueNanos - now, arrival);
   }
 }

@@ -21,7 +21,7 @@ public final class FakeProcess {
   private final World world;
   private final Consumer<RuntimeException> onUncaught;
   private final long clockOriginNanos;
-  private final List<Strand> strands = new ArrayList<>();
+  private final List<FakeThread> threads = new ArrayList<>();
   private boolean alive = true;
   private long pausedUntilNanos;
 
@@ -34,9 +34,9 @@ public final class FakeProcess {
 
   /** A new thread, which takes {@code lagNanos} to come back to its queue each time. */
   public Loop thread(LongSupplier lagNanos) {
-    Strand strand = new Strand(lagNanos);
-    strands.add(strand);
-    return strand;
+    FakeThread thread = new FakeThread(lagNanos);
+    threads.add(thread);
+    return thread;
   }
 
   public long nanos() {
@@ -61,10 +61,10 @@ public final class FakeProcess {
     pausedUntilNanos = Math.max(pausedUntilNanos, world.now() + nanos);
   }
 
-  /** No task of this life starts after this. */
+  /** No task of this process starts after this. */
   public void end() {
     alive = false;
-    strands.forEach(strand -> strand.tasks.clear());
+    threads.forEach(thread -> thread.tasks.clear());
   }
 
   /** Stops the running task here if the process is dead, before it can touch anything durable. */
@@ -74,13 +74,13 @@ public final class FakeProcess {
     }
   }
 
-  private final class Strand implements Loop {
+  private final class FakeThread implements Loop {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final LongSupplier lagNanos;
     private final Runnable wake = this::wake;
     private boolean waking;
 
-    Strand(LongSupplier lagNanos) {
+    FakeThread(LongSupplier lagNanos) {
       this.lagNanos = lagNanos;
     }
 

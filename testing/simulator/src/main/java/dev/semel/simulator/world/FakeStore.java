@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class FakeStore {
   /** Hears of every state that a group's rows take on. */
   public interface Watcher {
-    void onStored(int group, Checkpoint checkpoint, GroupImage table, boolean snapshot);
+    void onStored(int group, Checkpoint checkpoint, GroupImage image, boolean snapshot);
   }
 
-  private record Version(Checkpoint checkpoint, GroupImage table) {}
+  private record Version(Checkpoint checkpoint, GroupImage image) {}
 
   /** What a crash can leave of one group: the flushed version, if any, or one written since. */
   private static final class Versions {
@@ -51,8 +51,8 @@ public final class FakeStore {
     this.missChance = missChance;
   }
 
-  public StateStore open(FakeProcess life, Watcher watcher) {
-    return new Handle(life, watcher);
+  public StateStore open(FakeProcess fakeProcess, Watcher watcher) {
+    return new Handle(fakeProcess, watcher);
   }
 
   public boolean holdsNoGroup() {
@@ -86,9 +86,9 @@ public final class FakeStore {
     return groups.computeIfAbsent(group, key -> new Versions());
   }
 
-  private GroupImage table(int group) {
+  private GroupImage image(int group) {
     Version latest = versions(group).latest();
-    return latest == null ? GroupImage.EMPTY : latest.table();
+    return latest == null ? GroupImage.EMPTY : latest.image();
   }
 
   private void touchDisk() {
@@ -98,11 +98,11 @@ public final class FakeStore {
   }
 
   private final class Handle implements StateStore {
-    private final FakeProcess life;
+    private final FakeProcess fakeProcess;
     private final Watcher watcher;
 
-    Handle(FakeProcess life, Watcher watcher) {
-      this.life = life;
+    Handle(FakeProcess fakeProcess, Watcher watcher) {
+      this.fakeProcess = fakeProcess;
       this.watcher = watcher;
     }
 
@@ -125,11 +125,12 @@ public final class FakeStore {
     }
 
     @Override
-    public void write(int group, Checkpoint checkpoint, List<Change> changes, long horizon) {
+    public void write(
+        int group, Checkpoint checkpoint, List<Change> changes, long watermarkSeconds) {
       beginChange();
-      GroupImage table = table(group).with(changes, horizon);
-      versions(group).unflushed.add(new Version(checkpoint, table));
-      watcher.onStored(group, checkpoint, table, /* snapshot= */ false);
+      GroupImage image = image(group).with(changes, watermarkSeconds);
+      versions(group).unflushed.add(new Version(checkpoint, image));
+      watcher.onStored(group, checkpoint, image, /* snapshot= */ false);
     }
 
     @Override
@@ -139,8 +140,8 @@ public final class FakeStore {
       for (Versions versions : groups.values()) {
         if (!versions.unflushed.isEmpty()) {
           Version latest = versions.unflushed.getLast();
-          GroupImage live = latest.table().withoutExpired();
-          if (live.rows().size() < latest.table().rows().size()) {
+          GroupImage live = latest.image().withoutExpired();
+          if (live.rows().size() < latest.image().rows().size()) {
             world.reached(Rare.BUCKET_DROPPED);
           }
           versions.settleOn(new Version(latest.checkpoint(), live));
@@ -167,10 +168,10 @@ public final class FakeStore {
         @Override
         public void commit(Checkpoint checkpoint) {
           beginChange();
-          GroupImage table = GroupImage.of(added);
-          versions(group).settleOn(new Version(checkpoint, table));
+          GroupImage image = GroupImage.of(added);
+          versions(group).settleOn(new Version(checkpoint, image));
           world.reached(Rare.SNAPSHOT_INSTALLED);
-          watcher.onStored(group, checkpoint, table, /* snapshot= */ true);
+          watcher.onStored(group, checkpoint, image, /* snapshot= */ true);
           // A crash may also come between this and whatever the caller does next.
           beginChange();
         }
@@ -200,7 +201,7 @@ public final class FakeStore {
 
     private void beginChange() {
       try {
-        drive.beginChange(life);
+        drive.beginChange(fakeProcess);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
@@ -220,25 +221,25 @@ public final class FakeStore {
         world.reached(Rare.ROW_NOT_IN_MEMORY);
         return NOT_IN_MEMORY;
       }
-      return table(group).get(key);
+      return image(group).get(key);
     }
 
     @Override
     public @Nullable Row get(byte[] key) {
       touchDisk();
-      return table(group).get(key);
+      return image(group).get(key);
     }
 
     @Override
     public List<Row> scan(byte[] from, byte[] until, int limit) {
       touchDisk();
-      return table(group).scan(from, until, limit);
+      return image(group).scan(from, until, limit);
     }
 
     @Override
     public List<byte[]> expiringKeys(byte[] from, byte[] until, long throughSeconds, int limit) {
       touchDisk();
-      return table(group).expiringKeys(from, until, throughSeconds, limit);
+      return image(group).expiringKeys(from, until, throughSeconds, limit);
     }
   }
 
@@ -258,7 +259,7 @@ public final class FakeStore {
     @Override
     public List<Row> next(int maxBytes) {
       touchDisk();
-      List<Row> rows = version.table().rows();
+      List<Row> rows = version.image().rows();
       int first = next;
       for (int bytes = 0; next < rows.size() && (next == first || bytes < maxBytes); next++) {
         bytes += rows.get(next).key().length + rows.get(next).value().length;

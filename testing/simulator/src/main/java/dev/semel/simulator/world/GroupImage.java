@@ -19,11 +19,11 @@ public final class GroupImage implements Rows {
   private static final Comparator<Row> BY_KEY = (a, b) -> Arrays.compareUnsigned(a.key(), b.key());
 
   private final List<Row> rows;
-  private final long horizonSeconds;
+  private final long watermarkSeconds;
 
-  private GroupImage(List<Row> rows, long horizonSeconds) {
+  private GroupImage(List<Row> rows, long watermarkSeconds) {
     this.rows = rows;
-    this.horizonSeconds = horizonSeconds;
+    this.watermarkSeconds = watermarkSeconds;
   }
 
   public static GroupImage of(List<Row> rows) {
@@ -34,14 +34,15 @@ public final class GroupImage implements Rows {
     return rows;
   }
 
-  public long horizonSeconds() {
-    return horizonSeconds;
+  public long watermarkSeconds() {
+    return watermarkSeconds;
   }
 
-  /** Applies changes, and holds their author to the rules that the real store relies on. */
-  public GroupImage with(List<Change> changes, long newHorizonSeconds) {
-    if (newHorizonSeconds < horizonSeconds) {
-      throw new Violation("the horizon only rises", horizonSeconds + " to " + newHorizonSeconds);
+  /** Applies changes, and checks that they follow the rules that the real store relies on. */
+  public GroupImage with(List<Change> changes, long newWatermarkSeconds) {
+    if (newWatermarkSeconds < watermarkSeconds) {
+      throw new Violation(
+          "the expiry watermark only rises", watermarkSeconds + " to " + newWatermarkSeconds);
     }
     List<Row> next = new ArrayList<>(rows.size() + changes.size());
     int copied = 0;
@@ -55,23 +56,23 @@ public final class GroupImage implements Rows {
       next.addAll(rows.subList(copied, index < 0 ? -index - 1 : index));
       copied = index < 0 ? -index - 1 : index + 1;
       if (index >= 0) {
-        checkReplaces(change, rows.get(index), newHorizonSeconds);
+        checkReplaces(change, rows.get(index), newWatermarkSeconds);
       }
       if (change.value() != null) {
         next.add(new Row(change.key(), change.value(), change.bucket()));
       }
     }
     next.addAll(rows.subList(copied, rows.size()));
-    return new GroupImage(next, newHorizonSeconds);
+    return new GroupImage(next, newWatermarkSeconds);
   }
 
-  /** The rows that have not expired at this horizon. */
+  /** The rows that have not expired at this expiry watermark. */
   public List<Row> liveAt(long seconds) {
     return rows.stream().filter(row -> isLive(row, seconds)).toList();
   }
 
   public GroupImage withoutExpired() {
-    return new GroupImage(liveAt(horizonSeconds), horizonSeconds);
+    return new GroupImage(liveAt(watermarkSeconds), watermarkSeconds);
   }
 
   @Override
@@ -109,12 +110,12 @@ public final class GroupImage implements Rows {
     return Collections.binarySearch(rows, new Row(key, key, Row.PERMANENT), BY_KEY);
   }
 
-  private static boolean isLive(Row row, long horizonSeconds) {
-    return row.bucket() == Row.PERMANENT || row.bucket() > horizonSeconds;
+  private static boolean isLive(Row row, long watermarkSeconds) {
+    return row.bucket() == Row.PERMANENT || row.bucket() > watermarkSeconds;
   }
 
-  private static void checkReplaces(Change change, Row old, long horizonSeconds) {
-    if (change.replaces() != old.bucket() && isLive(old, horizonSeconds)) {
+  private static void checkReplaces(Change change, Row old, long watermarkSeconds) {
+    if (change.replaces() != old.bucket() && isLive(old, watermarkSeconds)) {
       throw new Violation(
           "a change names the bucket of the row that it replaces",
           "key %s is in %d, not %d"

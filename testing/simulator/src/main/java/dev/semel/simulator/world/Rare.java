@@ -1,6 +1,9 @@
 package dev.semel.simulator.world;
 
-/** Things that must happen now and then, or a clean run would prove little. */
+/**
+ * Rare branches that a campaign must reach, since a clean run that never reached them proves
+ * little.
+ */
 public enum Rare {
   PROCESS_KILLED,
   KILLED_INSIDE_DISK_CALL,
@@ -24,7 +27,7 @@ public enum Rare {
   SNAPSHOT_ABORTED,
   GROUP_DROPPED,
   VIEW_STARTED,
-  MEMBER_SWAPPED,
+  MEMBER_DISK_REPLACED,
   MEMBER_MOVED,
   COMMAND_COMMITTED,
   COMMAND_REPEATED,

@@ -6,7 +6,10 @@ import java.util.PriorityQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Simulated time, the events that are due in it, and the dice. One run owns one world. */
+/**
+ * Simulated time, the events that are due in it, and the random number generator. One run owns one
+ * world.
+ */
 public final class World {
   public static final long MICRO = 1_000;
   public static final long MILLI = 1_000 * MICRO;
@@ -75,7 +78,7 @@ public final class World {
     digest = (digest ^ value) * 0x9E3779B97F4A7C15L + 1;
   }
 
-  /** Sums up the time of every step and every frame sent. Two runs of one seed agree on it. */
+  /** A hash of the time of every step and every frame sent. Two runs of one seed agree on it. */
   public long digest() {
     return digest;
   }

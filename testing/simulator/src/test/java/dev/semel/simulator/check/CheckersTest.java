@@ -24,7 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
- * Feeds each checker a history that is sound until its last event. In a whole run an earlier
+ * Feeds each checker a history that is valid until its last event. In a whole run an earlier
  * checker usually fails first, so this is what shows that the later ones can.
  */
 class CheckersTest {
@@ -116,7 +116,7 @@ class CheckersTest {
   }
 
   @Test
-  void anOrderMayNotRunTwiceWithinItsRetention() {
+  void aCommandMayNotRunTwiceWithinItsRetention() {
     Decision first = command(null);
     rejects(
         new Idempotency(world, World.SECOND), "P6", committed(first), committed(command(first)));
@@ -134,13 +134,13 @@ class CheckersTest {
 
   @Test
   void anOutcomeMustBeTheOneThatTheServiceGave() {
-    Decision order = command(null);
+    Decision clientCommand = command(null);
     rejects(
         new TrueOutcomes(world),
         "what the service answered",
-        committed(order),
+        committed(clientCommand),
         new Event.Acted(call(1, 5), 402, false),
-        committed(outcome(order, true)));
+        committed(outcome(clientCommand, true)));
   }
 
   @Test
@@ -177,8 +177,8 @@ class CheckersTest {
     return decide(new Decision.Command(ORDER, false), parent, 1, List.of(CHARGE));
   }
 
-  private Decision outcome(Decision parent, boolean foundReceipt) {
-    return decide(new Decision.Outcome(CHARGE, 200, true, foundReceipt), parent, 1, List.of());
+  private Decision outcome(Decision parent, boolean foundShortLived) {
+    return decide(new Decision.Outcome(CHARGE, 200, true, foundShortLived), parent, 1, List.of());
   }
 
   private Decision read(Decision parent) {
