@@ -1,6 +1,5 @@
 package dev.semel.vsr;
 
-import dev.semel.base.Interval;
 import dev.semel.base.Invariant;
 import dev.semel.vsr.commit.Backup;
 import dev.semel.vsr.commit.Primary;
@@ -33,12 +32,13 @@ import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
 import dev.semel.vsr.recovery.DivergenceDetector;
+import dev.semel.vsr.recovery.EpochCatchUp;
 import dev.semel.vsr.recovery.Recovery;
 import dev.semel.vsr.recovery.RepairServer;
+import dev.semel.vsr.recovery.Retirement;
 import dev.semel.vsr.recovery.Stopped;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
-import dev.semel.vsr.state.ReplicaTimeouts;
 import dev.semel.vsr.state.Role;
 import dev.semel.vsr.viewchange.NewPrimary;
 import dev.semel.vsr.viewchange.PreVotes;
@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * Role}, and makes every move from one role to the next:
  *
  * <pre>
- * boot → Recovery → ViewChange → Backup or Leadership
+ * boot → Recovery → ViewChange → Backup or Primary
  *                       ↑______________|  a higher view, or a new epoch
  * </pre>
  *
@@ -59,8 +59,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
   /**
-   * Views to skip when the disks may have forgotten some. If one were used twice, its two logs
-   * would have the same stamps, and nothing could tell them apart.
+   * How many views to skip when the disks may have forgotten some. If a view number were used
+   * twice, entries of two different logs would have the same op and view, and nothing could tell
+   * them apart.
    */
   private static final int FORGOTTEN_VIEWS = 1 << 14;
 
@@ -69,13 +70,16 @@ public final class Replica {
   private final RepairServer repairs;
   private final DivergenceDetector detector;
   private final long bootNonce;
-  private final Interval fetches = new Interval(ReplicaTimeouts.RESEND_NANOS);
-  private final Interval nonVoterProbes = new Interval(ReplicaTimeouts.NON_VOTER_NANOS / 4);
+  private final EpochCatchUp catchUp;
+  private final Retirement retirement;
 
   private Role role;
   private PreVotes preVotes;
 
-  /** The view adopted at boot. Until the log holds an entry of a later one, reports are flagged. */
+  /**
+   * The view adopted at boot. Until the log holds an entry of a later view, this replica's
+   * view-change reports say that it has restarted.
+   */
   private long bootView;
 
   /** Views entered since the last one that committed an entry. */
@@ -96,6 +100,8 @@ public final class Replica {
     repairs = new RepairServer(state);
     detector = new DivergenceDetector(state);
     bootNonce = nonce | 1;
+    catchUp = new EpochCatchUp(state, detector);
+    retirement = new Retirement(state, bootNonce);
     // A crash may have come between writing an entry or a snapshot, and the view that it implied.
     if (state.viewImpliedByLog() > state.view()) {
       state.enter(state.viewImpliedByLog());
@@ -124,7 +130,10 @@ public final class Replica {
     return state.provenance();
   }
 
-  /** Whether this replica has restarted, and may hold a view change up for an absent member. */
+  /**
+   * Whether this replica has restarted, and may be delaying a view change until an absent member
+   * returns.
+   */
   public boolean awaitsAbsentMember() {
     return role instanceof ViewChange
         && !state.vouches()
@@ -173,7 +182,8 @@ public final class Replica {
     }
     switch (message) {
       case CommitPoint point -> stopIfProved(detector.onCommitPoint(from, point));
-      // News that was sent before an operator chose this log must not stop it again.
+      // A Diverged message that was sent before an operator chose this log must not stop the
+      // replica again.
       case Diverged news -> stopIfProved(state.pendingRestoreView() == 0 ? news.proof() : null);
       case RecoveryRequest request -> onRecoveryRequest(from, request);
       case RecoveryResponse response -> onRecoveryResponse(from, response);
@@ -207,7 +217,7 @@ public final class Replica {
 
   /** The store now durably holds another replica's snapshot. */
   public void onSnapshotInstalled(Checkpoint checkpoint) {
-    standDown();
+    stepDown();
     log.onCheckpoint(checkpoint);
     advance();
   }
@@ -230,18 +240,17 @@ public final class Replica {
       detector.offer();
     }
     if (!state.votes()) {
-      long fedNanos = role instanceof Backup backup ? backup.heardNanos() : viewEnteredNanos;
-      if (state.now() - fedNanos > ReplicaTimeouts.NON_VOTER_NANOS
-          && nonVoterProbes.take(state.now())) {
-        state.broadcast(new RecoveryRequest(state.view(), bootNonce));
-      }
+      retirement.askIfIdle(role instanceof Backup backup ? backup.heardNanos() : viewEnteredNanos);
     } else if (viewChangeReason() != null) {
       preVotes.makeOwn();
     }
     advance();
   }
 
-  /** Deals with a message from another epoch or view. Returns whether it is now of this view. */
+  /**
+   * Handles a message from another epoch or view, which may move this replica to a higher view.
+   * Returns whether the message belongs to the view that the replica is then in.
+   */
   private boolean admit(Member from, Message message) {
     int epoch = Members.epochOf(message.view());
     if (epoch > state.members().epoch()) {
@@ -286,10 +295,13 @@ public final class Replica {
       return;
     }
     if (!log.holds(prepare.previousOp(), prepare.previousView())) {
-      detector.offer(); // The primary may answer the gap with a snapshot, which would hide a loss.
+      // The primary may answer the nack with a snapshot, which would hide a lost commit, so compare
+      // commit points first.
+      detector.offer();
     }
     if (role instanceof ViewChange) {
-      // Under the boot's own nonce, the primary's answer would tell a newcomer to leave.
+      // The backup needs its own nonce. A response that carried the boot's nonce would make a
+      // learner retire, because it is not among the members yet.
       role = new Backup(state, ~bootNonce | 2);
     }
     if (role instanceof Backup backup) {
@@ -307,20 +319,17 @@ public final class Replica {
 
   private void onRecoveryRequest(Member from, RecoveryRequest request) {
     repairs.sendRecoveryResponse(from, request.nonce());
-    // A primary that probes has restarted. Its backups need not wait for it to say so.
+    // A primary that sends a recovery request has restarted and cannot lead this view, so its
+    // backups pre-vote at once.
     if (request.view() == state.view() && from.equals(state.primary()) && role instanceof Backup) {
       preVotes.makeOwn();
     }
   }
 
   private void onRecoveryResponse(Member from, RecoveryResponse response) {
-    Members theirs = response.members();
-    boolean laterEpoch = theirs.epoch() > state.members().epoch();
-    // A newcomer has no seat in its own epoch either, so there it leaves only when it has asked.
-    boolean asked = theirs.epoch() == state.members().epoch() && response.nonce() == bootNonce;
-    if ((laterEpoch || asked) && response.settled() && !theirs.contains(state.self)) {
-      state.host.onRetired(theirs);
-    } else if (laterEpoch) {
+    if (retirement.isGrantedBy(response)) {
+      state.host.onRetired(response.members());
+    } else if (response.members().epoch() > state.members().epoch()) {
       fetchCommitted(from);
     } else if (role instanceof Recovery recovery) {
       recovery.onRecoveryResponse(from, response);
@@ -338,43 +347,35 @@ public final class Replica {
     }
   }
 
-  /** A later epoch raises no view here. It only shows that there are committed entries to fetch. */
+  /**
+   * Asks a replica of a later epoch for the committed entries that lead there. The view does not
+   * rise until the reconfiguration entry is known to have committed.
+   */
   private void fetchCommitted(Member source) {
-    // A primary takes no snapshot, and a snapshot may be the only way into that epoch.
+    // A snapshot may be the only way into that epoch, and a primary never installs one.
     if (role instanceof Primary) {
-      standDown();
+      stepDown();
     }
-    detector.offer();
-    if (fetches.take(state.now())) {
-      state.host.send(source, new GetCommitted(state.view(), log.commit()));
-    }
+    catchUp.request(source);
   }
 
   private void onCommitted(Member from, Committed committed) {
-    List<Entry> entries = committed.entries();
-    if (Members.epochOf(committed.view()) <= state.members().epoch()
-        || entries.isEmpty()
-        || entries.getFirst().op() > log.commit() + 1
-        || entries.getLast().op() <= log.commit()) {
+    if (!catchUp.accepts(committed)) {
       return;
     }
-    if (detector.contradictsCommitted(entries)) {
-      detector.offer();
-      return;
-    }
-    standDown();
-    for (Entry entry : entries) {
+    stepDown();
+    for (Entry entry : committed.entries()) {
       Invariant.check(log.adopt(List.of(entry)), "committed logs agree");
       log.commitTo(entry.op());
       followLog();
     }
     if (Members.epochOf(committed.view()) > state.members().epoch()) {
-      fetches.expedite();
+      catchUp.expedite();
       fetchCommitted(from);
     }
   }
 
-  /** Makes whatever move the last event has made due. */
+  /** Makes any change of role, view or epoch that the last event has made due. */
   private void advance() {
     if (role instanceof Stopped) {
       return;
@@ -404,10 +405,11 @@ public final class Replica {
     long wanted = preVotes.outcome();
     if (wanted > state.view()) {
       String viewChangeReason = viewChangeReason();
-      // The highest wish may always come from one replica that sees the group wrongly.
+      // The highest pre-vote may come every time from one replica that misjudges its peers' health.
+      // So after several failed views, the members take turns instead.
       long next =
           failedViews >= ViewChange.FAILURES_BEFORE_TAKING_TURNS ? state.view() + 1 : wanted;
-      enterView(next, viewChangeReason == null ? "a majority wished for it" : viewChangeReason);
+      enterView(next, viewChangeReason == null ? "a majority pre-voted for it" : viewChangeReason);
     }
   }
 
@@ -427,7 +429,7 @@ public final class Replica {
     if (view <= state.view()) {
       return;
     }
-    // A replica without a seat has skipped recovery, and owes it before its first vote.
+    // A non-voter has skipped recovery, and must go through it before its first vote.
     if (role instanceof Recovery || !state.votes()) {
       state.enter(view);
       become(new Recovery(state, bootNonce));
@@ -440,12 +442,15 @@ public final class Replica {
   private void enterView(long view, String reason) {
     state.enter(view);
     state.host.onViewChange(view, reason);
-    // An entry with this stamp means that the view has had its primary already.
+    // If the log holds an entry of this view, the view has had a primary and must not get another.
     become(new ViewChange(state, log.lastView() < view, bootView, failedViews++));
   }
 
-  /** Gives up what was learnt in this view, before the log changes from outside it. */
-  private void standDown() {
+  /**
+   * Drops the current role, and what it knew about this view, before a snapshot or a later epoch's
+   * entries change the log.
+   */
+  private void stepDown() {
     if (!(role instanceof Recovery || role instanceof Stopped)) {
       become(new ViewChange(state, /* mayLead= */ false, bootView, failedViews));
     }

@@ -12,7 +12,7 @@ class EpochTest extends Script {
 
   @Test
   void aLearnerCatchesUpButDoesNotVote() {
-    feedLearner();
+    catchLearnerUp();
     c.diskStalled = d.diskStalled = e.diskStalled = true;
     a.append("x");
 
@@ -21,11 +21,11 @@ class EpochTest extends Script {
   }
 
   @Test
-  void aSwapStartsAnEpochWithAHigherViewAndRetiresTheLeaver() {
+  void aReconfigurationStartsAnEpochWithAHigherViewAndRetiresTheLeaver() {
     long view = a.primaryLog.view();
     a.append("x");
-    feedLearner();
-    a.replica.primaryRole().swap(e.self, learner.self);
+    catchLearnerUp();
+    a.replica.primaryRole().replaceMember(e.self, learner.self);
     runMillis(5_000);
 
     assertThat(primary().primaryLog.view()).isGreaterThan(view);
@@ -37,17 +37,17 @@ class EpochTest extends Script {
 
   @Test
   void noDecisionFollowsAReconfiguration() {
-    feedLearner();
-    a.replica.primaryRole().swap(e.self, learner.self);
+    catchLearnerUp();
+    a.replica.primaryRole().replaceMember(e.self, learner.self);
 
     assertThatThrownBy(() -> a.append("x")).isInstanceOf(Invariant.Broken.class);
   }
 
   @Test
   void holdingAReconfigurationIsNotEnoughToEnterItsEpoch() {
-    feedLearner();
+    catchLearnerUp();
     cutOff(a, b, learner);
-    a.replica.primaryRole().swap(e.self, learner.self);
+    a.replica.primaryRole().replaceMember(e.self, learner.self);
     runMillis(5_000);
     primary().append("x");
     assertThat(learner.replica.members().epoch()).isZero();
@@ -59,10 +59,10 @@ class EpochTest extends Script {
   }
 
   @Test
-  void theNextPrimaryFinishesASwapThatItsProposerCouldNotAnnounce() {
-    feedLearner();
+  void theNextPrimaryFinishesAReconfigurationThatItsProposerCouldNotAnnounce() {
+    catchLearnerUp();
     lose(post -> post.to() == a);
-    a.replica.primaryRole().swap(e.self, learner.self);
+    a.replica.primaryRole().replaceMember(e.self, learner.self);
     settle();
     crash(a);
     runMillis(5_000);
@@ -73,10 +73,10 @@ class EpochTest extends Script {
   }
 
   @Test
-  void aMemberThatSleptThroughASwapJoinsTheNewEpoch() {
+  void aMemberThatSleptThroughAReconfigurationJoinsTheNewEpoch() {
     crash(d);
-    feedLearner();
-    a.replica.primaryRole().swap(e.self, learner.self);
+    catchLearnerUp();
+    a.replica.primaryRole().replaceMember(e.self, learner.self);
     runMillis(2_000);
     primary().append("x");
 
@@ -87,12 +87,12 @@ class EpochTest extends Script {
   }
 
   @Test
-  void aPrimaryThatMissedAnEpochStandsDownEvenIfItNeedsASnapshot() {
+  void aPrimaryThatMissedAnEpochStepsDownEvenIfItNeedsASnapshot() {
     cutOff(a);
     runMillis(200);
     b.replica.primaryRole().setLearner(learner.self);
     runMillis(100);
-    b.replica.primaryRole().swap(e.self, learner.self);
+    b.replica.primaryRole().replaceMember(e.self, learner.self);
     runMillis(200);
 
     heal();
@@ -102,13 +102,13 @@ class EpochTest extends Script {
   }
 
   @Test
-  void aLearnerKeepsItsSnapshotWhileItWaitsToBeFed() {
+  void aLearnerKeepsItsSnapshotWhileItWaitsForEntries() {
     runMillis(1_000);
 
     assertThat(learner.retired).isFalse();
   }
 
-  private void feedLearner() {
+  private void catchLearnerUp() {
     a.replica.primaryRole().setLearner(learner.self);
     runMillis(100);
     assertThat(a.replica.primaryRole().isCaughtUp(learner.self)).isTrue();

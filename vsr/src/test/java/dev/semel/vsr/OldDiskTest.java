@@ -15,7 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** No host exchanges marks here, so an old disk is never exposed by a peer. */
+/** No host exchanges durable positions here, so a peer never detects an old disk. */
 class OldDiskTest extends Script {
   private static final long NOW_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
   private static final long RESTORE_VIEW = RestoreViews.after(0, NOW_MILLIS);
@@ -215,11 +215,11 @@ class OldDiskTest extends Script {
 
   @Test
   void aLaterRestoreOfTheSameCopyJumpsHigher() {
-    long swapsLater = (long) (Members.epochOf(RESTORE_VIEW) + 5) << Integer.SIZE;
+    long epochsLater = (long) (Members.epochOf(RESTORE_VIEW) + 5) << Integer.SIZE;
 
     assertThat(RestoreViews.after(0, NOW_MILLIS + 1_000)).isGreaterThan(RESTORE_VIEW + 1_000_000);
-    assertThat(RestoreViews.after(0, NOW_MILLIS + 7_200_000)).isGreaterThan(swapsLater);
-    assertThat(RestoreViews.after(swapsLater, 0)).isGreaterThan(swapsLater);
+    assertThat(RestoreViews.after(0, NOW_MILLIS + 7_200_000)).isGreaterThan(epochsLater);
+    assertThat(RestoreViews.after(epochsLater, 0)).isGreaterThan(epochsLater);
   }
 
   private void assertRestored() {

@@ -46,7 +46,7 @@ public abstract class Script {
     sent.clear();
   }
 
-  /** A founder or, after the first five, a newcomer with a snapshot of the empty group. */
+  /** A founder or, after the first five, a learner with a snapshot of the empty group. */
   final ScriptedNode addNode() {
     nodes.add(new ScriptedNode(this, new Member(nodes.size(), 1), new Checkpoint(0, 0, FOUNDERS)));
     return nodes.getLast();
@@ -99,7 +99,7 @@ public abstract class Script {
     }
   }
 
-  /** The node that holds the term of the highest view. */
+  /** The primary of the highest view. */
   public final ScriptedNode primary() {
     return nodes.stream()
         .filter(node -> node.primaryLog != null)

@@ -130,7 +130,7 @@ public final class ScriptedNode implements ReplicaHost {
 
   @Override
   public Health healthOf(Member member) {
-    return script.canTalk(self, member) ? Health.SOUND : Health.DOWN;
+    return script.canTalk(self, member) ? Health.HEALTHY : Health.DOWN;
   }
 
   @Override

@@ -364,7 +364,7 @@ public final class HostedReplica implements ReplicaHost {
     if (engine != null) {
       LOG.info("group {}: swapping {} in for {}", group.number, swap.learner(), swap.leaver());
       engine.quiesce();
-      primaryRole.swap(swap.leaver(), swap.learner());
+      primaryRole.replaceMember(swap.leaver(), swap.learner());
       pendingRequests.open();
       seal();
     }

@@ -61,7 +61,7 @@ public record ReconfigurationPlanner(
         && members.slots().stream().filter(primaryRole::isCaughtUp).count() > 1) {
       return false;
     }
-    Members next = members.swap(swap.leaver(), swap.learner());
+    Members next = members.replaceMember(swap.leaver(), swap.learner());
     return primaryRole.isCaughtUp(swap.learner())
         && next.slots().stream().filter(primaryRole::isCaughtUp).count() >= next.majority();
   }

@@ -47,7 +47,7 @@ public final class LogRetention {
     // A backup keeps a little while any member is unwell, in case it has to take over.
     if (primary == null
         && replica.members().slots().stream()
-            .anyMatch(m -> clusterHealth.healthOf(m) != Health.SOUND)) {
+            .anyMatch(m -> clusterHealth.healthOf(m) != Health.HEALTHY)) {
       op = Math.min(op, oldestOpWithin(log, budgetBytes / 4 / clusterHealth.heldGroups()));
     }
     log.forgetThrough(op);

@@ -28,7 +28,7 @@ public record ClusterHealth(
       if (nodeHealth.syncs() == NodeHealth.Syncs.SLOW) {
         return Health.SLOW_DISK;
       }
-      return nodeHealth.fit() ? Health.SOUND : Health.UNFIT;
+      return nodeHealth.fit() ? Health.HEALTHY : Health.CANNOT_LEAD;
     }
 
     /** Whether a primary would be better off there than on a node in trouble. */

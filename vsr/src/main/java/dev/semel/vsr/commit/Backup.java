@@ -29,19 +29,26 @@ public final class Backup implements Role {
   private long nackRound;
   private long heardNanos;
 
-  /** When the group last committed, had nothing to commit, or had slow disks to blame. */
+  /**
+   * The last time that the group committed, had nothing to commit, or had too many slow disks to
+   * commit. A stall is measured from here.
+   */
   private long progressNanos;
 
   private final long nonce;
-  private final Interval probes = new Interval(ReplicaTimeouts.RESEND_NANOS);
+  private final Interval recoveryRequests = new Interval(ReplicaTimeouts.RESEND_NANOS);
 
   /**
-   * The primary has answered this boot, and so has found on this disk all that it was ever told is
-   * there. A copy cannot go by prepares alone, which may be older than its boot.
+   * Whether the primary has answered a recovery request of this boot, which shows that its node
+   * found no rollback of this disk. A replica on copied files cannot conclude that from prepares,
+   * which may have been sent before it booted.
    */
   private boolean primaryAnswered;
 
-  /** The nonce is for a copy's probes of its primary, and differs from boot to boot. */
+  /**
+   * The nonce goes in the recovery requests that a replica on copied files sends to its primary. It
+   * differs from boot to boot.
+   */
   public Backup(ReplicaState state, long nonce) {
     this.state = state;
     this.nonce = nonce;
@@ -57,7 +64,8 @@ public final class Backup implements Role {
       matchedOp =
           Math.max(matchedOp, prepare.previousOp() + (taken ? prepare.entries().size() : 0));
     } else if (prepare.round() > nackRound && state.isViewDurable() && state.host.hasRoom()) {
-      // One report a round: every prepare still in flight behind a lost one shows the same gap.
+      // Send one nack a round, because every prepare in flight behind a lost one shows the same
+      // gap.
       nackRound = prepare.round();
       state.host.send(
           state.primary(), new PrepareNack(state.view(), log.end(matchedOp), nackRound));
@@ -92,7 +100,7 @@ public final class Backup implements Role {
       state.host.send(state.primary(), new PrepareOk(state.view(), op, round));
     }
     if (state.isCopy() && !primaryAnswered) {
-      if (probes.take(state.now())) {
+      if (recoveryRequests.take(state.now())) {
         state.host.send(state.primary(), new RecoveryRequest(state.view(), nonce));
       }
     } else if (isCaughtUp()) {
@@ -100,7 +108,10 @@ public final class Backup implements Role {
     }
   }
 
-  /** Whether this log holds all that the primary has committed, in a view that goes on. */
+  /**
+   * Whether this log holds all that the primary has committed, and no reconfiguration has ended the
+   * view's epoch.
+   */
   private boolean isCaughtUp() {
     ReplicaLog log = state.log;
     return matchedOp >= primaryCommit
@@ -117,7 +128,7 @@ public final class Backup implements Role {
     if (now - heardNanos > ReplicaTimeouts.SILENCE_NANOS) {
       return "the primary is silent";
     }
-    if (matchedOp <= state.log.commit() || !state.majorityLooksAtLeast(Health.UNFIT)) {
+    if (matchedOp <= state.log.commit() || !state.majorityLooksAtLeast(Health.CANNOT_LEAD)) {
       progressNanos = now;
     }
     return now - progressNanos > ReplicaTimeouts.STALL_NANOS ? "nothing commits" : null;

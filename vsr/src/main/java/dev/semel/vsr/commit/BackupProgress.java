@@ -17,7 +17,10 @@ final class BackupProgress {
   /** The backup durably holds the primary's log up to here. */
   private long acknowledgedOp;
 
-  /** Where memory began when the feed did. A backup that has not answered may need all of that. */
+  /**
+   * The log's base op when this object was made. A backup that has not answered yet may need every
+   * entry after it.
+   */
   private final long firstOp;
 
   private long echoedRound;
@@ -25,13 +28,22 @@ final class BackupProgress {
   private long sentOp;
   private long sentRound;
 
-  /** What was sent above this op and is not yet acknowledged fills the window. */
+  /**
+   * The op at which sending last resumed. Only unacknowledged entries above it count toward the
+   * send window.
+   */
   private long resumedOp;
 
-  /** A gap reported in an earlier round concerns prepares from before the last resume. */
+  /**
+   * The round in which sending last resumed. A nack from an earlier round is about prepares from
+   * before that, and is ignored.
+   */
   private long resumedRound;
 
-  /** The backup is further behind than memory reaches. It gets heartbeats alone. */
+  /**
+   * Whether the backup needs entries that are no longer in memory. If so, it gets only heartbeats
+   * until it has installed a snapshot.
+   */
   private boolean outOfReach;
 
   /** Starts on the guess that the backup's log ends at {@code op}. */
@@ -72,7 +84,10 @@ final class BackupProgress {
     return outOfReach;
   }
 
-  /** Whether entries wait that only a full window has held back. */
+  /**
+   * Whether some entries have not been sent yet. After a flush, that means that the send window is
+   * full.
+   */
   boolean hasUnsent() {
     return !outOfReach && sentOp < state.log.lastOp();
   }

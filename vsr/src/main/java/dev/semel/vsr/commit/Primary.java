@@ -27,18 +27,24 @@ import org.jspecify.annotations.Nullable;
 public final class Primary implements Role, PrimaryLog {
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** A backup this close to the end of the log is up to date within a round trip or two. */
+  /**
+   * A backup counts as caught up if it lacks at most the send window divided by this, which takes a
+   * round trip or two to send.
+   */
   private static final int CAUGHT_UP_FRACTION_OF_WINDOW = 2;
 
   private final ReplicaState state;
   private final long view;
 
-  /** Acknowledgements below the view-start entry say nothing about what later views will keep. */
+  /**
+   * The op of this view's first entry. Nothing commits until a majority holds it, because a later
+   * view could still replace entries that a majority holds from earlier views.
+   */
   private final long viewStartOp;
 
   private final boolean restoring;
 
-  /** The other members, then the newcomer if there is one. */
+  /** The progress of each other member, and last that of the learner if there is one. */
   private final List<BackupProgress> backups = new ArrayList<>();
 
   private final long[] votes;
@@ -59,7 +65,8 @@ public final class Primary implements Role, PrimaryLog {
   private long handOverNanos = NEVER;
 
   /**
-   * @param restoreView if not 0, this view serves nobody, and only takes the group to that epoch
+   * @param restoreView if not 0, this view takes no commands, and only moves the group to the epoch
+   *     of that view
    * @param afterRestarts the log was chosen among restarted disks, with a member absent
    */
   public Primary(ReplicaState state, long restoreView, boolean afterRestarts) {
@@ -84,7 +91,8 @@ public final class Primary implements Role, PrimaryLog {
             afterRestarts && !restoring
                 ? Entry.viewStartAfterRestarts(log.lastOp() + 1, view, log.lastView())
                 : Entry.viewStart(log.lastOp() + 1, view, log.lastView(), restoring));
-    // After an inherited reconfiguration, the next epoch's first primary does this instead.
+    // If the log already ends in a reconfiguration, the next epoch's first primary makes the
+    // restore's jump instead.
     if (restoring && reconfigurationOp == NEVER) {
       reconfigure(state.members().in(Members.epochOf(restoreView)));
     }
@@ -136,7 +144,10 @@ public final class Primary implements Role, PrimaryLog {
         && silenceNanos() < ReplicaTimeouts.CONTACT_NANOS;
   }
 
-  /** Whether the term has started, and neither a hand-over nor a reconfiguration is ending it. */
+  /**
+   * Whether the view's first entry has committed, and neither a hand-over nor a reconfiguration is
+   * ending the view.
+   */
   public boolean isServing() {
     return viewStartCommitted && !ended && successor == null && reconfigurationOp == NEVER;
   }
@@ -146,16 +157,16 @@ public final class Primary implements Role, PrimaryLog {
     return backups.size() == votes.length ? backups.getLast().backup() : null;
   }
 
-  /** Starts to feed a newcomer, in place of any other; null stops. */
+  /** Starts to replicate to a learner, in place of any other. Null removes the learner. */
   public void setLearner(@Nullable Member learner) {
     backups.subList(votes.length - 1, backups.size()).clear();
     if (learner != null) {
-      check(!state.members().contains(learner), "a newcomer is not yet a member");
+      check(!state.members().contains(learner), "a learner is not yet a member");
       backups.add(new BackupProgress(state, learner, lastOp()));
     }
   }
 
-  /** Whether a member or the newcomer is answering, and has nearly the whole log. */
+  /** Whether a member or the learner is answering, and has nearly the whole log. */
   public boolean isCaughtUp(Member replica) {
     BackupProgress progress = progressOf(replica);
     return progress == null
@@ -168,7 +179,7 @@ public final class Primary implements Role, PrimaryLog {
   }
 
   /**
-   * The lowest op from which a backup can still be fed out of memory.
+   * The lowest op after which some backup still needs entries that are in memory.
    *
    * @param silentToo whether backups that do not answer count
    */
@@ -182,10 +193,10 @@ public final class Primary implements Role, PrimaryLog {
         .orElse(lastOp());
   }
 
-  /** Ends the epoch, giving the leaver's slot to the newcomer. Nothing more may be appended. */
-  public void swap(Member leaver, Member learner) {
+  /** Ends the epoch, giving the leaver's slot to the learner. Nothing more may be appended. */
+  public void replaceMember(Member leaver, Member learner) {
     check(isServing(), "only a serving primary reconfigures");
-    reconfigure(state.members().swap(leaver, learner));
+    reconfigure(state.members().replaceMember(leaver, learner));
   }
 
   /** Ends the view in favour of a member, once the log has committed. Nothing more is appended. */
@@ -270,7 +281,9 @@ public final class Primary implements Role, PrimaryLog {
     long confirmed = reachedByMajority(round, BackupProgress::echoedRound);
     long commit = held < viewStartOp ? log.commit() : Math.min(held, reconfigurationOp);
     if (restoring && commit < reconfigurationOp) {
-      return; // A backup that saw this view commit would forget that the jump is still owed.
+      // Commit the view start only together with the reconfiguration. A backup that saw it commit
+      // alone would forget that the restore still has to jump to a later epoch.
+      return;
     }
     if (commit <= log.commit() && confirmed <= confirmedRound) {
       return;
@@ -285,13 +298,17 @@ public final class Primary implements Role, PrimaryLog {
       state.host.onLeadStart(this);
     }
     if (log.commit() == reconfigurationOp) {
-      // The last prepare of the epoch saves each backup from having to ask whether it has ended.
+      // Tell the backups at once that the reconfiguration has committed, so that they need not ask
+      // whether the epoch has ended.
       round++;
       backups.forEach(progress -> progress.flush(round));
     }
   }
 
-  /** Of the members that need a snapshot, only the first few count: the rest have other groups. */
+  /**
+   * Whether the group needs this backup's snapshot to form a majority. Only as many snapshots as
+   * that takes are urgent, so that the other nodes can repair other groups first.
+   */
   private boolean isNeededForMajority(BackupProgress lagging) {
     return backups.subList(0, votes.length - 1).stream()
         .filter(progress -> progress.wasHeardWithin(ReplicaTimeouts.CONTACT_NANOS))
@@ -305,7 +322,7 @@ public final class Primary implements Role, PrimaryLog {
     return now - reachedByMajority(now, BackupProgress::heardNanos);
   }
 
-  /** The highest value that a majority of the members has reached. A newcomer does not count. */
+  /** The highest value that a majority of the members has reached. A learner does not count. */
   private long reachedByMajority(long own, ToLongFunction<BackupProgress> valueOf) {
     votes[0] = own;
     for (int i = 1; i < votes.length; i++) {

@@ -4,12 +4,13 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 
 /**
- * One position in a group's log. Two logs that agree on an entry's op and stamp agree on everything
+ * One position in a group's log. Two logs that agree on an entry's op and view agree on everything
  * up to it.
  *
  * @param op the position, counted from 1
  * @param view the view that created the entry
- * @param previousView the stamp of the entry before it, which chains it to one log
+ * @param previousView the view of the entry before it, so that the entry can be appended to only
+ *     one log
  * @param body never modified
  */
 public record Entry(long op, long view, long previousView, Kind kind, byte[] body) {
@@ -47,14 +48,12 @@ public record Entry(long op, long view, long previousView, Kind kind, byte[] bod
     return new Entry(op, view, previousView, Kind.VIEW_START, new byte[] {FOLLOWS_RESTARTS});
   }
 
-  /** Whether this entry starts a view whose log an old disk could have cut short. */
+  /**
+   * Whether this entry starts a view whose log may lack committed entries, because it was chosen
+   * among copied or restarted disks.
+   */
   public boolean isRiskyViewStart() {
     return kind == Kind.VIEW_START && body.length > 0;
-  }
-
-  /** Whether this is the first entry of the epoch that a restore jumped to. */
-  public boolean followsEpochJump() {
-    return Members.epochOf(view) > Members.epochOf(previousView) + 1;
   }
 
   public void writeTo(ByteWriter out) {

@@ -1,7 +1,8 @@
 package dev.semel.vsr.log;
 
 /**
- * One seat in a group. A node that comes back with another disk is another member.
+ * One replica of a group, identified by its node and its disk. A node that comes back with another
+ * disk is another member.
  *
  * @param node the node's number in the cluster map
  * @param disk the random identity of its data folder

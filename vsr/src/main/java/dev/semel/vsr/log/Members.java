@@ -21,6 +21,11 @@ public record Members(int epoch, List<Member> slots) {
     return (int) (view >>> Integer.SIZE);
   }
 
+  /** Whether this is the first entry of the epoch that a restore jumped to. */
+  public static boolean followsEpochJump(Entry entry) {
+    return epochOf(entry.view()) > epochOf(entry.previousView()) + 1;
+  }
+
   /** The lowest view of this epoch. */
   public long firstView() {
     return (long) epoch << Integer.SIZE;
@@ -49,8 +54,8 @@ public record Members(int epoch, List<Member> slots) {
   }
 
   /** The next epoch, in which {@code learner} has the slot of {@code leaver}. */
-  public Members swap(Member leaver, Member learner) {
-    Invariant.check(contains(leaver) && !contains(learner), "a swap changes one member");
+  public Members replaceMember(Member leaver, Member learner) {
+    Invariant.check(contains(leaver) && !contains(learner), "a reconfiguration changes one member");
     List<Member> next = new ArrayList<>(slots);
     next.set(slots.indexOf(leaver), learner);
     return new Members(epoch + 1, next);

@@ -23,14 +23,15 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * The backup durably holds the primary's log through {@code op}, and was in view at the round.
+   * The backup durably holds the primary's log through {@code op}, and was still in this view when
+   * it received {@code round}.
    */
   record PrepareOk(long view, long op, long round) implements Message {}
 
   /** A prepare did not follow on from the backup's log. */
   record PrepareNack(long view, LogEnd end, long round) implements Message {}
 
-  /** A wish to move to view {@code wanted}. It binds nobody, and expires unless repeated. */
+  /** A pre-vote for view {@code wanted}. It is not a promise, and expires unless it is repeated. */
   record StartViewChange(long view, long wanted) implements Message {}
 
   /** The sender has entered the view durably, as have the slots whose bits are set. */
@@ -40,8 +41,9 @@ public sealed interface Message {
    * The end of the sender's durable log, for the view's primary.
    *
    * @param restarted the sender has held no entry of a new view since it booted
-   * @param vouches the sender has been up to date with a primary since it booted, so it has heard
-   *     from the disks that wrote since, and would have exposed one that came back old
+   * @param vouches the sender has caught up with a primary since it booted. Its node has therefore
+   *     seen the durable positions of the disks that wrote since, and would have detected a
+   *     rollback of any of them.
    * @param restoreView the view to jump to if an operator has let the sender go on; otherwise 0
    */
   record DoViewChange(
@@ -66,11 +68,11 @@ public sealed interface Message {
   /** Nothing but the view: the answer to a stale message, and how a primary hands over. */
   record HigherView(long view) implements Message {}
 
-  /** A replica that has booted, or has no seat, asks how the group stands. */
+  /** A replica that has booted, or a non-voter, asks for the group's view and members. */
   record RecoveryRequest(long view, long nonce) implements Message {}
 
   /**
-   * The answer to a probe, or to any message from an earlier epoch.
+   * The answer to a {@link RecoveryRequest}, or to any message from an earlier epoch.
    *
    * @param settled the epoch has committed an entry of its own, so it needs no leaver's copy
    * @param copy the sender runs on copied files, and may have forgotten views

@@ -1,8 +1,8 @@
 package dev.semel.vsr.port;
 
 /**
- * A primary's hold on its group's log, for the length of one view. It is handed out once the
- * view-start entry has committed, and with it everything inherited.
+ * A primary's access to its group's log during one view. The host gets it once the view-start entry
+ * has committed, and with that entry all earlier ones.
  */
 public interface PrimaryLog {
   long view();

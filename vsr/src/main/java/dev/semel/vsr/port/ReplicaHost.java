@@ -52,9 +52,13 @@ public interface ReplicaHost {
   /** This replica is primary, and its whole log has committed. */
   void onLeadStart(PrimaryLog primaryLog);
 
-  /** The term's commit number or confirmed round has risen. */
+  /** The primary's commit number or confirmed round has risen. */
   void onLeadProgress();
 
+  /**
+   * The view that {@link #onLeadStart} announced has ended, and its {@link PrimaryLog} must not be
+   * used again.
+   */
   void onLeadEnd();
 
   /**
@@ -72,12 +76,15 @@ public interface ReplicaHost {
 
   /** What heartbeats say about a node, from worst to best. */
   enum Health {
-    /** Silent, deaf to us, or back with another disk. */
+    /** The node is silent, does not hear this node, or is back with another disk. */
     DOWN,
     /** Up, but its syncs are slow. */
     SLOW_DISK,
-    /** Fit to vote but not to lead: stopping, catching up, or out of touch with a majority. */
-    UNFIT,
-    SOUND
+    /**
+     * The node can vote but should not lead, because it is stopping, catching up, or out of touch
+     * with a majority.
+     */
+    CANNOT_LEAD,
+    HEALTHY
   }
 }

@@ -13,9 +13,10 @@ import java.util.List;
  * @param view the highest view that the replica has entered
  */
 public record StoredReplica(Checkpoint checkpoint, List<Entry> entries, long commit, long view) {
-  /** A replica that has nothing but a checkpoint: a founder, or a newcomer with its snapshot. */
+  /** A replica that has nothing but a checkpoint: a founder, or a learner with its snapshot. */
   public static StoredReplica of(Checkpoint checkpoint) {
-    // A replica never leads the view that it starts in, so the group's first primary is slot 0.
+    // A replica never leads the view that it starts in. Founders start in a view of the last slot,
+    // so that slot 0 becomes the first primary.
     Members members = checkpoint.members();
     long view = members.nextViewLedBy(members.slots().getLast(), members.firstView() - 1);
     return new StoredReplica(

@@ -44,7 +44,8 @@ public final class DivergenceDetector {
       return new Divergence(op, self, from.node());
     }
     if (point.op() > log.commit() && log.commit() > 0) {
-      state.host.send(from, ownPoint()); // The longer log can tell more.
+      // Only the longer log holds both commit points, so let its holder compare them.
+      state.host.send(from, ownPoint());
     }
     return null;
   }

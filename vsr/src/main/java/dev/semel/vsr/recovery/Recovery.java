@@ -12,21 +12,24 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica that has just booted. Its disk may be an old copy, so it promises nothing until its
- * peers have had the chance to say so, and to report views that it may have forgotten.
+ * A replica that has just booted. Its disk may have been rolled back, so it promises nothing until
+ * its peers have had the chance to detect that, and to report views that it may have forgotten.
  */
 public final class Recovery implements Role {
   private final ReplicaState state;
   private final long nonce;
-  private final Interval probes = new Interval(ReplicaTimeouts.RESEND_NANOS);
+  private final Interval recoveryRequests = new Interval(ReplicaTimeouts.RESEND_NANOS);
   private final Set<Member> answered = new HashSet<>();
 
-  /** Those that have answered and are not copies. A majority of them knows every view. */
+  /**
+   * The members that have answered and do not run on copied files. Any majority of them knows the
+   * highest view.
+   */
   private final Set<Member> originals = new HashSet<>();
 
   private long highestView;
 
-  /** When the rest have had their time, counted from the moment that a majority had answered. */
+  /** When to stop waiting for the remaining members. It is set once a majority has answered. */
   private long graceEndNanos = Long.MAX_VALUE;
 
   /** The nonce differs from boot to boot, so that an answer to an earlier boot does not count. */
@@ -59,8 +62,9 @@ public final class Recovery implements Role {
 
   @Override
   public void proceed() {
-    // A newcomer that asked would be told that it is no member, and give its snapshot up.
-    if (state.votes() && probes.take(state.now())) {
+    // A learner does not ask, because it would be told that it is not a member and would drop its
+    // snapshot.
+    if (state.votes() && recoveryRequests.take(state.now())) {
       for (Member member : state.members().slots()) {
         if (!originals.contains(member) && !member.equals(state.self)) {
           state.host.send(member, new RecoveryRequest(state.view(), nonce));

@@ -13,9 +13,12 @@ import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import java.util.List;
 
-/** What a replica, in whatever role, tells those that lag. Answering changes nothing here. */
+/**
+ * Answers replicas that lag or have booted, whatever this replica's role. Answering changes no
+ * state here.
+ */
 public final class RepairServer {
-  /** The nonce of a standing that answers no probe. */
+  /** The nonce of a {@link RecoveryResponse} that answers no request. */
   public static final long UNASKED = 0;
 
   private final ReplicaState state;

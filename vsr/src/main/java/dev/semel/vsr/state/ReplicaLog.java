@@ -23,10 +23,13 @@ public final class ReplicaLog {
   /** What an entry costs in memory beside its body. */
   private static final int ENTRY_OVERHEAD_BYTES = 96;
 
-  /** A member that returns after more of them than this may diverge unnoticed. */
+  /**
+   * How many risky view starts are remembered. If a member was away for more of them than this, a
+   * divergence of its log may go unnoticed.
+   */
   private static final int REMEMBERED_VIEW_STARTS = 16;
 
-  private record Slot(Entry entry, long ticket, long bytesThrough) {}
+  private record TailEntry(Entry entry, long ticket, long bytesThrough) {}
 
   private final ReplicaHost host;
 
@@ -36,7 +39,7 @@ public final class ReplicaLog {
   private long packedOp;
 
   /** The entries from {@code packedOp + 1} on, without gaps. */
-  private final ArrayList<Slot> slots = new ArrayList<>();
+  private final ArrayList<TailEntry> tail = new ArrayList<>();
 
   /** The last op that has left memory; never above the checkpoint. */
   private long baseOp;
@@ -98,7 +101,7 @@ public final class ReplicaLog {
   }
 
   public long lastOp() {
-    return packedOp + slots.size();
+    return packedOp + tail.size();
   }
 
   /** The entries with {@code afterOp < op <= throughOp}. The list never changes. */
@@ -107,7 +110,7 @@ public final class ReplicaLog {
     long lastPacked = Math.clamp(packedOp, afterOp, throughOp);
     List<Entry> newer = new ArrayList<>((int) (throughOp - lastPacked));
     for (long op = lastPacked + 1; op <= throughOp; op++) {
-      newer.add(slot(op).entry());
+      newer.add(tailAt(op).entry());
     }
     return lastPacked == afterOp ? newer : packed.between(afterOp, lastPacked, newer);
   }
@@ -147,7 +150,7 @@ public final class ReplicaLog {
   public long viewAt(long op) {
     check(op >= baseOp, "only entries in memory are read");
     if (op > packedOp) {
-      return slot(op).entry().view();
+      return tailAt(op).entry().view();
     }
     return op == baseOp ? baseView : packed.viewAt(op);
   }
@@ -157,7 +160,10 @@ public final class ReplicaLog {
     return op >= baseOp && op <= lastOp();
   }
 
-  /** Whether this log passes through the position. What has left memory was committed, so does. */
+  /**
+   * Whether this log has an entry with this op and view. Entries that have left memory were
+   * committed, so they are taken to match.
+   */
   public boolean holds(long op, long entryView) {
     return op < baseOp || (op <= lastOp() && viewAt(op) == entryView);
   }
@@ -166,7 +172,7 @@ public final class ReplicaLog {
     return List.copyOf(riskyViewStarts);
   }
 
-  /** The lowest stamp that a committed entry at {@code op} can have, given what committed here. */
+  /** The lowest view that a committed entry at {@code op} can have, given what committed here. */
   public long lowestCommittedViewAt(long op) {
     if (op >= baseOp) {
       return viewAt(Math.min(op, commit));
@@ -178,7 +184,7 @@ public final class ReplicaLog {
         .orElse(0);
   }
 
-  /** The highest stamp that a committed entry at {@code op} can have. */
+  /** The highest view that a committed entry at {@code op} can have. */
   public long highestCommittedViewAt(long op) {
     return op > commit ? Long.MAX_VALUE : viewAt(Math.max(op, baseOp));
   }
@@ -204,7 +210,7 @@ public final class ReplicaLog {
 
   public long bytesThrough(long op) {
     if (op > packedOp) {
-      return slot(op).bytesThrough();
+      return tailAt(op).bytesThrough();
     }
     return op <= baseOp ? baseBytes : packed.bytesThrough(op);
   }
@@ -214,7 +220,7 @@ public final class ReplicaLog {
   }
 
   public long append(Entry entry) {
-    check(entry.view() >= lastView(), "stamps never fall along a log");
+    check(entry.view() >= lastView(), "views never fall along a log");
     add(entry, host.store(entry, commit));
     return entry.op();
   }
@@ -233,7 +239,7 @@ public final class ReplicaLog {
       if (!holds(entry.op(), entry.view())) {
         check(entry.op() > commit, "a committed entry is never replaced");
         if (entry.op() <= lastOp()) {
-          slots.subList((int) (entry.op() - 1 - packedOp), slots.size()).clear();
+          tail.subList((int) (entry.op() - 1 - packedOp), tail.size()).clear();
           durableOp = Math.min(durableOp, lastOp());
         }
         add(entry, host.store(entry, commit));
@@ -246,9 +252,9 @@ public final class ReplicaLog {
     check(op <= lastOp(), "only entries in the log commit");
     while (commit < op) {
       commit++;
-      Entry entry = slot(commit).entry();
+      Entry entry = tailAt(commit).entry();
       members = members.after(entry);
-      if (entry.isRiskyViewStart() || entry.followsEpochJump()) {
+      if (entry.isRiskyViewStart() || Members.followsEpochJump(entry)) {
         remember(new ViewStart(entry.op(), entry.view()));
       }
       host.onCommit(entry);
@@ -257,7 +263,7 @@ public final class ReplicaLog {
   }
 
   void onDurable(long ticket) {
-    while (durableOp < lastOp() && slot(durableOp + 1).ticket() <= ticket) {
+    while (durableOp < lastOp() && tailAt(durableOp + 1).ticket() <= ticket) {
       durableOp++;
     }
     pack();
@@ -277,7 +283,7 @@ public final class ReplicaLog {
       return;
     }
     check(reached.op() > commit, "a snapshot never contradicts a committed entry");
-    slots.clear();
+    tail.clear();
     packed.dropThrough(packedOp);
     baseOp = reached.op();
     packedOp = baseOp;
@@ -292,7 +298,7 @@ public final class ReplicaLog {
         entry.op() == lastOp() + 1 && entry.previousView() == lastView(),
         "an entry follows on from the one before");
     long bytes = bytesThrough(lastOp()) + entry.body().length + ENTRY_OVERHEAD_BYTES;
-    slots.add(new Slot(entry, ticket, bytes));
+    tail.add(new TailEntry(entry, ticket, bytes));
   }
 
   private void remember(ViewStart start) {
@@ -307,14 +313,14 @@ public final class ReplicaLog {
   private void pack() {
     int count = (int) (Math.min(commit, durableOp) - packedOp);
     if (count > 0) {
-      List<Slot> settled = slots.subList(0, count);
-      settled.forEach(slot -> packed.add(slot.entry(), slot.bytesThrough()));
+      List<TailEntry> settled = tail.subList(0, count);
+      settled.forEach(each -> packed.add(each.entry(), each.bytesThrough()));
       settled.clear();
       packedOp += count;
     }
   }
 
-  private Slot slot(long op) {
-    return slots.get((int) (op - packedOp - 1));
+  private TailEntry tailAt(long op) {
+    return tail.get((int) (op - packedOp - 1));
   }
 }

@@ -10,7 +10,7 @@ import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
 
-/** What outlives a replica's roles: who it is, its log, and the epoch and view that it is in. */
+/** The state that a replica keeps across roles: its identity, its log, and its epoch and view. */
 public final class ReplicaState {
   public final Member self;
   public final ReplicaHost host;
@@ -61,7 +61,7 @@ public final class ReplicaState {
     return members.primaryOf(view);
   }
 
-  /** False for a newcomer that is catching up, and for a leaver. */
+  /** False for a learner that is catching up, and for a leaver. */
   public boolean votes() {
     return members.contains(self);
   }
@@ -85,7 +85,11 @@ public final class ReplicaState {
     return Members.epochOf(restoreView) > members.epoch() ? restoreView : 0;
   }
 
-  /** An operator who lets the group go on has accounted for every member, and so vouches too. */
+  /**
+   * Whether this replica's view-change report can be trusted without one more report: it has caught
+   * up with a primary since it booted, or an operator has restored it and so accepted a possible
+   * loss.
+   */
   public boolean vouches() {
     return hasCaughtUp || provenance.restoreView() != 0;
   }

@@ -16,8 +16,8 @@ public final class ReplicaTimeouts {
   public static final long CONTACT_NANOS = MILLISECONDS.toNanos(700);
 
   /**
-   * Silence between a primary and a backup that ends the view. With both nodes up, the usual cause
-   * is a swamped loop, which a view change only makes worse.
+   * Silence between a primary and a backup that ends the view. It is long because, with both nodes
+   * up, the usual cause is an overloaded loop, which a view change only makes worse.
    */
   public static final long SILENCE_NANOS = MILLISECONDS.toNanos(4_000);
 
@@ -33,7 +33,7 @@ public final class ReplicaTimeouts {
   /** For a primary's last entries to commit before it hands over. */
   public static final long HAND_OVER_NANOS = MILLISECONDS.toNanos(30);
 
-  /** Before a replica with no seat, and no primary that feeds it, asks whether it may leave. */
+  /** How long a non-voter hears from no primary before it asks whether it may leave. */
   public static final long NON_VOTER_NANOS = MILLISECONDS.toNanos(3_000);
 
   /** Between offers of a commit point, and between repeats of the news that logs have diverged. */

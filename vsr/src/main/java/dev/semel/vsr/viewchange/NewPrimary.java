@@ -20,8 +20,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A new primary finds the best log of a majority, and fetches what its own lacks of it. If that is
- * much, it yields to that log's holder, since wishes go by nodes and cannot know of single logs.
+ * A new primary finds the best log of a majority, and fetches the entries of it that its own log
+ * lacks. If there are many, it yields to that log's holder. Pre-votes cannot avoid this case,
+ * because they go by the health of nodes and not by the length of logs.
  */
 public final class NewPrimary {
   private final ReplicaState state;
@@ -34,7 +35,7 @@ public final class NewPrimary {
   private long graceEndNanos = Long.MAX_VALUE;
 
   /** Members whose log was chosen, and who then answered no fetch. They count as unreachable. */
-  private final Set<Member> deaf = new HashSet<>();
+  private final Set<Member> unresponsive = new HashSet<>();
 
   /** Members that run on copied files, and so will not report. */
   private final Set<Member> abstaining = new HashSet<>();
@@ -56,7 +57,7 @@ public final class NewPrimary {
   }
 
   public void onReport(Member from, DoViewChange report) {
-    if (deaf.contains(from)) {
+    if (unresponsive.contains(from)) {
       return;
     }
     if (reports.putIfAbsent(from, report) == null && reports.size() == state.members().majority()) {
@@ -92,8 +93,8 @@ public final class NewPrimary {
       return null;
     }
     boolean farBehind = best.getValue().op() - state.log.lastOp() > ReplicaLog.FAR_BEHIND_OPS;
-    boolean asFit = state.looksAtLeast(state.host.healthOf(state.self), best.getKey());
-    return outOfReach || (farBehind && asFit && !lastResort) ? best.getKey() : null;
+    boolean asHealthy = state.looksAtLeast(state.host.healthOf(state.self), best.getKey());
+    return outOfReach || (farBehind && asHealthy && !lastResort) ? best.getKey() : null;
   }
 
   void proceed() {
@@ -101,7 +102,7 @@ public final class NewPrimary {
       // The reports of any majority hold all that has committed, so try one without this member.
       Member source = best.getKey();
       best = null;
-      deaf.add(source);
+      unresponsive.add(source);
       reports.remove(source);
     }
     if (best == null && hasHeardEnough()) {
@@ -130,11 +131,12 @@ public final class NewPrimary {
   /** Whether an old disk among the reports could hide an entry that an absent member holds. */
   public boolean restsOnRestartedDisks() {
     return reports.size() < state.members().size()
-        && unflaggedReports() < state.members().majority();
+        && reportsWithoutRestart() < state.members().majority();
   }
 
   /**
-   * Whether the reports are taken on trust, so that later views may exist that none of them knows.
+   * Whether the reports were accepted without a check against rollback, so that later views may
+   * exist that none of them knows.
    */
   public boolean mayHaveForgottenViews() {
     return restoreView() != 0 || needsOneMoreReport();
@@ -146,14 +148,16 @@ public final class NewPrimary {
       return false;
     }
     if (restoreView() != 0) {
-      // Copies differ in age, and the operator's command reaches them one by one.
+      // Wait for every member that is up, because copies differ in age and the operator's command
+      // reaches them one by one.
       return silentMembers().noneMatch(this::isUp) || state.isRestartWaitOver();
     }
     if (needsOneMoreReport() && !state.isRestartWaitOver()) {
       return false;
     }
-    // A flagged report may come from a rolled-back disk, so hear everyone who could contradict it.
-    return unflaggedReports() >= majority
+    // A restarted replica may report from a rolled-back disk, so wait for every member that could
+    // contradict it.
+    return reportsWithoutRestart() >= majority
         || state.now() >= graceEndNanos
         || silentMembers().filter(this::isUp).allMatch(abstaining::contains);
   }
@@ -169,7 +173,7 @@ public final class NewPrimary {
             .anyMatch(member -> !abstaining.contains(member) && !state.host.isReplaced(member));
   }
 
-  private long unflaggedReports() {
+  private long reportsWithoutRestart() {
     return reports.values().stream().filter(report -> !report.restarted()).count();
   }
 

@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The wishes to leave one view. A lone replica that has lost touch changes nothing by wishing, so
- * it cannot depose a working primary when it returns.
+ * The pre-votes to leave one view. It takes a majority of them to start a view change, so a replica
+ * that has lost touch cannot depose a working primary when it returns.
  */
 public final class PreVotes {
   private record PreVote(long wanted, long expiresNanos) {}
@@ -43,8 +43,8 @@ public final class PreVotes {
   }
 
   /**
-   * The highest view named, once a majority wishes; until then the current view. Wishes for
-   * different views count together, since wishers need not agree on who looks sound.
+   * The highest view named, once a majority has pre-voted; until then the current view. Pre-votes
+   * for different views count together, because replicas need not agree on which nodes are healthy.
    */
   public long outcome() {
     if (preVotes.size() < state.members().majority()) {
@@ -57,12 +57,14 @@ public final class PreVotes {
         : preVotes.values().stream().mapToLong(PreVote::wanted).max().orElseThrow();
   }
 
-  /** The first of the coming views whose primary looks best from here. */
+  /** The first of the next views whose primary is the healthiest, as this node sees them. */
   private long nextPromisingView() {
     Members members = state.members();
     long best = state.view() + 1;
     if (!state.majorityLooksAtLeast(Health.SLOW_DISK)) {
-      return best; // From here, this replica would look best, and it cannot lead.
+      // This node cannot reach a majority. It would rate itself the healthiest although it cannot
+      // lead, so it just names the next view.
+      return best;
     }
     for (long view = best + 1; view <= state.view() + members.size(); view++) {
       Health health = state.host.healthOf(members.primaryOf(view));

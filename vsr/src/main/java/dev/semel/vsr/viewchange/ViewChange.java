@@ -62,7 +62,7 @@ public final class ViewChange implements Role {
   @Override
   public void proceed() {
     ReplicaLog log = state.log;
-    // A report describes only what a crash cannot take back.
+    // Report only a durable view and a durable log, so that a crash cannot undo the report.
     boolean durable = state.isViewDurable() && log.durableOp() == log.lastOp();
     if (state.isCopy()) {
       if (state.votes() && !state.primary().equals(state.self) && repeats.take(state.now())) {
@@ -72,7 +72,8 @@ public final class ViewChange implements Role {
       deadlineNanos = Math.min(deadlineNanos, state.now() + patienceNanos);
       announced |= 1 << state.members().slots().indexOf(state.self);
       state.broadcast(new Announce(state.view(), announced));
-      // Once a majority remembers the view, even a rolled-back disk will be told of it at boot.
+      // Report only once a majority has stored the view. Then even a replica whose disk is rolled
+      // back learns of the view when it boots.
       if (majorityHasAnnounced()) {
         report();
       }

@@ -195,8 +195,8 @@ class ViewChangeTest extends Script {
     for (int round = 0; round < 10 && b.primaryLog == null; round++) {
       long view = e.replica.view();
       long again = e.replica.members().nextViewLedBy(a.self, view);
-      for (ScriptedNode wisher : List.of(a, c, d)) {
-        e.replica.onMessage(wisher.self, new StartViewChange(view, again));
+      for (ScriptedNode voter : List.of(a, c, d)) {
+        e.replica.onMessage(voter.self, new StartViewChange(view, again));
       }
       runMillis(100);
     }

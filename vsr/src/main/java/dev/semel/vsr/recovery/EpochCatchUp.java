@@ -1,0 +1,57 @@
+package dev.semel.vsr.recovery;
+
+import dev.semel.base.Interval;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message.Committed;
+import dev.semel.vsr.message.Message.GetCommitted;
+import dev.semel.vsr.state.ReplicaState;
+import dev.semel.vsr.state.ReplicaTimeouts;
+import java.util.List;
+
+/** Fetches the committed entries that take a replica into an epoch whose start it has missed. */
+public final class EpochCatchUp {
+  private final ReplicaState state;
+  private final DivergenceDetector detector;
+  private final Interval requests = new Interval(ReplicaTimeouts.RESEND_NANOS);
+
+  public EpochCatchUp(ReplicaState state, DivergenceDetector detector) {
+    this.state = state;
+    this.detector = detector;
+  }
+
+  /** Asks {@code source} for the entries after the commit number, unless it has just asked. */
+  public void request(Member source) {
+    // The answer may be a snapshot, which would hide a lost commit, so compare commit points first.
+    detector.offer();
+    if (requests.take(state.now())) {
+      state.host.send(source, new GetCommitted(state.view(), state.log.commit()));
+    }
+  }
+
+  /** Lets the next request go out at once. */
+  public void expedite() {
+    requests.expedite();
+  }
+
+  /**
+   * Whether the answer comes from a later epoch and extends the committed log. If it contradicts
+   * that log, this starts a comparison of commit points, which can prove a lost commit.
+   */
+  public boolean accepts(Committed committed) {
+    List<Entry> entries = committed.entries();
+    long commit = state.log.commit();
+    if (Members.epochOf(committed.view()) <= state.members().epoch()
+        || entries.isEmpty()
+        || entries.getFirst().op() > commit + 1
+        || entries.getLast().op() <= commit) {
+      return false;
+    }
+    if (detector.contradictsCommitted(entries)) {
+      detector.offer();
+      return false;
+    }
+    return true;
+  }
+}
