@@ -30,9 +30,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Turns a disk into a running {@link Host}: replay, found if blank, record the boot, start. */
-final class Boot implements SharedLog.Listener {
+/**
+ * Prepares a disk for a host: replays its log, founds the groups if the disk is blank, and writes
+ * the record of this boot.
+ */
+final class Boot implements SharedLog.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Boot.class);
+
+  /** What a host starts from. */
+  record Result(
+      HostContext context,
+      Replay replay,
+      Map<Integer, StoredReplica> replicas,
+      boolean founding,
+      SplittableRandom random) {}
 
   private final int node;
   private final Bootstrap bootstrap;
@@ -42,7 +53,12 @@ final class Boot implements SharedLog.Listener {
   private final Lifecycle lifecycle;
   private final SplittableRandom random;
 
-  private volatile @Nullable Host host;
+  private final List<LogRecord> records = new ArrayList<>();
+
+  /** The open log, until {@link #record} leaves it to the host. */
+  private @Nullable SharedLog log;
+
+  private volatile Runnable onLogDurable = () -> {};
 
   /** What to do once the log is durable up to {@code bootRecordEnd}, which is written before it. */
   private volatile @Nullable Runnable start;
@@ -59,9 +75,9 @@ final class Boot implements SharedLog.Listener {
     random = new SplittableRandom(ports.log().random().nextLong());
   }
 
-  Host run(long cluster, Assignment assignment, Engine engine) throws DamagedDisk, IOException {
-    SharedLog log = null;
-    boolean running = false;
+  /** Opens and replays the log. It blocks while it reads. */
+  Result recover(long cluster, Assignment assignment, Engine engine)
+      throws DamagedDisk, IOException {
     try {
       Replay replay = new Replay(ports.store().checkpoints());
       log =
@@ -70,15 +86,32 @@ final class Boot implements SharedLog.Listener {
       HostContext context =
           new HostContext(
               cluster, identity(replay, log), assignment, engine, settings, ports, lifecycle, log);
-      Host opened = prepare(context, replay);
-      running = true;
-      return opened;
+      return prepare(context, replay);
     } catch (CorruptStore | ByteReader.Malformed e) {
       throw new DamagedDisk(String.valueOf(e.getMessage()), e);
-    } finally {
-      if (!running && log != null) {
-        log.close();
-      }
+    }
+  }
+
+  /**
+   * Writes the record of this boot. From then on the host must close the log.
+   *
+   * @param whenRecorded runs once that record is durable
+   * @param whenDurable runs each time that more of the log is durable
+   */
+  void record(HostContext context, Runnable whenRecorded, Runnable whenDurable) {
+    onLogDurable = whenDurable;
+    // Nothing else appends yet, so any position beyond the replayed log covers the boot record.
+    bootRecordEnd = context.log.appended() + 1;
+    start = whenRecorded;
+    context.append(records);
+    log = null;
+  }
+
+  /** Closes the log if the boot failed before {@link #record}. */
+  @Override
+  public void close() {
+    if (log != null) {
+      log.close();
     }
   }
 
@@ -89,9 +122,7 @@ final class Boot implements SharedLog.Listener {
       start = null;
       waiting.run();
     }
-    if (host != null) {
-      host.onLogDurable();
-    }
+    onLogDurable.run();
   }
 
   @Override
@@ -111,42 +142,40 @@ final class Boot implements SharedLog.Listener {
     return stored.reboot(boot, log.appended());
   }
 
-  private Host prepare(HostContext context, Replay replay) throws DamagedDisk {
+  private Result prepare(HostContext context, Replay replay) throws DamagedDisk {
     Map<Integer, StoredReplica> replicas = replay.replicas();
     StateStore store = ports.store();
-    // A crash may have come between storing a group and logging it, or leaving and dropping it.
+    // Drop the groups that only the store knows. A crash may have come after a group was stored and
+    // before it was logged, or after it was left and before it was dropped.
     List.copyOf(store.checkpoints().keySet()).stream()
         .filter(group -> !replicas.containsKey(group))
         .forEach(store::drop);
-    List<LogRecord> records = new ArrayList<>(List.of(context.identity));
+    records.add(context.identity);
     boolean founding = replay.identity() == null && !bootstrap.founders().isEmpty();
     if (founding) {
-      found(context.self, replicas, records);
+      found(context.self, replicas);
     }
     if (replay.identity() != null && origin.showsCopyOf(context.identity)) {
-      markAsCopy(context.assignment.groups().size(), replay, records);
+      markAsCopy(context.assignment.groups().size(), replay);
     }
-    Host opened = new Host(context, replay, founding, random);
-    host = opened;
-    // Nothing else appends yet, so any position beyond the replayed log covers the boot record.
-    bootRecordEnd = context.log.appended() + 1;
-    start = () -> opened.start(replicas, replay);
-    context.append(records);
-    return opened;
+    return new Result(context, replay, replicas, founding, random);
   }
 
-  /** Groups that the disk does not hold count too: the original may have joined them since. */
-  private static void markAsCopy(int groups, Replay replay, List<LogRecord> records) {
+  /**
+   * Records that the disk is a copy, for every group. That includes the groups that it does not
+   * hold, because the original may have joined them after the copy was taken.
+   */
+  private void markAsCopy(int groups, Replay replay) {
     LOG.warn("the data folder is a copy; it has no vote in a group until a primary catches it up");
-    List<LogRecord> marks = new ArrayList<>(List.of(new LogRecord.Copied()));
+    List<LogRecord> copyRecords = new ArrayList<>(List.of(new LogRecord.Copied()));
     for (int group = 0; group < groups; group++) {
-      marks.add(new LogRecord.Trust(group, replay.provenance(group).asCopy()));
+      copyRecords.add(new LogRecord.Trust(group, replay.provenance(group).asCopy()));
     }
-    marks.forEach(replay::add);
-    records.addAll(marks);
+    copyRecords.forEach(replay::add);
+    records.addAll(copyRecords);
   }
 
-  private void found(Member self, Map<Integer, StoredReplica> replicas, List<LogRecord> records) {
+  private void found(Member self, Map<Integer, StoredReplica> replicas) {
     for (int group = 0; group < bootstrap.founders().size(); group++) {
       Members members = bootstrap.founders().get(group);
       if (members.contains(self)) {

@@ -21,7 +21,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
-/** The control loop: everything that a node does once, however many groups it holds. */
+/**
+ * Runs the work that belongs to the whole node and not to one group: heartbeats, health, checkpoint
+ * rounds and balancing.
+ */
 final class ControlLoop {
   private final HostContext context;
   private final GroupLoops groupLoops;
@@ -33,7 +36,7 @@ final class ControlLoop {
   private final CapacityEstimator capacity = new CapacityEstimator();
   private final TransferQueue transfers = new TransferQueue();
   private final Checkpointer checkpointer;
-  private final Interval surveys = new Interval(GroupStatus.PERIOD_NANOS);
+  private final Interval statusReads = new Interval(GroupStatus.PERIOD_NANOS);
 
   private List<GroupStatus> groups = List.of();
 
@@ -49,7 +52,7 @@ final class ControlLoop {
     clock = new RunClock(context::nanoTime);
     failureDetector = new FailureDetector(context, rollbackDetector, clock);
     healthMonitor = new HealthMonitor(context, clock, founding);
-    balancer = new Balancer(random, this::isStrained);
+    balancer = new Balancer(random, this::isLagging);
     checkpointer = new Checkpointer(context, groupLoops, rollbackDetector, loop);
   }
 
@@ -65,7 +68,7 @@ final class ControlLoop {
     loop.execute(
         () -> {
           failureDetector.onDisconnected(node);
-          publishOutlook();
+          publishHealth();
         });
   }
 
@@ -78,25 +81,25 @@ final class ControlLoop {
   }
 
   private void tick() {
-    loop.schedule(HostContext.TICK_NANOS, this::tick);
+    loop.schedule(RunClock.TICK_NANOS, this::tick);
     clock.tick();
-    if (surveys.take(clock.nanos())) {
+    if (statusReads.take(clock.nanos())) {
       groups = groupLoops.status();
       failureDetector.want(nodesSharingAGroup());
       balancer.noteArrivals(context.clusterHealth);
     }
-    healthMonitor.tick(isStrained());
-    if (groupLoops.anyIsSwamped()) {
-      healthMonitor.onSwamped();
+    healthMonitor.tick(isLagging());
+    if (groupLoops.anyIsOverloaded()) {
+      healthMonitor.onOverloaded();
     }
-    publishOutlook();
+    publishHealth();
     failureDetector.tick();
     checkpointer.tick(clock.nanos());
     steer(context.clusterHealth);
   }
 
-  private boolean isStrained() {
-    return groupLoops.commonLagNanos() > CapacityEstimator.STRAINED_NANOS;
+  private boolean isLagging() {
+    return groupLoops.commonLagNanos() > CapacityEstimator.LAGGING_NANOS;
   }
 
   private void steer(ClusterHealth clusterHealth) {
@@ -121,14 +124,14 @@ final class ControlLoop {
         move.group(), group -> group.ifHeld(held -> held.handOver(move.to(), move.reason())));
   }
 
-  private void publishOutlook() {
+  private void publishHealth() {
     context.clusterHealth =
         healthMonitor.judge(
             failureDetector.up(),
             groups,
             checkpointer.backlogBytes(),
             capacity.judge(clock.nanos(), balancer.load(groups), groupLoops.commonLagNanos()),
-            transfers.heirs());
+            transfers.transferTargets());
   }
 
   private Set<Integer> nodesSharingAGroup() {

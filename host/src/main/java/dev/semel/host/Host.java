@@ -35,7 +35,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One boot of one disk: all of a node's replicas. Any thread may call it. */
+/** All of a node's replicas, for one boot of one disk. Any thread may call it. */
 public final class Host implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Host.class);
 
@@ -46,12 +46,12 @@ public final class Host implements AutoCloseable {
   private final GroupLoops groupLoops;
   private final ControlLoop control;
 
-  /** Nothing is said or heard until the record of this boot is durable. */
+  /** The host sends and accepts no frame until the record of this boot is durable. */
   private volatile boolean started;
 
-  Host(HostContext context, Replay replay, boolean founding, SplittableRandom random) {
+  private Host(HostContext context, Replay replay, boolean founding, SplittableRandom random) {
     this.context = context;
-    rollbackDetector = new RollbackDetector(replay.marks(), replay.restoredMillis());
+    rollbackDetector = new RollbackDetector(replay.positions(), replay.restoredMillis());
     groupLoops = new GroupLoops(context, random);
     control = new ControlLoop(context, groupLoops, rollbackDetector, founding, random.split());
   }
@@ -73,7 +73,13 @@ public final class Host implements AutoCloseable {
       HostSettings settings,
       HostPorts ports)
       throws DamagedDisk, IOException {
-    return new Boot(node, bootstrap, origin, settings, ports).run(cluster, assignment, engine);
+    try (Boot boot = new Boot(node, bootstrap, origin, settings, ports)) {
+      Boot.Result found = boot.recover(cluster, assignment, engine);
+      Host host = new Host(found.context(), found.replay(), found.founding(), found.random());
+      boot.record(
+          found.context(), () -> host.start(found.replicas(), found.replay()), host::onLogDurable);
+      return host;
+    }
   }
 
   /** This node and its disk. */
@@ -90,21 +96,22 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * Lets a group go on from copied files, if this node is a copy that no primary is catching up.
+   * Lets a group continue from copied files, if this node runs on a copy and knows no primary that
+   * could catch it up.
    *
    * @param wallMillis the time of the operator's command, the same for every node
    */
   public void acceptCopy(int group, long wallMillis) {
     control.onRestore(wallMillis);
-    groupLoops.on(group, place -> place.acceptCopy(wallMillis));
+    groupLoops.on(group, local -> local.acceptCopy(wallMillis));
   }
 
   /**
-   * Ends a stop for a lost commit, if this node's replica has stopped. The log of {@code keptNode}
-   * goes on; every other node drops its replica, and copies that log. The kept node comes last.
+   * Restarts a replica that stopped because a commit was lost. The log of {@code keptNode} is kept;
+   * every other node drops its replica and copies that log. Call this on the kept node last.
    */
   public void resolveDivergence(int group, int keptNode, long wallMillis) {
-    groupLoops.on(group, place -> place.resolveDivergence(keptNode, wallMillis));
+    groupLoops.on(group, local -> local.resolveDivergence(keptNode, wallMillis));
   }
 
   /** Answers exactly once: on the group's loop, or at once if too many requests wait for it. */
@@ -152,7 +159,10 @@ public final class Host implements AutoCloseable {
     context.assignment = assignment;
   }
 
-  /** Starts to give up every primary, for good. {@link #status} shows when none is left. */
+  /**
+   * Starts to hand over every group that this node leads, and takes no more. {@link #status} shows
+   * when none is left.
+   */
   public void handOverAll() {
     control.handOverAll();
   }
@@ -177,23 +187,23 @@ public final class Host implements AutoCloseable {
   }
 
   /** Called once the record of this boot is durable. */
-  void start(Map<Integer, StoredReplica> replicas, Replay replay) {
+  private void start(Map<Integer, StoredReplica> replicas, Replay replay) {
     for (int group = 0; group < groupLoops.groupCount(); group++) {
       Provenance provenance = replay.provenance(group);
       if (!provenance.equals(Provenance.ORIGINAL)) {
-        groupLoops.on(group, place -> place.rememberProvenance(provenance));
+        groupLoops.on(group, local -> local.rememberProvenance(provenance));
       }
     }
-    replicas.forEach((group, stored) -> groupLoops.on(group, place -> place.hold(stored)));
+    replicas.forEach((group, stored) -> groupLoops.on(group, local -> local.hold(stored)));
     replay
         .left()
-        .forEach((group, members) -> groupLoops.on(group, place -> place.rememberLeaving(members)));
+        .forEach((group, members) -> groupLoops.on(group, local -> local.rememberLeaving(members)));
     groupLoops.forEach(GroupLoop::start);
     control.start();
     started = true;
   }
 
-  void onLogDurable() {
+  private void onLogDurable() {
     groupLoops.forEach(GroupLoop::onLogDurable);
   }
 
@@ -216,7 +226,7 @@ public final class Host implements AutoCloseable {
   private void deliverSnapshotMessage(Member from, ByteReader in) {
     int group = readGroup(in);
     SnapshotMessage message = SnapshotMessage.readFrom(in);
-    groupLoops.on(group, place -> place.onSnapshotMessage(from, message));
+    groupLoops.on(group, local -> local.onSnapshotMessage(from, message));
   }
 
   private int readGroup(ByteReader in) {

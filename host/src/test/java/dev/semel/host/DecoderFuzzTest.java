@@ -42,7 +42,7 @@ class DecoderFuzzTest {
   private static final Members MEMBERS =
       new Members(3, List.of(new Member(1, -5), new Member(300, 6), new Member(65_535, 7)));
   private static final Checkpoint CHECKPOINT = new Checkpoint(40, VIEW - 1, MEMBERS);
-  private static final DurablePosition MARK = new DurablePosition(-5, 99, 1L << 40);
+  private static final DurablePosition POSITION = new DurablePosition(-5, 99, 1L << 40);
   private static final List<Entry> ENTRIES =
       List.of(
           new Entry(41, VIEW, VIEW - 1, Entry.Kind.VIEW_START, new byte[0]),
@@ -52,11 +52,11 @@ class DecoderFuzzTest {
           new Row(new byte[] {1}, new byte[200], 0), new Row(new byte[] {2, 3}, new byte[0], 64));
   private static final List<LogRecord> RECORDS =
       List.of(
-          new LogRecord.Identity(1, -5, 100, List.of(MARK)),
+          new LogRecord.Identity(1, -5, 100, List.of(POSITION)),
           new LogRecord.Entered(2, VIEW, 40, VIEW),
           new LogRecord.Appended(2, ENTRIES.get(0), 40),
           new LogRecord.Appended(2, ENTRIES.get(1), 41),
-          new LogRecord.Marks(List.of(MARK, DurablePosition.NONE)),
+          new LogRecord.PeerPositions(List.of(POSITION, DurablePosition.NONE)),
           new LogRecord.Copied(),
           new LogRecord.Restored(1_800_000_000_000L),
           new LogRecord.Trust(2, Provenance.ORIGINAL.asCopy()),
@@ -101,7 +101,7 @@ class DecoderFuzzTest {
   @Test
   void envelopes() {
     fuzz(
-        List.of(new Envelope(Envelope.Kind.REPLICATION, 300, MARK, -7)),
+        List.of(new Envelope(Envelope.Kind.REPLICATION, 300, POSITION, -7)),
         (envelope, out) -> {
           byte[] frame = envelope.around(new ByteWriter());
           out.raw(frame, 0, frame.length);
@@ -126,7 +126,7 @@ class DecoderFuzzTest {
     fuzz(
         List.of(
             new Heartbeat(
-                MARK, DurablePosition.NONE, 1_800_000_000_000L, -3, true, 12, nodeHealth)),
+                POSITION, DurablePosition.NONE, 1_800_000_000_000L, -3, true, 12, nodeHealth)),
         Heartbeat::writeTo,
         Heartbeat::readFrom);
   }
@@ -198,10 +198,10 @@ class DecoderFuzzTest {
     }
   }
 
-  private void survivesMutantsOf(byte[] sound, Consumer<byte[]> decode) {
+  private void survivesMutantsOf(byte[] valid, Consumer<byte[]> decode) {
     int refused = 0;
     for (int i = 0; i < MUTANTS; i++) {
-      byte[] mutant = sound;
+      byte[] mutant = valid;
       for (int edits = random.nextInt(1, 4); edits > 0 && mutant.length > 0; edits--) {
         mutant = mutate(mutant);
       }

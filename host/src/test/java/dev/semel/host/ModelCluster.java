@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.host.loop.Admission;
-import dev.semel.host.runtime.HostContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -121,7 +120,7 @@ public final class ModelCluster {
 
     private void tick() {
       admission.onTick(nanos);
-      post(nanos + HostContext.TICK_NANOS, this::tick);
+      post(nanos + RunClock.TICK_NANOS, this::tick);
     }
 
     private void turn() {

@@ -21,32 +21,50 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides every hand-over of a node, from its neighbours' heartbeats. Unless the node must give up
- * all its primaries, they go one at a time, so that no successor is swamped. Lives on the control
- * loop.
+ * Decides which groups this node hands over, from the loads in its peers' heartbeats. Unless the
+ * node must give up all its groups, they move one at a time, so that no successor is overloaded. It
+ * runs on the control loop.
  */
 public final class Balancer {
-  /** Between two looks, plus up to as much again, so that nodes do not pick one target at once. */
+  /**
+   * The least time between two looks at the loads. A random extra of up to as much again keeps
+   * nodes from choosing the same target at once.
+   */
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(400);
 
-  /** What an idle group weighs, in commands a second. At low rates, counts decide. */
+  /**
+   * The weight of an idle group, in commands a second. At low rates it dominates, so nodes even out
+   * the number of groups that they lead.
+   */
   private static final double BASE_WEIGHT = 50;
 
-  /** A move must leave its target this share below what this node had. Less is noise. */
+  /**
+   * After a move, the target's load must be at least this fraction below this node's present load.
+   * A smaller difference may be noise.
+   */
   private static final double WORTHWHILE_GAIN = 0.06;
 
-  /** A share of this node's load that is less beyond any doubt. */
+  /** A load below this fraction of this node's is too much lower to be explained by noise. */
   private static final double FAR_LESS = 0.5;
 
-  /** Looks in a row that must find a move, since loads are reported with some delay. */
+  /**
+   * How many looks in a row must find a move before one is made, because loads are reported with
+   * some delay.
+   */
   private static final int PATIENCE = 5;
 
-  /** A group that strains a loop this soon after it came would strain any other node's too. */
+  /**
+   * How many looks in a row a group must pass here without lag, before later lag is blamed on this
+   * node. A group that causes lag sooner would do so on any node.
+   */
   private static final int CALM_LOOKS = 15;
 
   private static final double SMOOTHING = 0.3;
 
-  /** A node that is not ready for a load counts as this much busier, in own loads. */
+  /**
+   * When all groups must move, a node that is not ready for the load counts as busier by this
+   * multiple of this node's load.
+   */
   private static final double UNREADY_HANDICAP = 1.5;
 
   private static final String SPREADING = "to spread the load";
@@ -60,10 +78,13 @@ public final class Balancer {
   private record Traffic(long view, long commands, double perSecond, int calmLooks) {}
 
   private final RandomGenerator random;
-  private final BooleanSupplier strained;
+  private final BooleanSupplier lagging;
   private Map<Integer, Traffic> led = Map.of();
 
-  /** By group, the commands a second of which its last primary gave notice. */
+  /**
+   * For each group that is about to arrive, the commands a second that its present primary
+   * announced.
+   */
   private final Map<Integer, Double> announced = new HashMap<>();
 
   private long lookedNanos;
@@ -71,13 +92,14 @@ public final class Balancer {
   private int uneven;
 
   /**
-   * @param strained whether this node is short of processor time
+   * @param lagging whether this node is short of processor time
    */
-  public Balancer(RandomGenerator random, BooleanSupplier strained) {
-    this.strained = strained;
+  public Balancer(RandomGenerator random, BooleanSupplier lagging) {
+    this.lagging = lagging;
     this.random = random;
   }
 
+  /** The total weight of the groups that this node leads, in commands a second. */
   public long load(List<GroupStatus> groups) {
     double load = 0;
     for (GroupStatus group : groups) {
@@ -86,9 +108,10 @@ public final class Balancer {
     return (long) load;
   }
 
+  /** Remembers the rates of the groups that peers have announced they will hand to this node. */
   public void noteArrivals(ClusterHealth clusterHealth) {
     clusterHealth
-        .heirs()
+        .transferTargets()
         .filter(target -> target.node() == clusterHealth.self().node())
         .forEach(target -> announced.put(target.group(), target.weight() - BASE_WEIGHT));
   }
@@ -106,7 +129,8 @@ public final class Balancer {
     if (leaving != null) {
       return leaving;
     }
-    // A slow disk moves its own groups and no others; loads mean little until it is over.
+    // While any disk is slow, loads are distorted, so make no move that only spreads load. The node
+    // with the slow disk still hands over its own groups.
     boolean wanted =
         clusterHealth.disksAreQuick()
             && bestMove(groups, clusterHealth, assignment, _ -> true) != null;
@@ -114,16 +138,17 @@ public final class Balancer {
     Move move =
         uneven < PATIENCE
             ? null
-            : bestMove(groups, clusterHealth, assignment, clusterHealth::isAccustomed);
-    if (move != null && strained.getAsBoolean()) {
+            : bestMove(groups, clusterHealth, assignment, clusterHealth::isWarmedUp);
+    if (move != null && lagging.getAsBoolean()) {
       uneven = 0; // It takes seconds to see whether a move has brought relief.
     }
     return move;
   }
 
   /**
-   * Finds a place for every primary of a node that must give them up: the heaviest first, each on
-   * the emptiest node. Only an urgent exit settles for a node that is no better off.
+   * Chooses a successor for every group of a node that must give them all up: the heaviest group
+   * first, each to the least loaded node. Unhealthy or draining nodes are chosen only if the exit
+   * is urgent.
    */
   public List<Move> evacuate(
       List<GroupStatus> groups,
@@ -141,7 +166,8 @@ public final class Balancer {
     for (GroupStatus group : lightestFirst(groups).reversed()) {
       double weight = weight(group.group());
       List<Integer> assigned = assignment.groups().get(group.group());
-      // Handed over early, every such group would land on the one newcomer that has arrived.
+      // Keep a group that has other members still to replace. If such groups were handed over now,
+      // they would all go to the one new member that has joined so far.
       if (!exit.urgent()
           && draining.contains(clusterHealth.self().node())
           && leavers(group, assigned).size() > 1) {
@@ -152,7 +178,7 @@ public final class Balancer {
               .filter(
                   node ->
                       exit.urgent()
-                          || (node.isRefuge() && !draining.contains(node.member().node())));
+                          || (node.isHealthy() && !draining.contains(node.member().node())));
       ToDoubleFunction<ClusterHealth.Node> cost =
           node -> {
             double after = loads.getOrDefault(node, 0.0) + weight;
@@ -167,7 +193,10 @@ public final class Balancer {
     return moves;
   }
 
-  /** A group that waits only for this node to leave it. A cold node's first should be light. */
+  /**
+   * A hand-over of a group in which this node is the last member to be replaced. The lightest group
+   * goes first, because the successor may not have warmed up.
+   */
   private @Nullable Move leavingMove(
       List<GroupStatus> groups, ClusterHealth clusterHealth, Assignment assignment) {
     for (GroupStatus group : lightestFirst(groups)) {
@@ -175,7 +204,7 @@ public final class Balancer {
       if (leavers(group, assigned).equals(List.of(clusterHealth.self()))) {
         ClusterHealth.Node node =
             emptiest(
-                others(group, clusterHealth).filter(clusterHealth::isAccustomed),
+                others(group, clusterHealth).filter(clusterHealth::isWarmedUp),
                 assigned,
                 clusterHealth::comingLoad);
         if (node != null) {
@@ -190,7 +219,7 @@ public final class Balancer {
     return null;
   }
 
-  /** Those that this node leads. */
+  /** The groups that this node leads, lightest first. */
   private List<GroupStatus> lightestFirst(List<GroupStatus> groups) {
     return groups.stream()
         .filter(group -> group.report() != null)
@@ -204,7 +233,7 @@ public final class Balancer {
 
   /** The other members that are up and have caught up. */
   private static Stream<ClusterHealth.Node> others(GroupStatus group, ClusterHealth clusterHealth) {
-    return group.soundMembers().stream()
+    return group.healthyMembers().stream()
         .filter(member -> !member.equals(clusterHealth.self()))
         .flatMap(member -> Stream.ofNullable(clusterHealth.of(member)));
   }
@@ -215,7 +244,7 @@ public final class Balancer {
       ToDoubleFunction<ClusterHealth.Node> load) {
     return nodes
         .min(
-            Comparator.comparing((ClusterHealth.Node node) -> !node.isRefuge())
+            Comparator.comparing((ClusterHealth.Node node) -> !node.isHealthy())
                 .thenComparing(node -> !assigned.contains(node.member().node()))
                 .thenComparingDouble(load))
         .orElse(null);
@@ -233,7 +262,7 @@ public final class Balancer {
                 : before.perSecond() * (1 - SMOOTHING)
                     + (report.commands() - before.commands()) / seconds * SMOOTHING;
         int calmLooks = before == null ? 0 : before.calmLooks();
-        calmLooks = calmLooks < CALM_LOOKS && strained.getAsBoolean() ? 0 : calmLooks + 1;
+        calmLooks = calmLooks < CALM_LOOKS && lagging.getAsBoolean() ? 0 : calmLooks + 1;
         next.put(group.group(), new Traffic(report.view(), report.commands(), rate, calmLooks));
       }
     }
@@ -247,8 +276,9 @@ public final class Balancer {
       Assignment assignment,
       Predicate<ClusterHealth.Node> eligible) {
     double own = load(groups);
-    // In a general overload, every node would pick the last one that copes.
-    boolean overload = clusterHealth.sharesItsTrouble();
+    // If several nodes are in trouble, they would all pick the last one that copes, so a target
+    // must then have far less load.
+    boolean overload = clusterHealth.isOneOfSeveralUnstable();
     double worthwhile = own * (overload ? FAR_LESS : 1 - WORTHWHILE_GAIN);
     double mean =
         clusterHealth.up().values().stream()
@@ -258,7 +288,7 @@ public final class Balancer {
     double lowestPeak = Double.POSITIVE_INFINITY;
     Move best = null;
     for (GroupStatus group : groups) {
-      if (group.report() == null || isFeeding(group, clusterHealth)) {
+      if (group.report() == null || hasReplicaCatchingUp(group, clusterHealth)) {
         continue;
       }
       double weight = weight(group.group());
@@ -267,14 +297,17 @@ public final class Balancer {
         double theirs = clusterHealth.comingLoad(node) + weight;
         // Among moves that relieve this node equally, the emptier target wins.
         double peak = Math.max(own - weight, theirs) + theirs / 1000;
-        // A ceiling may date from a passing hiccup, so it does not excuse a node from most work.
+        // The target must stay below its ceiling, unless it would still have less than half of this
+        // node's load. The ceiling may come from one brief lag, and must not keep a node nearly
+        // idle.
         boolean fits =
             theirs < Math.max((double) node.nodeHealth().load().ceiling(), own * FAR_LESS);
-        // On a busy host every node is strained at times, and load must not pile up on the rest.
+        // A lagging node gives a group only to a node whose load is below the mean. On a busy
+        // machine every node lags at times, and load must not pile up on those that happen not to.
         boolean helps = theirs < worthwhile || (relief && clusterHealth.comingLoad(node) < mean);
-        if (node.isRefuge()
+        if (node.isHealthy()
             && assignment.groups().get(group.group()).contains(node.member().node())
-            && node.nodeHealth().rested()
+            && node.nodeHealth().stable()
             && eligible.test(node)
             && fits
             && helps
@@ -287,26 +320,35 @@ public final class Balancer {
     return best;
   }
 
-  /** Whether this node, however little it has, is too slow for a group that it once coped with. */
+  /**
+   * Whether this node now lags although it once served the group without lag. Moving the group then
+   * helps even if this node's load is low.
+   */
   private boolean wouldBringRelief(int group) {
     Traffic traffic = led.get(group);
-    return traffic != null && traffic.calmLooks() >= CALM_LOOKS && strained.getAsBoolean();
+    return traffic != null && traffic.calmLooks() >= CALM_LOOKS && lagging.getAsBoolean();
   }
 
-  /** A new primary would lack the log that this one keeps for a replica that is catching up. */
-  private static boolean isFeeding(GroupStatus group, ClusterHealth clusterHealth) {
+  /**
+   * Whether the group has a replica that is catching up. Such a group stays here, because a new
+   * primary would not have kept the entries that the replica needs.
+   */
+  private static boolean hasReplicaCatchingUp(GroupStatus group, ClusterHealth clusterHealth) {
     return group.learner() >= 0
         || group.members().stream()
             .anyMatch(
                 member ->
-                    clusterHealth.of(member) != null && !group.soundMembers().contains(member));
+                    clusterHealth.of(member) != null && !group.healthyMembers().contains(member));
   }
 
   private double weight(int group) {
     return BASE_WEIGHT + rate(group);
   }
 
-  /** A guess, for a group that has only just arrived. */
+  /**
+   * A group's commands a second. For a group that has not been measured yet, this is the announced
+   * rate, or else that of the lightest group here.
+   */
   private double rate(int group) {
     Traffic traffic = led.get(group);
     if (traffic != null) {

@@ -6,20 +6,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.semel.base.Interval;
 import dev.semel.host.wire.NodeLoad;
 
-/** Learns from experience how much load a node can take. Lives on the control loop. */
+/**
+ * Estimates how much load this node can take, from the loads that it has carried and the lag that
+ * they caused. It runs on the control loop.
+ */
 public final class CapacityEstimator {
-  /** What code that is not yet compiled can serve. */
+  /** The commands a second that a node can serve before the JIT has compiled its code. */
   private static final long COLD_LOAD = 400;
 
-  /** Loops that lag by this much have too little processor time, and customers notice. */
-  public static final long STRAINED_NANOS = MILLISECONDS.toNanos(4);
+  /** Loops that lag by this much have too little processor time, and clients see slower answers. */
+  public static final long LAGGING_NANOS = MILLISECONDS.toNanos(4);
 
-  /** Load moves only to a node that is clearly better off than a strained one. */
-  private static final long TIRED_NANOS = STRAINED_NANOS / 2;
+  /**
+   * A node that lags by this much takes no more load, because it is close to having too little
+   * processor time.
+   */
+  private static final long NEARLY_LAGGING_NANOS = LAGGING_NANOS / 2;
 
   private static final double GROWTH = 1.5;
 
-  /** A node that is strained wants to be rid of a tenth of its load. */
+  /** A lagging node sets its ceiling to this fraction of its load. */
   private static final double RELIEF = 0.9;
 
   private static final long SHORTEST_MEMORY_NANOS = SECONDS.toNanos(10);
@@ -27,33 +33,33 @@ public final class CapacityEstimator {
 
   private final Interval reviews = new Interval(MILLISECONDS.toNanos(1_500));
   private long reviewedLoad;
-  private long accustomed = COLD_LOAD;
+  private long warmLoad = COLD_LOAD;
   private long ceiling = NodeLoad.UNLIMITED;
   private long memoryNanos;
-  private long strainedNanos;
+  private long laggedNanos;
 
   /**
    * @param lagNanos how late all loops have been running
    */
   public NodeLoad judge(long now, long load, long lagNanos) {
     if (reviews.take(now)) {
-      accustomed = Math.max(accustomed, (long) (GROWTH * Math.min(load, reviewedLoad)));
+      warmLoad = Math.max(warmLoad, (long) (GROWTH * Math.min(load, reviewedLoad)));
       reviewedLoad = load;
     }
-    // With no load, the strain is that of catching up, and says nothing about later.
-    if (lagNanos > STRAINED_NANOS && load > 0) {
+    // Lag on a node that leads nothing comes from catching up, and says nothing about its capacity.
+    if (lagNanos > LAGGING_NANOS && load > 0) {
       if (ceiling == NodeLoad.UNLIMITED) {
-        // Each time that more load brings the strain back, the next try is put off for longer.
-        long doubled = now - strainedNanos < 2 * LONGEST_MEMORY_NANOS ? 2 * memoryNanos : 0;
+        // If the lag returns soon after the ceiling was lifted, keep the new ceiling twice as long.
+        long doubled = now - laggedNanos < 2 * LONGEST_MEMORY_NANOS ? 2 * memoryNanos : 0;
         memoryNanos = Math.clamp(doubled, SHORTEST_MEMORY_NANOS, LONGEST_MEMORY_NANOS);
       }
       ceiling = (long) (RELIEF * load);
-      accustomed = Math.max(COLD_LOAD, ceiling);
-      strainedNanos = now;
-    } else if (now - strainedNanos > memoryNanos) {
+      warmLoad = Math.max(COLD_LOAD, ceiling);
+      laggedNanos = now;
+    } else if (now - laggedNanos > memoryNanos) {
       ceiling = NodeLoad.UNLIMITED;
     }
     return new NodeLoad(
-        load, accustomed, lagNanos > TIRED_NANOS ? Math.min(ceiling, load) : ceiling);
+        load, warmLoad, lagNanos > NEARLY_LAGGING_NANOS ? Math.min(ceiling, load) : ceiling);
   }
 }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The hand-overs that a node has decided on. Its heartbeats give notice of them first, so that each
- * heir can fold the log while the old primary still serves. Lives on the control loop.
+ * The hand-overs that this node has decided on. Its heartbeats announce them first, so that each
+ * target can apply the log while the old primary still serves. It runs on the control loop.
  */
 public final class TransferQueue {
   private static final long NOTICE_NANOS = MILLISECONDS.toNanos(300);
@@ -41,17 +41,20 @@ public final class TransferQueue {
     planned.removeIf(Move::isOptional);
   }
 
-  /** In a hurry, which is when customers are waiting already, all are due at once. */
-  public List<Move> takeDue(long now, boolean hurry) {
-    if (planned.isEmpty() || (now < dueNanos && !hurry)) {
+  /**
+   * Removes and returns the hand-overs that are due. With {@code urgent}, which means that clients
+   * are already waiting, all are due at once.
+   */
+  public List<Move> takeDue(long now, boolean urgent) {
+    if (planned.isEmpty() || (now < dueNanos && !urgent)) {
       return List.of();
     }
     dueNanos = now + gapNanos;
     settledNanos = now + 2 * GroupStatus.PERIOD_NANOS;
-    return Stream.generate(planned::remove).limit(hurry ? planned.size() : 1).toList();
+    return Stream.generate(planned::remove).limit(urgent ? planned.size() : 1).toList();
   }
 
-  public List<TransferTarget> heirs() {
+  public List<TransferTarget> transferTargets() {
     return planned.stream()
         .map(move -> new TransferTarget(move.group(), move.to().node(), (long) move.weight()))
         .toList();

@@ -1,6 +1,6 @@
 package dev.semel.host.checkpoint;
 
-import dev.semel.host.disk.LogRecord.Marks;
+import dev.semel.host.disk.LogRecord.PeerPositions;
 import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.loop.GroupLoops;
@@ -14,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * Moves the log's contents into the store, a round at a time, and frees the log behind them. Lives
  * on the control loop.
  *
- * <p>A round notes where the log ends. Then each group hands over its committed entries, and writes
- * whatever else it needs to the log again. Once the store has flushed and those copies are durable,
- * nothing before the noted position is needed, so no idle or stuck group pins the log.
+ * <p>A round notes where the log ends. Then each group writes its committed entries to the store,
+ * and appends whatever else it needs to the log again. Once the store has flushed and those copies
+ * are durable, nothing before the noted position is needed, so no idle or stuck group pins the log.
  */
 public final class Checkpointer {
   private static final int TURNS = 5;
@@ -38,7 +38,8 @@ public final class Checkpointer {
     this.rollbackDetector = rollbackDetector;
     this.loop = loop;
     releasedPosition = context.log.appended();
-    // Nodes that boot together get out of step, so that most of a group always has time to spare.
+    // The first interval depends on the node's number, so that nodes that boot together do not
+    // checkpoint together and slow a majority of each group at once.
     intervalNanos = context.settings.checkpointNanos() * (1 + context.self.node() % TURNS) / TURNS;
   }
 
@@ -63,7 +64,7 @@ public final class Checkpointer {
     if (rollbackDetector.restoredMillis() > 0) {
       context.append(List.of(new Restored(rollbackDetector.restoredMillis())));
     }
-    context.append(List.of(context.identity, new Marks(rollbackDetector.marks())));
+    context.append(List.of(context.identity, new PeerPositions(rollbackDetector.positions())));
     List<CompletableFuture<Runnable>> cuts = new ArrayList<>();
     groupLoops.forEach(groupLoop -> cuts.add(groupLoop.checkpoint()));
     CompletableFuture.allOf(cuts.toArray(CompletableFuture<?>[]::new))

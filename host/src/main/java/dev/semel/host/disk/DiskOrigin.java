@@ -10,7 +10,7 @@ import dev.semel.host.disk.LogRecord.Identity;
  *     unknown
  */
 public record DiskOrigin(boolean copied, DurablePosition reached) {
-  /** Nothing speaks against the files. */
+  /** There is no sign that the files were copied or rolled back. */
   public static final DiskOrigin UNKNOWN = new DiskOrigin(false, DurablePosition.NONE);
 
   /** Whether the log with this identity may be older than what the node had written. */

@@ -8,7 +8,7 @@ import dev.semel.base.ByteWriter;
  * remember it, so that a disk which comes back as an older copy of itself is found out.
  */
 public record DurablePosition(long disk, long boot, long offset) {
-  /** The mark of no disk. */
+  /** Stands for a position that is not known. */
   public static final DurablePosition NONE = new DurablePosition(0, 0, 0);
 
   public void writeTo(ByteWriter out) {

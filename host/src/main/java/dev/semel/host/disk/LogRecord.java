@@ -31,28 +31,32 @@ public sealed interface LogRecord {
   record Trust(int group, Provenance provenance) implements LogRecord {}
 
   /**
-   * The disk has found that it is a copy. It forgets the marks of other disks, because copies that
-   * were taken at different moments would otherwise prove each other old, until none was left.
+   * The disk has found that it is a copy. It forgets the durable positions of other disks, because
+   * copies taken at different moments would otherwise each report the others as rolled back, until
+   * none was left.
    */
   record Copied() implements LogRecord {}
 
   /**
-   * The time of the latest restore that this disk knows of. The marks before the first such record
-   * may be from the future that the restore gave up, and are forgotten.
+   * The time of the latest restore that this disk knows of. Durable positions recorded before that
+   * restore are forgotten, because they may name writes that the restore discarded.
    */
   record Restored(long wallMillis) implements LogRecord {}
 
-  /** The latest marks of other disks. */
-  record Marks(List<DurablePosition> marks) implements LogRecord {}
+  /** The latest known durable positions of other disks. */
+  record PeerPositions(List<DurablePosition> positions) implements LogRecord {}
 
   /**
-   * Who this disk is.
+   * The identity of this disk and of its current boot.
    *
    * @param endedBoots where each earlier boot ended, oldest first
    */
   record Identity(int node, long disk, long boot, List<DurablePosition> endedBoots)
       implements LogRecord {
-    /** A peer that has slept through more boots than these costs the disk its identity. */
+    /**
+     * How many earlier boots are remembered. If a peer knows only an older boot, the disk cannot
+     * show that it was not rolled back, and must take a new identity.
+     */
     private static final int REMEMBERED_BOOTS = 1000;
 
     /** The identity for the next boot, given where the log ends. */
@@ -79,7 +83,7 @@ public sealed interface LogRecord {
       case Entered r ->
           out.int8(1).varint(r.group()).varint(r.view()).varint(r.commit()).varint(r.commitView());
       case Left r -> r.members().writeTo(out.int8(2).varint(r.group()));
-      case Marks r -> out.int8(3).list(r.marks(), DurablePosition::writeTo);
+      case PeerPositions r -> out.int8(3).list(r.positions(), DurablePosition::writeTo);
       case Trust r -> r.provenance().writeTo(out.int8(5).varint(r.group()));
       case Copied _ -> out.int8(6);
       case Restored r -> out.int8(7).varint(r.wallMillis());
@@ -102,7 +106,7 @@ public sealed interface LogRecord {
       }
       case 1 -> new Entered(in.varint32(), in.varint(), in.varint(), in.varint());
       case 2 -> new Left(in.varint32(), Members.readFrom(in));
-      case 3 -> new Marks(in.list(DurablePosition::readFrom));
+      case 3 -> new PeerPositions(in.list(DurablePosition::readFrom));
       case 4 ->
           new Identity(in.varint32(), in.int64(), in.int64(), in.list(DurablePosition::readFrom));
       case 5 -> new Trust(in.varint32(), Provenance.readFrom(in));

@@ -6,7 +6,7 @@ import dev.semel.host.disk.LogRecord.Copied;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Identity;
 import dev.semel.host.disk.LogRecord.Left;
-import dev.semel.host.disk.LogRecord.Marks;
+import dev.semel.host.disk.LogRecord.PeerPositions;
 import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.storage.DamagedDisk;
@@ -28,7 +28,7 @@ public final class Replay {
   private final Map<Integer, Checkpoint> checkpoints;
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final Map<Integer, Members> left = new TreeMap<>();
-  private final Map<Long, DurablePosition> marks = new LinkedHashMap<>();
+  private final Map<Long, DurablePosition> positions = new LinkedHashMap<>();
   private final Map<Integer, Provenance> provenances = new TreeMap<>();
   private long restoredMillis;
   private @Nullable Identity identity;
@@ -49,10 +49,10 @@ public final class Replay {
       case Restored record -> {
         if (record.wallMillis() > restoredMillis) {
           restoredMillis = record.wallMillis();
-          marks.clear();
+          positions.clear();
         }
       }
-      case Copied _ -> marks.clear();
+      case Copied _ -> positions.clear();
       case Appended record -> group(record.group()).add(record);
       case Entered record -> {
         left.remove(record.group());
@@ -62,7 +62,8 @@ public final class Replay {
         groups.remove(record.group());
         left.put(record.group(), record.members());
       }
-      case Marks record -> record.marks().forEach(position -> marks.put(position.disk(), position));
+      case PeerPositions record ->
+          record.positions().forEach(position -> positions.put(position.disk(), position));
       case Identity record -> identity = record;
     }
   }
@@ -72,8 +73,8 @@ public final class Replay {
     return identity;
   }
 
-  public Collection<DurablePosition> marks() {
-    return marks.values();
+  public Collection<DurablePosition> positions() {
+    return positions.values();
   }
 
   /** The time of the latest restore that this disk knows of, or 0. */
@@ -138,7 +139,8 @@ public final class Replay {
     void add(Appended record) {
       commit = Math.max(commit, record.commit());
       Entry entry = record.entry();
-      // Entries are written again before their segment is freed. A copy must not cut the log.
+      // Entries are written again before their segment is freed, and such a duplicate must not
+      // truncate the entries that follow it.
       if (holds(entry.op(), entry.view())) {
         return;
       }
@@ -155,7 +157,9 @@ public final class Replay {
               && next < entries.size()
               && entries.get((int) next).previousView() == checkpoint.view();
       List<Entry> above = follows ? entries.subList((int) next, entries.size()) : List.of();
-      // A store from before a snapshot may fit the uncommitted entries that the snapshot replaced.
+      // Detect a store that was rolled back to before a snapshot. It may still fit the uncommitted
+      // entries that the snapshot replaced, but those do not include the commit that a later record
+      // names.
       boolean superseded = namedOp > checkpoint.op() && !holds(namedOp, namedView);
       if (view < 0 || superseded || commit > checkpoint.op() + above.size()) {
         throw new DamagedDisk("the log and the store of group " + group + " do not meet");

@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Remembers how far each other disk has written, and keeps out the messages of a new boot until
- * that disk has shown that it still holds as much. Thread-safe.
+ * Remembers the durable position of each other disk, and rejects the messages of a disk's new boot
+ * until the disk has confirmed that it still holds that position. Thread-safe.
  */
 public final class RollbackDetector {
   private record Admitted(long boot, AtomicLong offset) {}
@@ -27,13 +27,16 @@ public final class RollbackDetector {
     return restoredMillis;
   }
 
-  /** An operator has accepted older disks, so the marks from before prove nothing against them. */
+  /**
+   * Forgets every position, because an operator has accepted older disks and they must not be
+   * reported as rolled back.
+   */
   public void forgetAtRestore(long wallMillis) {
     restoredMillis = wallMillis;
     disks.clear();
   }
 
-  /** Notes a frame's mark, and returns whether the frame may be acted on. */
+  /** Records a frame's durable position, and returns whether the frame may be acted on. */
   public boolean admits(DurablePosition position) {
     Admitted admitted = disks.get(position.disk());
     if (admitted == null || admitted.boot() != position.boot()) {
@@ -44,11 +47,12 @@ public final class RollbackDetector {
   }
 
   /**
-   * Like {@link #admits}, for a heartbeat, which may introduce a new boot. The old boot's mark is
-   * the evidence of a rollback, so it is replaced only once the disk has vouched for it.
+   * Like {@link #admits}, for a heartbeat, which may introduce a new boot. The old boot's position
+   * is the only evidence of a rollback, so it is replaced only once the disk has confirmed it in
+   * {@code vouched}.
    */
   public boolean admitsHeartbeat(DurablePosition position, DurablePosition vouched) {
-    DurablePosition remembered = markOf(position.disk());
+    DurablePosition remembered = positionOf(position.disk());
     if (remembered.boot() != position.boot()
         && (remembered.equals(DurablePosition.NONE) || remembered.equals(vouched))) {
       remember(position);
@@ -56,15 +60,15 @@ public final class RollbackDetector {
     return admits(position);
   }
 
-  public DurablePosition markOf(long disk) {
+  public DurablePosition positionOf(long disk) {
     Admitted admitted = disks.get(disk);
     return admitted == null
         ? DurablePosition.NONE
         : new DurablePosition(disk, admitted.boot(), admitted.offset().get());
   }
 
-  public List<DurablePosition> marks() {
-    return disks.keySet().stream().map(this::markOf).toList();
+  public List<DurablePosition> positions() {
+    return disks.keySet().stream().map(this::positionOf).toList();
   }
 
   private void remember(DurablePosition position) {

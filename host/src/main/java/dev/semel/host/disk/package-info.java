@@ -1,9 +1,9 @@
 /**
- * The replicas of one node: their event loops, the log that they share, heartbeats, checkpoints,
- * snapshots, member swaps and hand-overs. Start at {@link dev.semel.host.Host}.
+ * The records that a host writes to the shared log, their replay at boot, and the detection of
+ * disks that were copied or rolled back.
  *
- * <p>Depends on {@code vsr}, {@code engine} and {@code storage}. Threads, sockets, files and clocks
- * are given to it, so the same code runs in a node and in the simulator.
+ * <p>A rollback shows when a peer remembers a {@link dev.semel.host.disk.DurablePosition} that the
+ * disk no longer has.
  */
 @NullMarked
 package dev.semel.host.disk;

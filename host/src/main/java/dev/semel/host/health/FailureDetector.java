@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.semel.base.ByteWriter;
 import dev.semel.base.Interval;
 import dev.semel.host.disk.DurablePosition;
-import dev.semel.host.disk.LogRecord.Marks;
+import dev.semel.host.disk.LogRecord.PeerPositions;
 import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.port.Network;
@@ -21,13 +21,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Heartbeats with the nodes that share a group with this one. Lives on the control loop. */
+/**
+ * Exchanges heartbeats with the nodes that share a group with this one, and decides which of them
+ * are up. It runs on the control loop.
+ */
 public final class FailureDetector {
   private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
 
-  private static final class Neighbour {
-    /** Who last spoke for the node, whether or not its messages are taken. */
-    DurablePosition speaker = DurablePosition.NONE;
+  private static final class Peer {
+    /**
+     * The disk, boot and position in the node's last heartbeat, whether or not that boot is
+     * admitted.
+     */
+    DurablePosition lastPosition = DurablePosition.NONE;
 
     DurablePosition vouched = DurablePosition.NONE;
     NodeHealth nodeHealth = NodeHealth.UNKNOWN;
@@ -40,12 +46,12 @@ public final class FailureDetector {
   private final HostContext context;
   private final RollbackDetector rollbackDetector;
   private final RunClock clock;
-  private final Map<Integer, Neighbour> neighbours = new TreeMap<>();
+  private final Map<Integer, Peer> peers = new TreeMap<>();
   private final Interval heartbeats = new Interval(HEARTBEAT_NANOS);
   private Set<Integer> wanted = Set.of();
 
-  /** Where the log ended after the marks were last written. */
-  private long marksEnd;
+  /** Where the log ended after the peers' positions were last written to it. */
+  private long positionsEnd;
 
   public FailureDetector(HostContext context, RollbackDetector rollbackDetector, RunClock clock) {
     this.context = context;
@@ -53,16 +59,14 @@ public final class FailureDetector {
     this.clock = clock;
   }
 
-  /** Sets the nodes to keep in touch with. Others are only answered. */
+  /** Sets the nodes to send heartbeats to. Any other node gets them only while it asks for them. */
   public void want(Set<Integer> nodes) {
     wanted = nodes;
-    nodes.forEach(this::neighbour);
-    neighbours
-        .entrySet()
-        .removeIf(node -> !nodes.contains(node.getKey()) && !isAsking(node.getValue()));
+    nodes.forEach(this::peer);
+    peers.entrySet().removeIf(node -> !nodes.contains(node.getKey()) && !isAsking(node.getValue()));
   }
 
-  /** Learns of an operator's restore, from the command or from a neighbour. */
+  /** Learns of an operator's restore, from the command or from a peer. */
   public void onRestore(long wallMillis) {
     if (wallMillis > rollbackDetector.restoredMillis()) {
       rollbackDetector.forgetAtRestore(wallMillis);
@@ -72,7 +76,8 @@ public final class FailureDetector {
 
   public void onHeartbeat(Envelope envelope, Heartbeat heartbeat) {
     onRestore(heartbeat.restoredMillis());
-    // A node that missed a restore would prove every restored disk old.
+    // Ignore the position that a peer remembers if the peer has missed a restore, or every restored
+    // disk would look rolled back.
     DurablePosition remembered =
         heartbeat.restoredMillis() < rollbackDetector.restoredMillis()
             ? DurablePosition.NONE
@@ -83,12 +88,13 @@ public final class FailureDetector {
           "it is an old copy: node " + envelope.fromNode() + " has seen writes that it lacks");
       return;
     }
-    Neighbour from = neighbour(envelope.fromNode());
+    Peer from = peer(envelope.fromNode());
     boolean wasHeard = isHeard(from);
     DurablePosition vouched = aboutUs ? remembered : DurablePosition.NONE;
     boolean news =
-        from.speaker.boot() != envelope.position().boot() || from.vouched.boot() != vouched.boot();
-    from.speaker = envelope.position();
+        from.lastPosition.boot() != envelope.position().boot()
+            || from.vouched.boot() != vouched.boot();
+    from.lastPosition = envelope.position();
     from.vouched = vouched;
     from.nodeHealth = heartbeat.nodeHealth();
     from.admitted = rollbackDetector.admitsHeartbeat(envelope.position(), heartbeat.vouched());
@@ -96,7 +102,7 @@ public final class FailureDetector {
     from.wantsReplies = heartbeat.wantsReplies();
     from.silentAfterNanos = clock.nanos() + context.settings.silenceNanos();
     if (isHeard(from) && !wasHeard) {
-      storeMarks(List.of(envelope.position()));
+      storePositions(List.of(envelope.position()));
     }
     if (news || isHeard(from) != wasHeard) {
       send(envelope.fromNode(), from);
@@ -109,11 +115,11 @@ public final class FailureDetector {
     }
   }
 
-  /** A closed connection is as good as silence, and quicker. */
+  /** Counts a node as down as soon as its connection closes, without waiting for the timeout. */
   public void onDisconnected(int node) {
-    Neighbour neighbour = neighbours.get(node);
-    if (neighbour != null) {
-      neighbour.silentAfterNanos = 0;
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.silentAfterNanos = 0;
     }
   }
 
@@ -121,57 +127,58 @@ public final class FailureDetector {
     if (!heartbeats.take(clock.nanos())) {
       return;
     }
-    neighbours.forEach(this::send);
-    // Only along with other writes, or two idle nodes would note each other's notes for ever.
-    if (context.log.appended() > marksEnd && context.clusterHealth.hasRoom()) {
-      storeMarks(
-          neighbours.values().stream()
+    peers.forEach(this::send);
+    // Store the peers' positions only if something else has been written. Storing them advances
+    // this node's own position, so two idle nodes would otherwise keep each other writing for ever.
+    if (context.log.appended() > positionsEnd && context.clusterHealth.hasRoom()) {
+      storePositions(
+          peers.values().stream()
               .filter(this::isHeard)
-              .map(neighbour -> rollbackDetector.markOf(neighbour.speaker.disk()))
+              .map(peer -> rollbackDetector.positionOf(peer.lastPosition.disk()))
               .toList());
     }
   }
 
-  /** The neighbours that this node hears and that hear it. */
+  /** The peers that this node hears and that hear it. */
   public Map<Integer, ClusterHealth.Node> up() {
     Map<Integer, ClusterHealth.Node> up = new TreeMap<>();
-    neighbours.forEach(
-        (node, neighbour) -> {
-          if (isHeard(neighbour) && neighbour.hearsUs) {
-            Member member = new Member(node, neighbour.speaker.disk());
-            up.put(node, new ClusterHealth.Node(member, neighbour.nodeHealth));
+    peers.forEach(
+        (node, peer) -> {
+          if (isHeard(peer) && peer.hearsUs) {
+            Member member = new Member(node, peer.lastPosition.disk());
+            up.put(node, new ClusterHealth.Node(member, peer.nodeHealth));
           }
         });
     return up;
   }
 
-  private void storeMarks(List<DurablePosition> marks) {
-    marksEnd = context.append(List.of(new Marks(marks)));
+  private void storePositions(List<DurablePosition> positions) {
+    positionsEnd = context.append(List.of(new PeerPositions(positions)));
   }
 
-  private void send(int node, Neighbour to) {
+  private void send(int node, Peer to) {
     ByteWriter body = new ByteWriter(128);
     new Heartbeat(
-            rollbackDetector.markOf(to.speaker.disk()),
+            rollbackDetector.positionOf(to.lastPosition.disk()),
             to.vouched,
             rollbackDetector.restoredMillis(),
-            isHeard(to) ? to.speaker.boot() : 0,
+            isHeard(to) ? to.lastPosition.boot() : 0,
             wanted.contains(node),
             context.assignment.version(),
             context.clusterHealth.own())
         .writeTo(body);
-    context.send(new Member(node, 0), Network.HEARTBEAT_TRACK, Envelope.Kind.HEARTBEAT, body);
+    context.send(new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
   }
 
-  private boolean isHeard(Neighbour neighbour) {
-    return neighbour.admitted && clock.nanos() < neighbour.silentAfterNanos;
+  private boolean isHeard(Peer peer) {
+    return peer.admitted && clock.nanos() < peer.silentAfterNanos;
   }
 
-  private boolean isAsking(Neighbour neighbour) {
-    return neighbour.wantsReplies && clock.nanos() < neighbour.silentAfterNanos;
+  private boolean isAsking(Peer peer) {
+    return peer.wantsReplies && clock.nanos() < peer.silentAfterNanos;
   }
 
-  private Neighbour neighbour(int node) {
-    return neighbours.computeIfAbsent(node, _ -> new Neighbour());
+  private Peer peer(int node) {
+    return peers.computeIfAbsent(node, _ -> new Peer());
   }
 }

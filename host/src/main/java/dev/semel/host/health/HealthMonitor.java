@@ -23,25 +23,38 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A node's judgement of itself: its disk, its room and its reach. Lives on the control loop. */
+/**
+ * Judges this node's health from its disk's latency, its free space and the destinations that it
+ * can reach. It runs on the control loop.
+ */
 public final class HealthMonitor {
   private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(100);
 
   /**
-   * A tick that finds a slow sync adds five to the score, and any other takes one off. So a disk is
-   * slow after a second or two, and one hiccup moves no primary.
+   * The score at which the disk counts as slow. A tick that finds a slow sync adds five, and any
+   * other tick subtracts one. So it takes a second or two of slow syncs, and a single one moves no
+   * primary.
    */
   private static final int SLOW_SCORE = 750;
 
   private static final int DOUBTFUL_SCORE = 100;
 
-  /** A sync and a read that have both taken this long are no hiccup to wait out: customers wait. */
+  /**
+   * If a sync and a primary's read have both been running this long, the disk counts as slow at
+   * once, because clients are waiting for the read.
+   */
   private static final long STUCK_NANOS = MILLISECONDS.toNanos(80);
 
-  /** So that a node knows, by the time that it is stuck, whether its neighbours' disks are too. */
+  /**
+   * A sync that has run this long is reported to peers. It is shorter than {@link #STUCK_NANOS}, so
+   * that a stuck node already knows whether its peers' disks are late too.
+   */
   private static final long LATE_SYNC_NANOS = MILLISECONDS.toNanos(25);
 
-  /** Connections come back one by one after an outage; that is no reason to move. */
+  /**
+   * How long this node must reach fewer destinations than a peer before it hands over. Connections
+   * return one by one after an outage, so a brief difference means nothing.
+   */
   private static final long WORSE_REACH_NANOS = SECONDS.toNanos(3);
 
   private static final long COOL_DOWN_NANOS = SECONDS.toNanos(30);
@@ -60,7 +73,7 @@ public final class HealthMonitor {
   private long syncNanos;
   private boolean readsAreStuck;
   private long reachedAsWellNanos;
-  private long restedNanos = WARM_UP_NANOS;
+  private long stableFromNanos = WARM_UP_NANOS;
 
   public HealthMonitor(HostContext context, RunClock clock, boolean founding) {
     this.context = context;
@@ -72,9 +85,12 @@ public final class HealthMonitor {
     stopping = true;
   }
 
-  /** A swamped loop takes few commands, so its load looks light. It must attract no primaries. */
-  public void onSwamped() {
-    restedNanos = Math.max(restedNanos, clock.nanos() + WARM_UP_NANOS);
+  /**
+   * Keeps peers from handing groups to this node for a while. An overloaded loop completes few
+   * commands, so its load would otherwise look light.
+   */
+  public void onOverloaded() {
+    stableFromNanos = Math.max(stableFromNanos, clock.nanos() + WARM_UP_NANOS);
   }
 
   public boolean readsAreStuck() {
@@ -82,13 +98,13 @@ public final class HealthMonitor {
   }
 
   /**
-   * @param strained whether this node is short of processor time. Everything is late then, so a
-   *     late read says little about the disk, and to flee would only overload the others.
+   * @param lagging whether this node is short of processor time. Every task is late then, so a late
+   *     read says little about the disk, and handing over would only overload the peers.
    */
-  public void tick(boolean strained) {
+  public void tick(boolean lagging) {
     syncNanos = context.log.oldestUnsyncedNanos();
     readsAreStuck =
-        !strained
+        !lagging
             && syncNanos > STUCK_NANOS
             && context.primariesReads.oldestNanos() > STUCK_NANOS
             && context.clusterHealth.noOtherSyncIsLate();
@@ -101,7 +117,7 @@ public final class HealthMonitor {
   }
 
   /**
-   * @param up the neighbours that are up; this node is added
+   * @param up the peers that are up; this node is added
    * @param backlogBytes the log that no checkpoint covers yet
    */
   public ClusterHealth judge(
@@ -109,28 +125,30 @@ public final class HealthMonitor {
       List<GroupStatus> groups,
       long backlogBytes,
       NodeLoad load,
-      List<TransferTarget> heirs) {
+      List<TransferTarget> transferTargets) {
     long now = clock.nanos();
     HostSettings settings = context.settings;
     List<String> unreachable = context.ports.unreachable().get().stream().sorted().toList();
     if (!reachesLessThanOneOf(up.values(), unreachable)) {
       reachedAsWellNanos = now;
     }
-    // Founders all start unready. Were that to count, chance would pick the first primaries.
+    // A founder counts as ready while it warms up. All founders start out recovering, and otherwise
+    // the first to finish would get the first primaries.
     boolean ready = couldLeadAll(groups) || (founding && now < WARM_UP_NANOS);
     Exit exit = exit(now);
     if (exit != null || !ready) {
-      restedNanos = Math.max(restedNanos, now + (exit != null ? COOL_DOWN_NANOS : WARM_UP_NANOS));
+      stableFromNanos =
+          Math.max(stableFromNanos, now + (exit != null ? COOL_DOWN_NANOS : WARM_UP_NANOS));
     }
     NodeHealth own =
         new NodeHealth(
             syncs(),
             syncNanos > LATE_SYNC_NANOS,
             exit == null && ready,
-            now >= restedNanos,
+            now >= stableFromNanos,
             backlogBytes > 3 * settings.checkpointBytes() || freeBytes < settings.reserveBytes(),
             load,
-            heirs,
+            transferTargets,
             unreachable,
             exchangeRateNotes(up));
     up.put(context.self.node(), new ClusterHealth.Node(context.self, own));
@@ -139,9 +157,9 @@ public final class HealthMonitor {
     return new ClusterHealth(context.self, up, Math.max(1, groups.size()), hasRoom, exit);
   }
 
-  private List<QuotaGrant> exchangeRateNotes(Map<Integer, ClusterHealth.Node> neighbours) {
+  private List<QuotaGrant> exchangeRateNotes(Map<Integer, ClusterHealth.Node> peers) {
     Map<Integer, List<QuotaGrant>> notes = new TreeMap<>();
-    neighbours.forEach((node, neighbour) -> notes.put(node, neighbour.nodeHealth().rates()));
+    peers.forEach((node, peer) -> notes.put(node, peer.nodeHealth().rates()));
     return context.engine.exchangeRateNotes(context.self.node(), notes, context.nanoTime());
   }
 
@@ -153,7 +171,8 @@ public final class HealthMonitor {
           switch (group.state()) {
             case PRIMARY, BACKUP, VIEW_CHANGE, WAITING, NON_VOTER, DIVERGED -> true;
             case CATCHING_UP -> !group.members().contains(context.self);
-            // Later it is a newcomer's step into its seat, which says nothing about the node.
+            // After the boot, a replica recovers only when a learner becomes a member, which says
+            // nothing about the node's health.
             case RECOVERING -> booted;
             case NO_MAJORITY, COPY -> false;
           };
@@ -176,7 +195,8 @@ public final class HealthMonitor {
     if (context.assignment.draining().contains(context.self.node())) {
       return new Exit("this node is being drained", false);
     }
-    // Only while it stays slow: when every disk recovers, none should flee to the first that does.
+    // Hand over only while the score stays near its top. If all disks were slow and are recovering,
+    // the groups must not all move to the first one that does.
     if (slow && slowScore > SLOW_SCORE - DOUBTFUL_SCORE) {
       return new Exit("this node's disk is slow", false);
     }

@@ -10,12 +10,12 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * they reach it.
  *
  * <p>It limits how many requests a group may have unanswered, not how many it takes a second. So
- * the flow slows by itself whenever this loop or a backup's is behind, and is back as soon as they
- * have caught up. The limit only decides how far behind they get. One limit holds for every group,
- * so the busiest are refused first and a quiet one not at all.
+ * fewer are admitted whenever this loop or a backup's is behind, and more as soon as they have
+ * caught up. The limit only decides how far behind they get. The same limit holds for every group,
+ * so the busiest groups are refused first and a quiet one not at all.
  */
 public final class Admission {
-  /** The limit while there is no overload: enough to ride out a pause. */
+  /** The limit while there is no overload. It is high enough that a short pause refuses nothing. */
   static final int MOST_OPEN = 8192;
 
   private static final int LEAST_OPEN = 4;
@@ -26,32 +26,46 @@ public final class Admission {
   /** The least time between two changes of the limit. */
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Catching up after a take-over or a pause is no overload, so the first cut waits this long. */
+  /**
+   * How long ticks must stay late before the first cut, because catching up after a take-over or a
+   * pause is not an overload.
+   */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(600);
 
-  /** One gap this long may be a pause. A second soon after it is a loop that is losing ground. */
+  /**
+   * A gap between ticks that counts as a stall. One stall may be a pause, but a second within
+   * {@link #SOON_NANOS} means that the loop is overloaded.
+   */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long SOON_NANOS = MILLISECONDS.toNanos(2_000);
 
-  /** After this long without a refusal, the overload is over and its last backlogs have come. */
+  /**
+   * After this long without a refusal, the overload and the clients' retries are over, and the
+   * limit returns to {@link #MOST_OPEN}.
+   */
   private static final long CALM_NANOS = MILLISECONDS.toNanos(15_000);
 
-  /** A loop that is late with no more requests than this is short of a processor, not swamped. */
+  /**
+   * A loop that is late while it completes no more requests a tick than this lacks processor time
+   * for another reason, so refusing requests would not help.
+   */
   private static final int FEW_A_TICK = 6;
 
   /**
-   * The rise in a period while answers are slow: a loop is also idle when its backups are behind.
+   * The factor by which the limit may rise in one period while answers are slow. It is small
+   * because punctual ticks do not prove spare capacity: a loop is also idle while its backups are
+   * behind.
    */
-  private static final double WARY_RISE = 1.1;
+  private static final double SLOW_RISE = 1.1;
 
-  /** By group. */
+  /** For each group, the requests that are admitted and not yet answered. */
   private final AtomicIntegerArray open;
 
   private volatile int limit = MOST_OPEN;
   private volatile boolean refused;
 
-  // On the loop.
+  // The fields from here on are used only on the loop.
   private final int[] served;
   private double exactLimit = MOST_OPEN;
   private long tickedNanos;
@@ -60,7 +74,10 @@ public final class Admission {
   private int ticks;
   private double squaredGaps;
 
-  /** The first of the late ticks in a row. The gap before it may have been a pause. */
+  /**
+   * When the present run of late ticks began. The gap before its first tick is not counted, because
+   * it may have been a pause.
+   */
   private long lateSinceNanos;
 
   private boolean late;
@@ -87,7 +104,7 @@ public final class Admission {
     return false;
   }
 
-  /** On the loop. */
+  /** Frees a request's place. It must be called on the loop. */
   public void leave(int group) {
     open.decrementAndGet(group);
     served[group]++;
@@ -114,28 +131,30 @@ public final class Admission {
 
   private double nextLimit(long nowNanos) {
     long periodNanos = nowNanos - periodStartNanos;
-    // The longest turns may answer nobody, and only pay for what was answered just before.
+    // A long loop turn may complete no request, so the loop counts as busy for 2 s after the last
+    // period in which it completed more than a few a tick.
     busyNanos = Arrays.stream(served).sum() > FEW_A_TICK * ticks ? nowNanos : busyNanos;
     boolean busy = periodStartNanos - busyNanos < SOON_NANOS;
     // What the busiest group would have open, if each answer took as long as the aim.
     double atAim = (double) Arrays.stream(served).max().orElse(0) * AIM_NANOS / periodNanos;
     if (limit == MOST_OPEN) {
       refusedNanos = nowNanos;
-      // A busy machine makes some ticks late. Only too much work makes all of them late.
-      boolean swamped = stalledTwice || (late && nowNanos - lateSinceNanos >= PATIENCE_NANOS);
-      return busy && swamped ? atAim : MOST_OPEN;
+      // Other processes make some ticks late, but only an overload makes all of them late.
+      boolean overloaded = stalledTwice || (late && nowNanos - lateSinceNanos >= PATIENCE_NANOS);
+      return busy && overloaded ? atAim : MOST_OPEN;
     }
     boolean binding = refused;
     refused = false;
     refusedNanos = binding ? nowNanos : refusedNanos;
-    // The gap that a request typically falls into, which a few long ones decide.
+    // The mean gap weighted by its length, which is the gap that a request arriving at a random
+    // time falls into.
     double gapNanos = squaredGaps / periodNanos;
     double factor = Math.sqrt(AIM_NANOS / gapNanos);
     if (factor < 1) {
       return busy ? exactLimit * factor : exactLimit;
     }
     if (binding) {
-      return Math.min(exactLimit * factor, Math.max(exactLimit * WARY_RISE, atAim));
+      return Math.min(exactLimit * factor, Math.max(exactLimit * SLOW_RISE, atAim));
     }
     return nowNanos - refusedNanos < CALM_NANOS ? exactLimit : MOST_OPEN;
   }

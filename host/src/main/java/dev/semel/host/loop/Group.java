@@ -34,8 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One group's place on this node, and its data there: a replica arrives by snapshot, checkpoints
- * while it is held, and is dropped when it has left.
+ * One group on this node, whether or not the node holds a replica of it. A replica arrives by
+ * snapshot, is checkpointed while it is held, and is dropped when it has left the group.
  */
 public final class Group {
   private static final Logger LOG = LoggerFactory.getLogger(Group.class);
@@ -47,21 +47,27 @@ public final class Group {
   private final SnapshotSource snapshotSource;
 
   private @Nullable HostedReplica held;
-  private @Nullable SnapshotReceiver taker;
+  private @Nullable SnapshotReceiver receiver;
 
-  /** The members that this node left the group to, until it holds the group again. */
+  /**
+   * The group's members when this node dropped its replica; null if it never did, or holds one
+   * again.
+   */
   private @Nullable Members leftTo;
 
-  /** What the next replica here starts with. A replica that is held has the latest. */
+  /**
+   * The provenance that the next replica here starts with. While a replica is held, it has the
+   * current one.
+   */
   private Provenance provenance = Provenance.ORIGINAL;
 
   /** The first record of a replica whose snapshot is installed, until that record is durable. */
   private @Nullable Entered arriving;
 
   /** The store's copy is being dropped or replaced, so nothing else may begin on it. */
-  private boolean swappingStore;
+  private boolean replacingStore;
 
-  /** The primary that lately tried to feed this node, while it holds no replica. */
+  /** The node of the primary that last sent a prepare while this node held no replica. */
   private int inviter;
 
   private long invitedUntilNanos;
@@ -84,7 +90,8 @@ public final class Group {
 
   public void acceptCopy(long wallMillis) {
     if (held == null) {
-      // This disk may be swapped in later. It can have forgotten nothing of the restored group.
+      // This disk holds no replica, so it has forgotten no promise to the restored group, and may
+      // join it later as an original.
       if (provenance.copy()) {
         setProvenance(Provenance.ORIGINAL);
       }
@@ -99,7 +106,7 @@ public final class Group {
   }
 
   public void resolveDivergence(int keptNode, long wallMillis) {
-    if (held == null || held.replica.provenance().divergence() == null || swappingStore) {
+    if (held == null || held.replica.provenance().divergence() == null || replacingStore) {
       return;
     }
     Replica replica = held.replica;
@@ -109,7 +116,8 @@ public final class Group {
       replica.restore(restoreView);
     } else {
       LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
-      // The kept log may be of any epoch, so this disk must take a snapshot of any.
+      // Record epoch 0 as the one left, so that this disk accepts a snapshot of the kept log
+      // whatever its epoch.
       drop(new Members(0, replica.members().slots()), Provenance.ORIGINAL.restoredAt(restoreView));
     }
   }
@@ -152,7 +160,10 @@ public final class Group {
     }
   }
 
-  /** Clients ask the nodes that a group is assigned to, which may all be waiting for it still. */
+  /**
+   * The node to send clients to. Without a replica, it is the primary that is recruiting this node,
+   * because clients ask the assigned nodes, and none of those may hold the group yet.
+   */
   private int servingNode() {
     if (held != null) {
       return held.servingNode();
@@ -176,7 +187,8 @@ public final class Group {
           number,
           new Message.RecoveryResponse(leftTo.firstView(), 0, leftTo, true, provenance.copy()));
     } else {
-      // The sender counts on this disk. It refuses the snapshot if that is no longer so.
+      // The sender takes this disk for a member or a learner, so fetch its snapshot. It refuses if
+      // that is no longer true.
       takeSnapshot(from, /* urgent= */ false);
       if (message instanceof Message.Prepare) {
         inviter = from.node();
@@ -188,28 +200,29 @@ public final class Group {
   public void onSnapshotMessage(Member from, SnapshotMessage message) {
     if (message instanceof SnapshotMessage.GetChunk request) {
       snapshotSource.onRequest(from, request);
-    } else if (taker != null) {
-      taker.onAnswer(message);
+    } else if (receiver != null) {
+      receiver.onAnswer(message);
     }
   }
 
   void send(Member to, SnapshotMessage message) {
     ByteWriter body = new ByteWriter().varint(number);
     message.writeTo(body);
-    context.send(to, Network.SNAPSHOT_TRACK, Envelope.Kind.SNAPSHOT, body);
+    context.send(to, Network.SNAPSHOT_CHANNEL, Envelope.Kind.SNAPSHOT, body);
   }
 
   void takeSnapshot(Member source, boolean urgent) {
-    if (taker == null && !swappingStore && context.snapshotIntake.tryBegin(source, urgent)) {
-      taker = new SnapshotReceiver(this, source, urgent);
+    if (receiver == null && !replacingStore && context.snapshotIntake.tryBegin(source, urgent)) {
+      receiver = new SnapshotReceiver(this, source, urgent);
     }
   }
 
   /** Whether a snapshot at this checkpoint would be both safe and of use. */
   boolean wants(Checkpoint checkpoint) {
     if (held == null) {
-      // The votes that this disk cast in earlier epochs were dropped with its copy.
-      return !swappingStore && (leftTo == null || checkpoint.members().epoch() >= leftTo.epoch());
+      // A snapshot of an earlier epoch is unsafe, because this disk dropped the record of its votes
+      // in those epochs along with its replica.
+      return !replacingStore && (leftTo == null || checkpoint.members().epoch() >= leftTo.epoch());
     }
     return held.replica.primaryRole() == null
         && held.replica.provenance().divergence() == null
@@ -218,12 +231,12 @@ public final class Group {
 
   void install(StateStore.Install install, Checkpoint checkpoint) {
     HostedReplica before = held;
-    swappingStore = true;
+    replacingStore = true;
     storeQueue.add(
         () -> install.commit(checkpoint),
         () -> {
           if (before != null) {
-            swappingStore = false;
+            replacingStore = false;
             before.replica.onSnapshotInstalled(checkpoint);
             return;
           }
@@ -233,7 +246,7 @@ public final class Group {
           groupLoop.output.write(
               arriving,
               _ -> {
-                swappingStore = false;
+                replacingStore = false;
                 arriving = null;
                 hold(stored);
               });
@@ -242,10 +255,11 @@ public final class Group {
 
   /** Gives up this node's copy, which the group no longer needs. */
   void leave(HostedReplica replica, Members members) {
-    if (swappingStore
+    if (replacingStore
         || !replica.equals(held)
         || replica.replica.members().epoch() > members.epoch()) {
-      return; // If it still has no seat, the replica will ask again.
+      // Not now. If the replica is still a non-voter later, it asks to leave again.
+      return;
     }
     boolean copy = replica.replica.provenance().copy();
     drop(members, copy ? Provenance.ORIGINAL.asCopy() : Provenance.ORIGINAL);
@@ -256,16 +270,17 @@ public final class Group {
     held = null;
     context.retention.release(number);
     leftTo = members;
-    swappingStore = true;
+    replacingStore = true;
     groupLoop.output.write(
         new Left(number, members),
-        _ -> storeQueue.add(() -> context.ports.store().drop(number), () -> swappingStore = false));
+        _ ->
+            storeQueue.add(() -> context.ports.store().drop(number), () -> replacingStore = false));
     setProvenance(afterwards);
   }
 
   /**
-   * Writes the committed entries to the store, and all else that this group needs of the log to the
-   * log again. The result is to be run on the loop once both are durable.
+   * Writes the committed entries to the store, and appends again whatever else this group needs
+   * from the log. The result is to be run on the loop once both are durable.
    */
   CompletableFuture<Runnable> checkpoint() {
     HostedReplica replica = held;
@@ -283,7 +298,7 @@ public final class Group {
     }
     ReplicaLog log = replica.replica.log();
     Checkpoint from = log.checkpoint();
-    long cut = swappingStore ? from.op() : Math.min(log.commit(), log.durableOp());
+    long cut = replacingStore ? from.op() : Math.min(log.commit(), log.durableOp());
     for (Entry entry : log.between(cut, log.lastOp())) {
       groupLoop.output.write(new Appended(number, entry, cut), _ -> {});
     }
@@ -318,15 +333,15 @@ public final class Group {
       held.tick();
     }
     context.primaries.lazySet(number, servingNode());
-    if (taker != null && !taker.tick()) {
-      context.snapshotIntake.end(taker.source);
-      taker = null;
+    if (receiver != null && !receiver.tick()) {
+      context.snapshotIntake.end(receiver.source);
+      receiver = null;
     }
     snapshotSource.tick();
   }
 
   @Nullable GroupStatus status() {
-    boolean fetching = taker != null || arriving != null;
+    boolean fetching = receiver != null || arriving != null;
     if (held != null) {
       return held.status(fetching);
     }

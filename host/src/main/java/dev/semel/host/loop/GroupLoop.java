@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 /** The groups of one event loop. Their state is touched on that loop alone, so it has no locks. */
 public final class GroupLoop {
 
-  private static final long SWAMPED_NANOS = MILLISECONDS.toNanos(200);
+  private static final long OVERLOADED_NANOS = MILLISECONDS.toNanos(200);
   private static final long PAUSE_NANOS_A_BYTE = 300;
 
   private static final GroupReply BUSY =
@@ -66,13 +66,16 @@ public final class GroupLoop {
     loop.execute(this::tick);
   }
 
-  /** On the loop: a group's place here, whether or not this node holds it. */
+  /**
+   * Returns a group, whether or not this node holds a replica of it. It must be called on the loop.
+   */
   public Group group(int number) {
     return groups.computeIfAbsent(number, _ -> new Group(this, number));
   }
 
   public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
-    // Where it does not lead, "try that node" is as cheap as a 429, and of more use.
+    // Count only requests for groups that this node leads. For the others, a redirect costs no more
+    // than a refusal and is more useful to the client.
     boolean counted =
         !(request instanceof GroupRequest.Operation)
             && context.primaries.get(group) == context.self.node();
@@ -92,7 +95,10 @@ public final class GroupLoop {
         });
   }
 
-  /** An admitted request keeps its place until its answer, unless that may wait for a service. */
+  /**
+   * Frees the request's place in {@link Admission} when it is answered. A command that waits for
+   * its effects to settle frees it at once, because that wait depends on an outside service.
+   */
   private Consumer<GroupReply> leaving(int group, GroupRequest request, Consumer<GroupReply> then) {
     if (request instanceof GroupRequest.Command command && command.settleMillis() > 0) {
       admission.leave(group);
@@ -133,11 +139,11 @@ public final class GroupLoop {
   }
 
   /** From any thread: whether the loop is far behind with its work. */
-  boolean isSwamped() {
-    return context.nanoTime() - tickedNanos > SWAMPED_NANOS;
+  boolean isOverloaded() {
+    return context.nanoTime() - tickedNanos > OVERLOADED_NANOS;
   }
 
-  /** Answers everyone who still waits. */
+  /** Closes every group, which answers the requests that still wait. */
   public void close() {
     unboundLoop.execute(() -> groups.values().forEach(Group::close));
   }
@@ -173,7 +179,7 @@ public final class GroupLoop {
   }
 
   private void tick() {
-    loop.schedule(HostContext.TICK_NANOS, this::tick);
+    loop.schedule(RunClock.TICK_NANOS, this::tick);
     tickedNanos = context.nanoTime();
     admission.onTick(tickedNanos);
     clock.tick();

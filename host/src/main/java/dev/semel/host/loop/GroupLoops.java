@@ -13,31 +13,32 @@ import java.util.function.Consumer;
 
 /** Divides the groups among the event loops, for the life of the host. */
 public final class GroupLoops {
-  private final List<GroupLoop> shards = new ArrayList<>();
-  private final GroupLoop[] shardOfGroup;
+  private final List<GroupLoop> groupLoops = new ArrayList<>();
+  private final GroupLoop[] loopOfGroup;
 
   public GroupLoops(HostContext context, SplittableRandom random) {
     int loops = context.ports.loops().size();
     for (int index = 0; index < loops; index++) {
-      shards.add(new GroupLoop(context, index, random.split()));
+      groupLoops.add(new GroupLoop(context, index, random.split()));
     }
-    // The groups that one node is meant to lead take turns, since primaries do most of the work.
-    // Every node reckons alike, so a frame from one loop is usually all for one loop.
+    // Spread the groups that one node is meant to lead evenly over the loops, because primaries do
+    // most of the work. Every node computes the same mapping, so the messages in one frame are
+    // usually all for one loop.
     List<List<Integer>> groups = context.assignment.groups();
     Map<Integer, Integer> turns = new HashMap<>();
-    shardOfGroup = new GroupLoop[groups.size()];
+    loopOfGroup = new GroupLoop[groups.size()];
     for (int group = 0; group < groups.size(); group++) {
       int leader = groups.get(group).getFirst();
-      shardOfGroup[group] = shards.get((leader + turns.merge(leader, 1, Integer::sum)) % loops);
+      loopOfGroup[group] = groupLoops.get((leader + turns.merge(leader, 1, Integer::sum)) % loops);
     }
   }
 
   public int groupCount() {
-    return shardOfGroup.length;
+    return loopOfGroup.length;
   }
 
   public GroupLoop of(int group) {
-    return shardOfGroup[group];
+    return loopOfGroup[group];
   }
 
   /** Acts on a group, on its loop. */
@@ -47,20 +48,23 @@ public final class GroupLoops {
   }
 
   public void forEach(Consumer<GroupLoop> action) {
-    shards.forEach(action);
+    groupLoops.forEach(action);
   }
 
-  /** The lag that all loops share. One that lags alone has a hot group, as it would anywhere. */
+  /**
+   * The lag of the least lagging loop. A loop that lags alone has a hot group, which would lag on
+   * any node, so it says nothing about this one.
+   */
   public long commonLagNanos() {
-    return shards.stream().mapToLong(groupLoop -> groupLoop.clock.lagNanos()).min().orElse(0);
+    return groupLoops.stream().mapToLong(groupLoop -> groupLoop.clock.lagNanos()).min().orElse(0);
   }
 
-  public boolean anyIsSwamped() {
-    return shards.stream().anyMatch(GroupLoop::isSwamped);
+  public boolean anyIsOverloaded() {
+    return groupLoops.stream().anyMatch(GroupLoop::isOverloaded);
   }
 
   public List<GroupStatus> status() {
-    return shards.stream()
+    return groupLoops.stream()
         .flatMap(groupLoop -> groupLoop.status().stream())
         .sorted(comparingInt(GroupStatus::group))
         .toList();

@@ -44,7 +44,7 @@ public final class HostedReplica implements ReplicaHost {
   private final HostContext context;
   private final LongConsumer whenDurable = this::onDurable;
   private final Interval searches = new Interval(TimeUnit.SECONDS.toNanos(3));
-  private final Interval stewarding = new Interval(GroupStatus.PERIOD_NANOS);
+  private final Interval membershipReviews = new Interval(GroupStatus.PERIOD_NANOS);
   private final Prewarmer prewarmer;
   private final PendingRequests pendingRequests;
   private final ReconfigurationCooldown cooldown;
@@ -95,7 +95,8 @@ public final class HostedReplica implements ReplicaHost {
     if (primary == null) {
       return GroupReply.NotPrimary.UNKNOWN;
     }
-    // A primary that is cut off never hears of its successor, whom a forwarded request may find.
+    // A primary that is cut off from a majority does not name itself. It cannot hear of its
+    // successor, but a request that is forwarded elsewhere may find it.
     boolean serving =
         primary.equals(context.self)
             ? (engine != null || pendingRequests.isOpen())
@@ -104,13 +105,16 @@ public final class HostedReplica implements ReplicaHost {
     return serving ? primary.node() : GroupReply.NotPrimary.UNKNOWN;
   }
 
-  /** Who leads this view, if it comes about. */
+  /** The primary of the replica's view, or null if too few members are up for the view to start. */
   private @Nullable Member comingPrimary() {
     Members members = replica.members();
     return context.clusterHealth.hasMajorityUp(members) ? members.primaryOf(replica.view()) : null;
   }
 
-  /** Unlike the replica, the engine may ask during a seal for the one after it. */
+  /**
+   * Asks for a seal on the engine's behalf. The engine may ask during a seal, and then gets another
+   * one after it.
+   */
   void requestEngineFlush() {
     engineWantsFlush = true;
     requestFlush();
@@ -132,7 +136,7 @@ public final class HostedReplica implements ReplicaHost {
 
   void tick() {
     replica.tick();
-    if (engine == null && context.clusterHealth.isHeir(group.number, replica.primary())) {
+    if (engine == null && context.clusterHealth.isTransferTarget(group.number, replica.primary())) {
       prewarmer.expect(replica.log());
     }
     prewarmer.tick(replica.log());
@@ -145,14 +149,17 @@ public final class HostedReplica implements ReplicaHost {
     Primary primaryRole = replica.primaryRole();
     if (engine != null && primaryRole != null) {
       engine.tick();
-      if (stewarding.take(nowNanos()) && primaryRole.isServing()) {
+      if (membershipReviews.take(nowNanos()) && primaryRole.isServing()) {
         shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
         steer(primaryRole, engine);
       }
     }
   }
 
-  /** Hands the group over, if this replica still serves it and {@code to} is still fit to. */
+  /**
+   * Hands the group over, if this replica still serves it and {@code to} is still a member that has
+   * caught up.
+   */
   public void handOver(Member to, String reason) {
     Primary primaryRole = replica.primaryRole();
     if (engine != null
@@ -305,7 +312,7 @@ public final class HostedReplica implements ReplicaHost {
 
   @Override
   public void onRetired(Members members) {
-    // Not at once: the replica is in the middle of a step, which may still write.
+    // Leave in a later task, because the replica is still handling an event and may write more.
     groupLoop.loop.execute(() -> group.leave(this, members));
   }
 
@@ -322,7 +329,10 @@ public final class HostedReplica implements ReplicaHost {
     context.ports.listener().onDiverged(group.number, proof);
   }
 
-  /** Every member that this replica knows of may be gone. Then only the assigned nodes can say. */
+  /**
+   * If no other member is up, asks the assigned nodes about the group. Every member that this
+   * replica knows of may have been replaced, and then only those nodes can tell it so.
+   */
   private void searchIfStranded() {
     if (!context.clusterHealth.upAmong(replica.members()).stream().allMatch(context.self::equals)) {
       return;
@@ -346,25 +356,25 @@ public final class HostedReplica implements ReplicaHost {
     ReconfigurationPlanner planner =
         new ReconfigurationPlanner(
             group.number, primaryRole, replica.members(), assigned, context.clusterHealth);
-    ReconfigurationPlanner.Swap swap = planner.nextSwap();
-    if (swap == null) {
+    ReconfigurationPlanner.Reconfiguration change = planner.nextReconfiguration();
+    if (change == null) {
       cooldown.whileInPlace();
-    } else if (primaryRole.isCaughtUp(swap.leaver())
+    } else if (primaryRole.isCaughtUp(change.leaver())
         && !cooldown.isOver(engine.report().commands())) {
       return;
     }
-    if (swap == null || !swap.learner().equals(primaryRole.learner())) {
-      primaryRole.setLearner(swap == null ? null : swap.learner());
-    } else if (planner.isReady(swap) && prewarmer.expect(replica.log())) {
-      carryOut(swap, primaryRole);
+    if (change == null || !change.learner().equals(primaryRole.learner())) {
+      primaryRole.setLearner(change == null ? null : change.learner());
+    } else if (planner.isReady(change) && prewarmer.expect(replica.log())) {
+      carryOut(change, primaryRole);
     }
   }
 
-  private void carryOut(ReconfigurationPlanner.Swap swap, Primary primaryRole) {
+  private void carryOut(ReconfigurationPlanner.Reconfiguration change, Primary primaryRole) {
     if (engine != null) {
-      LOG.info("group {}: swapping {} in for {}", group.number, swap.learner(), swap.leaver());
+      LOG.info("group {}: swapping {} in for {}", group.number, change.learner(), change.leaver());
       engine.quiesce();
-      primaryRole.replaceMember(swap.leaver(), swap.learner());
+      primaryRole.replaceMember(change.leaver(), change.learner());
       pendingRequests.open();
       seal();
     }

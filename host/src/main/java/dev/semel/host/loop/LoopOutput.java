@@ -27,7 +27,7 @@ final class LoopOutput {
 
   private final HostContext context;
   private final Loop loop;
-  private final int track;
+  private final int channel;
   private final Map<Member, ByteWriter> frames = new LinkedHashMap<>();
   private final ArrayDeque<Written> unsynced = new ArrayDeque<>();
   private final ByteWriter chunk = new ByteWriter();
@@ -39,10 +39,10 @@ final class LoopOutput {
   private long bytesSent;
   private boolean flushQueued;
 
-  LoopOutput(HostContext context, Loop loop, int track) {
+  LoopOutput(HostContext context, Loop loop, int channel) {
     this.context = context;
     this.loop = loop;
-    this.track = track;
+    this.channel = channel;
   }
 
   /** Returns the record's ticket, with which {@code whenDurable} is called later. */
@@ -93,7 +93,7 @@ final class LoopOutput {
     }
   }
 
-  /** Lets go of the buffers, and with them of peers that are gone. */
+  /** Frees the frame buffers, so that none is kept for a peer that has gone. */
   void shrink() {
     flush();
     frames.clear();
@@ -126,7 +126,7 @@ final class LoopOutput {
 
   private void flushFrame(Member to, ByteWriter frame) {
     if (frame.size() > 0) {
-      context.send(to, track, Envelope.Kind.REPLICATION, frame);
+      context.send(to, channel, Envelope.Kind.REPLICATION, frame);
       bytesSent += frame.size();
       frame.truncate(0);
     }

@@ -20,16 +20,17 @@ import org.jspecify.annotations.Nullable;
  * The outside calls of one loop's groups. Results reach the engine as tasks of the host, never from
  * inside a socket's handler, so a failure there ends the host like any other.
  *
- * <p>A loop makes its own calls, unless it has far more than the others do. Then it lends them out
- * in batches: one hot group cannot be split, but its calls are half of its work.
+ * <p>A loop makes its own calls, unless it has far more than the other loops. Then it passes them
+ * to those loops in batches. A hot group cannot be split over loops, but its calls, which are half
+ * of its work, can.
  */
 final class OutsideCalls implements Sender {
   private static final int BATCH = 128;
   private static final int TIMES_THE_OTHERS = 3;
 
   private final int index;
-  private final Way own;
-  private final List<Way> others = new ArrayList<>();
+  private final CallingLoop own;
+  private final List<CallingLoop> others = new ArrayList<>();
   private final AtomicIntegerArray recentCallsByLoop;
   private final int busyCalls;
 
@@ -44,12 +45,17 @@ final class OutsideCalls implements Sender {
     busyCalls = (int) (context.settings.busyCallsPerSecond() * GroupStatus.PERIOD_NANOS / 1e9);
     List<Loop> loops = context.ports.loops();
     for (int i = 0; i < loops.size(); i++) {
-      others.add(new Way(context.lifecycle.bindLoop(loops.get(i)), context.ports.senders().get(i)));
+      others.add(
+          new CallingLoop(
+              context.lifecycle.bindLoop(loops.get(i)), context.ports.senders().get(i)));
     }
     own = others.remove(index);
   }
 
-  /** Decides, every {@link GroupStatus.PERIOD_NANOS}, who makes the next calls. */
+  /**
+   * Decides whether other loops make the next calls. It is called every {@link
+   * GroupStatus#PERIOD_NANOS}.
+   */
   void review() {
     recentCallsByLoop.set(index, calls);
     long elsewhere = -calls;
@@ -84,9 +90,10 @@ final class OutsideCalls implements Sender {
   @Override
   public void taken(
       DestinationChannel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then) {
-    // A page is long to parse, and the loop that asks for it is busy with a take-over.
-    Way way = others.isEmpty() ? own : others.get(channel.number() % others.size());
-    way.loop.execute(() -> way.sender.taken(channel, after, upTo, limit, asTask(then)));
+    // Use another loop, because a page takes long to parse and this loop is busy taking over a
+    // group.
+    CallingLoop caller = others.isEmpty() ? own : others.get(channel.number() % others.size());
+    caller.loop.execute(() -> caller.sender.taken(channel, after, upTo, limit, asTask(then)));
   }
 
   @Override
@@ -112,12 +119,12 @@ final class OutsideCalls implements Sender {
   }
 
   /** A loop that makes calls for this one. Only that loop touches {@code ended}. */
-  private final class Way {
+  private final class CallingLoop {
     final Loop loop;
     final Sender sender;
     private List<Call> ended = new ArrayList<>();
 
-    Way(Loop loop, Sender sender) {
+    CallingLoop(Loop loop, Sender sender) {
       this.loop = loop;
       this.sender = sender;
     }
@@ -141,27 +148,31 @@ final class OutsideCalls implements Sender {
   }
 
   private static final class Call implements Consumer<Result.OfSend> {
-    private final Way way;
+    private final CallingLoop caller;
     private final DestinationChannel channel;
     private final EffectCall effect;
     private final Consumer<Result.OfSend> then;
     private Result.@Nullable OfSend result;
 
-    Call(Way way, DestinationChannel channel, EffectCall effect, Consumer<Result.OfSend> then) {
-      this.way = way;
+    Call(
+        CallingLoop caller,
+        DestinationChannel channel,
+        EffectCall effect,
+        Consumer<Result.OfSend> then) {
+      this.caller = caller;
       this.channel = channel;
       this.effect = effect;
       this.then = then;
     }
 
     void make() {
-      way.sender.send(channel, effect, this);
+      caller.sender.send(channel, effect, this);
     }
 
     @Override
     public void accept(Result.OfSend ended) {
       result = ended;
-      way.onEnded(this);
+      caller.onEnded(this);
     }
 
     void report() {

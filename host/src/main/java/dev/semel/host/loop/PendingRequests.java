@@ -11,8 +11,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Where requests wait between two terms of a group. That is quicker than a refusal, after which the
- * caller has to search for a primary. It is open only for as long as a smooth change takes.
+ * Holds a group's requests while its primary or its members change. That is quicker than a refusal,
+ * after which the client has to search for the primary. Requests are held only for as long as such
+ * a change normally takes.
  */
 final class PendingRequests {
   private static final long OPEN_NANOS = MILLISECONDS.toNanos(150);

@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a replica's {@link RecoveredState} up to date for as long as it expects to start a term.
+ * Keeps a replica's {@link RecoveredState} up to date while the replica expects to become primary,
+ * so that little of the log is left to apply when it does.
  */
 final class Prewarmer {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
@@ -18,7 +19,7 @@ final class Prewarmer {
   private final RunClock clock;
   private @Nullable RecoveredState recovered;
 
-  /** The last entry that the inheritance was given. */
+  /** The last op that was added to {@code recovered}. */
   private long op;
 
   private long expectedUntilNanos;
@@ -28,7 +29,10 @@ final class Prewarmer {
     this.clock = clock;
   }
 
-  /** A term is likely to start soon. Returns whether the log has been folded up to lately. */
+  /**
+   * Notes that this replica is likely to become primary soon. Returns whether nearly all of the
+   * committed log has been applied.
+   */
   boolean expect(ReplicaLog log) {
     expectedUntilNanos = clock.nanos() + PATIENCE_NANOS;
     return follow(log, log.commit()).isNearlyFolded();
@@ -42,7 +46,7 @@ final class Prewarmer {
     }
   }
 
-  /** For a term that starts now, and so has committed the whole log. */
+  /** Returns the state for a primary that starts now, and so has committed its whole log. */
   RecoveredState take(ReplicaLog log) {
     RecoveredState whole = follow(log, log.lastOp());
     recovered = null;

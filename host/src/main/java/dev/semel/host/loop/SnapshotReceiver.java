@@ -30,13 +30,15 @@ final class SnapshotReceiver {
   private static final long RESEND_NANOS = MILLISECONDS.toNanos(500);
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(4);
 
-  /** After a failure, so that a source which keeps refusing is not asked in a tight circle. */
+  /**
+   * The wait after a failure, so that a source that keeps refusing is not asked in a tight loop.
+   */
   private static final long REST_NANOS = MILLISECONDS.toNanos(100);
 
   private static final int MOST_UNSTORED_CHUNKS = 3;
 
   private enum Step {
-    /** Between chunks: for the rate, or for the store. */
+    /** Waiting, before the next request, for the rate limit or for the store to catch up. */
     PAUSING,
     ASKING,
     /** The last chunk has come. */
@@ -55,7 +57,7 @@ final class SnapshotReceiver {
   /** Made by the queue's first task. */
   private StateStore.@Nullable Install install;
 
-  /** The first chunk's, which every other must have too. */
+  /** The first chunk's checkpoint, which every other chunk must have too. */
   private @Nullable Checkpoint checkpoint;
 
   private Step step = Step.PAUSING;
@@ -81,7 +83,9 @@ final class SnapshotReceiver {
     askIfDue();
   }
 
-  /** Returns whether the transfer still needs its slot. */
+  /**
+   * Returns whether the transfer still needs its place in the node's limit on concurrent snapshots.
+   */
   boolean tick() {
     if (step == Step.ASKING && now() - askedNanos > GIVE_UP_NANOS) {
       abort("no answer came");

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves one group's snapshots. */
 final class SnapshotSource {
   /**
-   * A transfer keeps files and entries alive, so one that nobody asks for is closed. By then a
-   * taker that has the last chunk has installed it, and is being fed the entries.
+   * A transfer that gets no request for this long is closed, because it pins files and entries. By
+   * then a receiver that has the last chunk has installed it, and is getting entries from the
+   * primary.
    */
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
@@ -48,7 +49,10 @@ final class SnapshotSource {
     transfer.onRequest(request.index());
   }
 
-  /** The takers will need the entries after this op. Those already gone are not asked for. */
+  /**
+   * The lowest op after which a receiver will need entries. Transfers from before {@code baseOp}
+   * are ignored, because their entries have already left memory.
+   */
   long oldestOp(long baseOp) {
     return transfers.values().stream()
         .mapToLong(transfer -> transfer.op)
@@ -65,10 +69,10 @@ final class SnapshotSource {
     }
   }
 
-  /** One snapshot on its way to one taker. It is read a chunk ahead of the requests. */
+  /** One snapshot on its way to one receiver. It is read a chunk ahead of the requests. */
   private final class Transfer {
     final long id;
-    private final Member taker;
+    private final Member receiver;
     private final StoreQueue queue;
 
     /** The snapshot's op; until it is open, a lower bound. */
@@ -86,8 +90,8 @@ final class SnapshotSource {
     private @Nullable Chunk ahead;
     private boolean closed;
 
-    Transfer(Member taker, GetChunk first) {
-      this.taker = taker;
+    Transfer(Member receiver, GetChunk first) {
+      this.receiver = receiver;
       id = first.transfer();
       queue = new StoreQueue(context.copiers(first.urgent()), group.groupLoop.loop);
     }
@@ -96,7 +100,7 @@ final class SnapshotSource {
       askedNanos = group.groupLoop.clock.nanos();
       askedIndex = Math.max(askedIndex, index);
       if (sent != null && sent.index() == index) {
-        group.send(taker, sent);
+        group.send(receiver, sent);
       }
       sendIfAsked();
     }
@@ -120,7 +124,7 @@ final class SnapshotSource {
       if (index == 0) {
         snapshot = context.ports.store().openSnapshot(group.number);
       }
-      // The group may have left since it was asked. It refuses the taker's next request.
+      // The group may have left since it was asked. It refuses the receiver's next request.
       if (snapshot != null) {
         int bytes = context.settings.snapshotChunkBytes();
         Chunk chunk = Chunk.of(id, index, snapshot.checkpoint(), snapshot.next(bytes));
@@ -140,7 +144,7 @@ final class SnapshotSource {
       }
       sent = ahead;
       ahead = null;
-      group.send(taker, sent);
+      group.send(receiver, sent);
       if (!sent.isLast()) {
         read(askedIndex + 1);
       }

@@ -6,16 +6,22 @@ import dev.semel.host.runtime.RunClock;
 import java.util.random.RandomGenerator;
 
 /**
- * Paces the swaps that move a group, since each of them pauses it. A group without customers does
- * not wait, and nor does a repair.
+ * Spaces out the reconfigurations that move a group, because each one pauses it. A group that gets
+ * no commands does not wait, and nor does the replacement of a failed member.
  */
 public final class ReconfigurationCooldown {
-  /** So many commands are served for each request that a pause held up, before the next pause. */
+  /**
+   * How many commands must be served, for each request that the last pause held up, before the next
+   * pause.
+   */
   private static final int SERVED_FOR_EACH_HELD = 250;
 
   private static final long LONGEST_NANOS = SECONDS.toNanos(20);
 
-  /** A new map sets many groups moving, which must not all start at once. */
+  /**
+   * The longest random delay before a group's first reconfiguration. A new assignment moves many
+   * groups, and they must not all start at once.
+   */
   private static final long STAGGER_NANOS = SECONDS.toNanos(12);
 
   private final RunClock clock;
@@ -29,18 +35,20 @@ public final class ReconfigurationCooldown {
     this.random = random;
   }
 
-  /** A term starts, for which so many requests had to wait. */
+  /** Notes that a primary has started, and that {@code held} requests had to wait for it. */
   public void afterPause(int held) {
     dueCommands = (long) SERVED_FOR_EACH_HELD * held;
     dueNanos = clock.nanos() + LONGEST_NANOS;
   }
 
-  /** The group is where it should be. */
+  /** Notes that the group needs no reconfiguration now, and draws the delay for its next one. */
   public void whileInPlace() {
     staggeredNanos = clock.nanos() + random.nextLong(STAGGER_NANOS);
   }
 
-  /** Whether the next swap may begin, after so many commands in this term. */
+  /**
+   * Whether the next reconfiguration may begin, given the commands that this primary has served.
+   */
   public boolean isOver(long commands) {
     return (commands >= dueCommands || clock.nanos() >= dueNanos)
         && (commands == 0 || clock.nanos() >= staggeredNanos);

@@ -8,6 +8,6 @@ import java.util.List;
  *
  * @param disk a random identity that no disk has had before
  * @param founders every group's first members if the cluster is being founded; otherwise empty, and
- *     the host waits to be swapped in
+ *     the host waits for reconfigurations to add it
  */
 public record Bootstrap(long disk, List<Members> founders) {}

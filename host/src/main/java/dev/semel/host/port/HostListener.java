@@ -14,7 +14,7 @@ public interface HostListener {
   /** A write failed or an invariant broke, and the host has stopped acting. Halt the node. */
   void onFatal(Throwable cause);
 
-  /** A neighbour follows a newer assignment. Repeated with each heartbeat until this host does. */
+  /** A peer follows a newer assignment. Repeated with each heartbeat until this host does. */
   void onNewerAssignment(int node, long version);
 
   /** A replica has learnt that an entry is committed. For observers; a node need do nothing. */

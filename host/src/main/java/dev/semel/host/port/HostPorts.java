@@ -10,14 +10,14 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * The world that a host runs in. The host closes none of it.
+ * The threads, network, disk and clocks that a host is given. The host closes none of them.
  *
  * @param loops each replica lives on one of them
  * @param senders one for each loop, in the same order
  * @param control a loop of its own for heartbeats, so that busy replicas never look dead
  * @param readers for short reads of the store, which requests wait for
  * @param writers for checkpoints, which take long and yield to the loops
- * @param hurried for checkpoints that have fallen behind, and snapshots that a group waits for
+ * @param highPriority for checkpoints that have fallen behind, and snapshots that a group waits for
  * @param copiers for reading and storing snapshots, so that no chunk waits for a checkpoint
  * @param log its clock and its randomness serve the whole host
  * @param unreachable the destinations to which this node has no connection
@@ -28,7 +28,7 @@ public record HostPorts(
     Loop control,
     Executor readers,
     Executor writers,
-    Executor hurried,
+    Executor highPriority,
     Executor copiers,
     Network network,
     SharedLog.Ports log,

@@ -17,7 +17,7 @@ import dev.semel.vsr.port.ReplicaSettings;
  *     Backups may keep a quarter as much again.
  * @param reserveBytes with less disk free than this, commands are refused
  * @param snapshotBytesPerSecond what a node may take in to repair groups; moves get a quarter
- * @param busyCallsPerSecond a loop with more outside calls than this may lend them to quiet loops
+ * @param busyCallsPerSecond a loop with more outside calls than this may pass them to quieter loops
  */
 public record HostSettings(
     ReplicaSettings replica,

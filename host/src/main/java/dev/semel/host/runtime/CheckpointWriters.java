@@ -6,24 +6,27 @@ import dev.semel.host.port.HostSettings;
 import java.util.concurrent.Executor;
 
 /**
- * Runs the work of checkpoints. It yields to the event loops until checkpoints fall behind, as on a
- * machine with no idle core or a node that is catching up. From then on customers would wait for
- * it: a new primary folds all the log that no checkpoint covers, and too much of that stops
- * commands.
+ * Runs the work of checkpoints, at low priority until they fall behind, as on a machine with no
+ * idle core or a node that is catching up. It then uses high priority, because the backlog delays
+ * clients: a new primary must apply all the log that no checkpoint covers, and commands are refused
+ * when there is too much of it.
  */
 public final class CheckpointWriters implements Executor {
-  /** Hurried rounds are quick, so they cannot show that the cause has passed. */
-  private static final long HURRY_NANOS = SECONDS.toNanos(30);
+  /**
+   * How long high priority lasts. It is a fixed time because high-priority rounds are always quick,
+   * and so cannot show whether the cause has passed.
+   */
+  private static final long HIGH_PRIORITY_NANOS = SECONDS.toNanos(30);
 
-  private final Executor yielding;
-  private final Executor hurried;
+  private final Executor lowPriority;
+  private final Executor highPriority;
   private final HostSettings settings;
-  private long hurryUntilNanos;
-  private volatile boolean hurrying;
+  private long highPriorityUntilNanos;
+  private volatile boolean useHighPriority;
 
-  CheckpointWriters(Executor yielding, Executor hurried, HostSettings settings) {
-    this.yielding = yielding;
-    this.hurried = hurried;
+  CheckpointWriters(Executor lowPriority, Executor highPriority, HostSettings settings) {
+    this.lowPriority = lowPriority;
+    this.highPriority = highPriority;
     this.settings = settings;
   }
 
@@ -36,13 +39,13 @@ public final class CheckpointWriters implements Executor {
   public void review(long nowNanos, long roundNanos, long backlogBytes) {
     if (roundNanos > 2 * settings.checkpointNanos()
         || backlogBytes > settings.checkpointBytes() * 5 / 2) {
-      hurryUntilNanos = nowNanos + HURRY_NANOS;
+      highPriorityUntilNanos = nowNanos + HIGH_PRIORITY_NANOS;
     }
-    hurrying = nowNanos < hurryUntilNanos;
+    useHighPriority = nowNanos < highPriorityUntilNanos;
   }
 
   @Override
   public void execute(Runnable task) {
-    (hurrying ? hurried : yielding).execute(task);
+    (useHighPriority ? highPriority : lowPriority).execute(task);
   }
 }

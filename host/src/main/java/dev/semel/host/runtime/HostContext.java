@@ -1,7 +1,5 @@
 package dev.semel.host.runtime;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.Engine;
 import dev.semel.host.disk.DurablePosition;
@@ -21,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What all of a host's threads share. Each part is immutable or thread-safe. */
 public final class HostContext {
-  public static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+  public static final long TICK_NANOS = RunClock.TICK_NANOS;
 
   public final long cluster;
   public final Identity identity;
@@ -71,7 +69,7 @@ public final class HostContext {
     primariesReads = new TimedTasks(readers, ports.log().nanoTime());
     writers =
         new CheckpointWriters(
-            lifecycle.bind(ports.writers()), lifecycle.bind(ports.hurried()), settings);
+            lifecycle.bind(ports.writers()), lifecycle.bind(ports.highPriority()), settings);
     snapshotIntake = new SnapshotIntake(settings.snapshotBytesPerSecond(), ports.log().nanoTime());
     retention = new LogRetention(settings.spareBytes(), assignment.groups().size());
     clusterHealth = ClusterHealth.initial(self);
@@ -81,9 +79,12 @@ public final class HostContext {
     recentCallsByLoop = new AtomicIntegerArray(ports.loops().size());
   }
 
-  /** Snapshots yield to customers, unless those of their group are waiting for them. */
+  /**
+   * The executor for a snapshot's disk work. It has low priority, unless the group cannot commit
+   * without the snapshot.
+   */
   public Executor copiers(boolean urgent) {
-    return lifecycle.bind(urgent ? ports.hurried() : ports.copiers());
+    return lifecycle.bind(urgent ? ports.highPriority() : ports.copiers());
   }
 
   public long nanoTime() {
@@ -101,10 +102,12 @@ public final class HostContext {
     return new DurablePosition(identity.disk(), identity.boot(), log.durable());
   }
 
-  public void send(Member to, int track, Envelope.Kind kind, ByteWriter body) {
+  public void send(Member to, int channel, Envelope.Kind kind, ByteWriter body) {
     ports
         .network()
         .send(
-            to.node(), track, new Envelope(kind, self.node(), position(), to.disk()).around(body));
+            to.node(),
+            channel,
+            new Envelope(kind, self.node(), position(), to.disk()).around(body));
   }
 }

@@ -6,7 +6,10 @@ import dev.semel.storage.CorruptStore;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Ends a host. Its threads outlive it, so every task first asks whether it is still wanted. */
+/**
+ * Channels whether a host has ended. Its threads outlive it, so every task checks this before it
+ * runs.
+ */
 public final class Lifecycle {
   private final HostListener listener;
   private final AtomicBoolean over = new AtomicBoolean();

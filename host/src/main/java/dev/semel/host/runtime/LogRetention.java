@@ -7,9 +7,9 @@ import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.state.ReplicaLog;
 
 /**
- * Shares out a node's memory for checkpointed entries, which spare a lagging member a snapshot, or
- * follow on from the one that it is taking. A part of what a member lacks is of no use to it, so a
- * group keeps all of that or none. Thread-safe.
+ * Divides among the groups a node's memory for entries that are already checkpointed. A lagging
+ * member needs them to avoid a snapshot, or to continue from the one that it is fetching. It needs
+ * all that it lacks, so a group keeps either all of those entries or none. Thread-safe.
  */
 public final class LogRetention {
   private final long budgetBytes;
@@ -22,9 +22,10 @@ public final class LogRetention {
   }
 
   /**
-   * Has a replica that has just checkpointed forget what is not worth keeping.
+   * Makes a replica that has just checkpointed drop the entries that no member needs, or that do
+   * not fit in the budget.
    *
-   * @param snapshotOp the oldest of the snapshots that it is giving
+   * @param snapshotOp the op of the oldest snapshot that the replica is sending
    */
   public void trim(int group, Replica replica, long snapshotOp, ClusterHealth clusterHealth) {
     ReplicaLog log = replica.log();
@@ -36,7 +37,8 @@ public final class LogRetention {
       wantedOp = Math.min(snapshotOp, primary.oldestNeededOp(/* silentToo= */ true));
     }
     long op = log.checkpoint().op();
-    // Members that are away, perhaps for good, make room for those that are catching up.
+    // Entries for silent members, which may never return, get only three quarters of the budget.
+    // The rest is kept for members that are catching up.
     if (tryHold(group, log.spareBytesAfter(wantedOp), budgetBytes / 4 * 3)) {
       op = wantedOp;
     } else if (tryHold(group, log.spareBytesAfter(awaitedOp), budgetBytes)) {
@@ -44,7 +46,7 @@ public final class LogRetention {
     } else {
       release(group);
     }
-    // A backup keeps a little while any member is unwell, in case it has to take over.
+    // While any member is unhealthy, a backup keeps a few entries too, in case it has to take over.
     if (primary == null
         && replica.members().slots().stream()
             .anyMatch(m -> clusterHealth.healthOf(m) != Health.HEALTHY)) {

@@ -1,17 +1,22 @@
 package dev.semel.host.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.function.LongSupplier;
 
 /**
- * A loop's time, without its pauses. A node that was frozen has heard nothing meanwhile through no
- * fault of its peers, so that time must not count against them.
+ * A loop's clock, which leaves out the loop's pauses. A node that was frozen could not hear its
+ * peers, so that time must not count toward their timeouts.
  */
 public final class RunClock {
+  /** The time between two ticks of a loop. */
+  public static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
   /** A longer gap between two ticks was a pause. */
-  private static final long LONGEST_STEP_NANOS = 4 * HostContext.TICK_NANOS;
+  private static final long LONGEST_STEP_NANOS = 4 * TICK_NANOS;
 
   /** How far back the lag looks. */
-  private static final long LAG_MEMORY_NANOS = 200 * HostContext.TICK_NANOS;
+  private static final long LAG_MEMORY_NANOS = 200 * TICK_NANOS;
 
   private final LongSupplier nanoTime;
   private long tickedNanos;
@@ -27,8 +32,7 @@ public final class RunClock {
     long nanos = nanoTime.getAsLong();
     long stepNanos = Math.min(nanos - tickedNanos, LONGEST_STEP_NANOS);
     long lagBefore = lagNanos;
-    lagNanos =
-        lagBefore + (stepNanos - HostContext.TICK_NANOS - lagBefore) * stepNanos / LAG_MEMORY_NANOS;
+    lagNanos = lagBefore + (stepNanos - TICK_NANOS - lagBefore) * stepNanos / LAG_MEMORY_NANOS;
     nowNanos += stepNanos;
     tickedNanos = nanos;
   }

@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The control loop's latest judgement of this node and its neighbours, for the replicas to act on.
+ * The control loop's latest judgement of this node and its peers, for the replicas to act on.
  *
- * @param up this node, and the neighbours that it hears and that hear it, by node
+ * @param up this node, and the peers that it hears and that hear it, by node
  * @param heldGroups how many replicas share this node; at least 1
  * @param hasRoom whether backups may take more entries
  * @param exit why this node should give up its primaries, if it should
@@ -28,18 +28,23 @@ public record ClusterHealth(
       if (nodeHealth.syncs() == NodeHealth.Syncs.SLOW) {
         return Health.SLOW_DISK;
       }
-      return nodeHealth.fit() ? Health.HEALTHY : Health.CANNOT_LEAD;
+      return nodeHealth.canLead() ? Health.HEALTHY : Health.CANNOT_LEAD;
     }
 
-    /** Whether a primary would be better off there than on a node in trouble. */
-    public boolean isRefuge() {
-      return nodeHealth.fit() && nodeHealth.syncs() == NodeHealth.Syncs.QUICK;
+    /**
+     * Whether the node can lead and its syncs are quick, so that it may take groups from a node in
+     * trouble.
+     */
+    public boolean isHealthy() {
+      return nodeHealth.canLead() && nodeHealth.syncs() == NodeHealth.Syncs.QUICK;
     }
 
-    /** Whether it would carry this load without a stumble. */
+    /**
+     * Whether the node is stable, has warmed up for this load, and has not lately lagged under it.
+     */
     public boolean isReadyFor(double load) {
       NodeLoad limits = nodeHealth.load();
-      return nodeHealth.rested() && load <= Math.min(limits.accustomed(), limits.ceiling());
+      return nodeHealth.stable() && load <= Math.min(limits.warmLoad(), limits.ceiling());
     }
   }
 
@@ -65,10 +70,10 @@ public record ClusterHealth(
         .noneMatch(node -> node.nodeHealth().syncIsLate() && !node.member().equals(self));
   }
 
-  /** Whether this node is not rested, and is not the only one. */
-  public boolean sharesItsTrouble() {
-    return !own().rested()
-        && up.values().stream().filter(node -> !node.nodeHealth().rested()).count() > 1;
+  /** Whether this node and at least one other have lately been unhealthy or overloaded. */
+  public boolean isOneOfSeveralUnstable() {
+    return !own().stable()
+        && up.values().stream().filter(node -> !node.nodeHealth().stable()).count() > 1;
   }
 
   public NodeHealth own() {
@@ -97,30 +102,32 @@ public record ClusterHealth(
     return node != null && node.member().disk() == member.disk() ? node : null;
   }
 
-  /** Every hand-over of which notice has been given. */
-  public Stream<TransferTarget> heirs() {
-    return up.values().stream().flatMap(giver -> giver.nodeHealth().heirs().stream());
+  /** Every hand-over that a node has announced. */
+  public Stream<TransferTarget> transferTargets() {
+    return up.values().stream().flatMap(giver -> giver.nodeHealth().transferTargets().stream());
   }
 
-  /** A node's load once the hand-overs to it, of which notice has been given, are made. */
+  /** A node's load once the announced hand-overs to it are made. */
   public long comingLoad(Node node) {
     return node.nodeHealth().load().current()
-        + heirs()
+        + transferTargets()
             .filter(target -> target.node() == node.member().node())
             .mapToLong(TransferTarget::weight)
             .sum();
   }
 
-  /** Whether a node has had time to get used to its load, and so may be given a group more. */
-  public boolean isAccustomed(Node node) {
-    return comingLoad(node) < node.nodeHealth().load().accustomed();
+  /**
+   * Whether a node has warmed up for more than its coming load, and so may be given another group.
+   */
+  public boolean isWarmedUp(Node node) {
+    return comingLoad(node) < node.nodeHealth().load().warmLoad();
   }
 
-  /** Whether the group's primary has given notice that it will hand over to this node. */
-  public boolean isHeir(int group, @Nullable Member primary) {
+  /** Whether the group's primary has announced that it will hand over to this node. */
+  public boolean isTransferTarget(int group, @Nullable Member primary) {
     Node node = primary == null ? null : of(primary);
     return node != null
-        && node.nodeHealth().heirs().stream()
+        && node.nodeHealth().transferTargets().stream()
             .anyMatch(target -> target.group() == group && target.node() == self.node());
   }
 

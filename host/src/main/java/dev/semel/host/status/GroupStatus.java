@@ -13,11 +13,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica a moment ago. The view is only in the primary's report, which says whether it may be
- * shown yet.
+ * A recent status of one replica. The view is only in the primary's report, which says whether it
+ * may be shown yet.
  *
  * @param members empty until a first snapshot has arrived
- * @param soundMembers those that are up with the disk that they joined with; at the primary, only
+ * @param healthyMembers those that are up with the disk that they joined with; at the primary, only
  *     those that have caught up too
  * @param primary the primary's node, or -1 if none is known
  * @param learner the node that the primary is bringing up to date, or -1
@@ -28,7 +28,7 @@ public record GroupStatus(
     State state,
     int epoch,
     List<Member> members,
-    List<Member> soundMembers,
+    List<Member> healthyMembers,
     int primary,
     int learner,
     long op,
@@ -56,7 +56,7 @@ public record GroupStatus(
     DIVERGED,
     /** Fewer than a majority of the members are up, with their disks, and can be heard. */
     NO_MAJORITY,
-    /** It has no vote: a newcomer, or a leaver that is still keeping its copy. */
+    /** It has no vote: a learner, or a leaver that is still keeping its copy. */
     NON_VOTER
   }
 

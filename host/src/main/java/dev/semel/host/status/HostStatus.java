@@ -4,11 +4,11 @@ import dev.semel.host.wire.NodeHealth;
 import java.util.List;
 
 /**
- * A host a moment ago.
+ * A recent status of a host.
  *
  * @param groups those that it holds or is fetching, by number
  * @param viewChanges views that its replicas have entered since it opened
- * @param handOvers those of them that it began on purpose
+ * @param handOvers the hand-overs that it has begun since it opened
  */
 public record HostStatus(
     long disk,

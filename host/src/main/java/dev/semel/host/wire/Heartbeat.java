@@ -5,10 +5,11 @@ import dev.semel.base.ByteWriter;
 import dev.semel.host.disk.DurablePosition;
 
 /**
- * What a node tells each neighbour, many times a second, whatever the number of their groups.
+ * What a node tells each peer, many times a second, whatever the number of their groups.
  *
- * @param remembered the latest mark that the sender holds of the recipient's disk
- * @param vouched the recipient's {@code remembered}, once the sender has found it on its own disk
+ * @param remembered the latest durable position that the sender knows of the recipient's disk
+ * @param vouched the recipient's {@code remembered}, echoed once the sender has checked that its
+ *     own disk still holds that position
  * @param restoredMillis the time of the latest restore that the sender knows of, or 0
  * @param heardBoot the recipient's boot, if the sender hears it and takes its messages; else 0
  * @param wantsReplies whether the sender needs the recipient's heartbeats

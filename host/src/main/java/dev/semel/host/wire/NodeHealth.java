@@ -6,30 +6,35 @@ import dev.semel.engine.port.QuotaGrant;
 import java.util.List;
 
 /**
- * How a node says that it is doing.
+ * A node's own report of its health, as sent in its heartbeats.
  *
- * @param syncIsLate whether one is late at this moment, which may mean nothing
- * @param fit whether it can lead a group now
- * @param rested whether it has been well for long enough to take primaries that need not move
+ * @param syncIsLate whether a sync of the log is late at this moment, which alone does not make the
+ *     disk slow
+ * @param canLead whether it can lead a group now
+ * @param stable whether it has been healthy for long enough to take groups that are moved only to
+ *     spread load
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
- * @param heirs the hand-overs that it is about to make
+ * @param transferTargets the hand-overs that it is about to make
  * @param unreachable the destinations to which it has no connection
  * @param rates one for each destination that has a rate limit
  */
 public record NodeHealth(
     Syncs syncs,
     boolean syncIsLate,
-    boolean fit,
-    boolean rested,
+    boolean canLead,
+    boolean stable,
     boolean shortOfRoom,
     NodeLoad load,
-    List<TransferTarget> heirs,
+    List<TransferTarget> transferTargets,
     List<String> unreachable,
     List<QuotaGrant> rates) {
   /** How the log's syncs have been going. The order is part of the wire format. */
   public enum Syncs {
     QUICK,
-    /** Slow at times, or not for long. Neither a reason to hand over nor a place to go. */
+    /**
+     * Syncs are slow at times, or have not been slow for long. The node keeps its groups, but is
+     * given no more.
+     */
     DOUBTFUL,
     SLOW
   }
@@ -41,9 +46,9 @@ public record NodeHealth(
   private static final Syncs[] SYNCS = Syncs.values();
 
   void writeTo(ByteWriter out) {
-    out.int8(syncs.ordinal()).bool(syncIsLate).bool(fit).bool(rested).bool(shortOfRoom);
+    out.int8(syncs.ordinal()).bool(syncIsLate).bool(canLead).bool(stable).bool(shortOfRoom);
     load.writeTo(out);
-    out.list(heirs, TransferTarget::writeTo);
+    out.list(transferTargets, TransferTarget::writeTo);
     out.list(unreachable, (name, item) -> item.text(name));
     out.list(rates, QuotaGrant::writeTo);
   }

@@ -9,12 +9,14 @@ import dev.semel.rows.Row;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.List;
 
-/** A snapshot is pulled a chunk at a time, so the taker sets the pace and repeats what is lost. */
+/**
+ * A snapshot is pulled a chunk at a time, so the receiver sets the pace and repeats what is lost.
+ */
 public sealed interface SnapshotMessage {
   /**
-   * Asks for a chunk. Index 0 opens the transfer, which the taker names at random.
+   * Asks for a chunk. Index 0 opens the transfer, which the receiver names at random.
    *
-   * @param urgent the group cannot commit without the taker
+   * @param urgent the group cannot commit without the receiver
    */
   record GetChunk(long transfer, int index, boolean urgent) implements SnapshotMessage {}
 

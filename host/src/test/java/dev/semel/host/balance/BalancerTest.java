@@ -39,7 +39,7 @@ class BalancerTest {
   }
 
   @Test
-  void anExitEvensOutTheRestedNodesAndSparesAColdOne() {
+  void anExitEvensOutTheStableNodesAndSparesAColdOne() {
     Member busy = new Member(3, 3);
     Member cold = new Member(4, 4);
     List<Member> members = List.of(SELF, OTHER, busy, cold);
@@ -85,38 +85,38 @@ class BalancerTest {
   }
 
   @Test
-  void aColdNodeGetsNoMoreThanItIsAccustomedTo() {
+  void aColdNodeGetsNoMoreThanItHasWarmedUpFor() {
     assertThat(movesTo(new NodeLoad(0, 400, UNLIMITED), 20, 0)).isTrue();
     assertThat(movesTo(new NodeLoad(400, 400, UNLIMITED), 20, 0)).isFalse();
   }
 
   @Test
-  void aNodeThatWasStrainedGetsNothingUnlessItHasFarLess() {
+  void aNodeThatLaggedGetsNothingUnlessItHasFarLess() {
     assertThat(movesTo(new NodeLoad(600, UNLIMITED, 540), 20, 0)).isFalse();
     assertThat(movesTo(new NodeLoad(600, UNLIMITED, 540), 20, 30)).isFalse();
     assertThat(movesTo(new NodeLoad(100, UNLIMITED, 90), 20, 0)).isTrue();
   }
 
   @Test
-  void aStrainedNodeGivesNothingToOneThatHasMoreThanTheMean() {
+  void aLaggingNodeGivesNothingToOneThatHasMoreThanTheMean() {
     assertThat(movesTo(new NodeLoad(990, UNLIMITED, UNLIMITED), 20, 30)).isTrue();
     assertThat(movesTo(new NodeLoad(1010, UNLIMITED, UNLIMITED), 20, 30)).isFalse();
   }
 
   @Test
-  void aNodeThatBecomesStrainedGivesUpEvenItsOnlyGroup() {
+  void aNodeThatBecomesLaggingGivesUpEvenItsOnlyGroup() {
     NodeLoad idle = new NodeLoad(0, 400, UNLIMITED);
     assertThat(movesTo(idle, 1, 0)).isFalse();
     assertThat(movesTo(idle, 1, 30)).isTrue();
   }
 
   @Test
-  void aGroupThatStrainsItsNodeFromTheStartStays() {
+  void aGroupThatMakesItsNodeLagFromTheStartStays() {
     assertThat(movesTo(new NodeLoad(0, 400, UNLIMITED), 1, 60)).isFalse();
   }
 
   @Test
-  void aGroupStaysWhileItsPrimaryFeedsAMemberThatIsBehind() {
+  void aGroupStaysWhileItsPrimaryCatchesUpAMemberThatIsBehind() {
     Member behind = new Member(3, 3);
     List<GroupStatus> led =
         IntStream.range(0, 20)
@@ -139,7 +139,7 @@ class BalancerTest {
     assertThat(movesInOverload(0.1)).isTrue();
   }
 
-  /** This node and a third are swamped, and the other has a share of this one's load. */
+  /** This node and a third are overloaded, and the other has a share of this one's load. */
   private static boolean movesInOverload(double share) {
     Balancer balancer = new Balancer(new Random(1), () -> false);
     List<GroupStatus> led =
@@ -158,10 +158,10 @@ class BalancerTest {
                     != null);
   }
 
-  /** Whether any group moves within a minute, in whose last seconds this node is strained. */
-  private static boolean movesTo(NodeLoad other, int groups, int strainedSeconds) {
+  /** Whether any group moves within a minute, in whose last seconds this node is lagging. */
+  private static boolean movesTo(NodeLoad other, int groups, int laggingSeconds) {
     int[] second = {0};
-    Balancer balancer = new Balancer(new Random(1), () -> second[0] > 60 - strainedSeconds);
+    Balancer balancer = new Balancer(new Random(1), () -> second[0] > 60 - laggingSeconds);
     List<GroupStatus> led =
         IntStream.range(0, groups).mapToObj(group -> led(group, List.of(SELF, OTHER))).toList();
     Map<Integer, ClusterHealth.Node> up =
@@ -203,14 +203,14 @@ class BalancerTest {
     return led(group, members, members);
   }
 
-  private static GroupStatus led(int group, List<Member> members, List<Member> sound) {
+  private static GroupStatus led(int group, List<Member> members, List<Member> healthy) {
     PrimaryReport report = new PrimaryReport(group, 1, true, 0, 0, 0, List.of());
     return new GroupStatus(
         group,
         GroupStatus.State.PRIMARY,
         0,
         members,
-        sound,
+        healthy,
         SELF.node(),
         -1,
         0,
@@ -225,18 +225,18 @@ class BalancerTest {
         SELF, Map.of(OTHER.node(), node(OTHER, otherLoad, true)), 64, true, null);
   }
 
-  private static ClusterHealth.Node node(Member member, long load, boolean rested) {
-    return node(member, new NodeLoad(load, UNLIMITED, UNLIMITED), rested);
+  private static ClusterHealth.Node node(Member member, long load, boolean stable) {
+    return node(member, new NodeLoad(load, UNLIMITED, UNLIMITED), stable);
   }
 
-  private static ClusterHealth.Node node(Member member, NodeLoad load, boolean rested) {
+  private static ClusterHealth.Node node(Member member, NodeLoad load, boolean stable) {
     return new ClusterHealth.Node(
         member,
         new NodeHealth(
             NodeHealth.Syncs.QUICK,
             false,
             true,
-            rested,
+            stable,
             false,
             load,
             List.of(),

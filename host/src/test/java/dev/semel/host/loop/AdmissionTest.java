@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.host.ModelCluster;
-import dev.semel.host.runtime.HostContext;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -44,7 +43,7 @@ class AdmissionTest {
   void aPauseIsNoOverload() {
     for (int tick = 0; tick < 1000; tick++) {
       serveAll(tick == 500 ? 5000 : 100);
-      tickAfter(tick == 500 ? SECONDS.toNanos(2) : HostContext.TICK_NANOS);
+      tickAfter(tick == 500 ? SECONDS.toNanos(2) : RunClock.TICK_NANOS);
     }
   }
 
@@ -57,7 +56,7 @@ class AdmissionTest {
     assertThat(serve(100)).isLessThan(10);
     for (int tick = 0; tick < 100; tick++) {
       serve(100);
-      tickAfter(HostContext.TICK_NANOS);
+      tickAfter(RunClock.TICK_NANOS);
     }
     serveAll(100);
   }
@@ -66,7 +65,7 @@ class AdmissionTest {
   void aLoopThatIsLateWithLittleToDoRefusesNothing() {
     for (int tick = 0; tick < 1000; tick++) {
       serveAll(5);
-      tickAfter(10 * HostContext.TICK_NANOS);
+      tickAfter(10 * RunClock.TICK_NANOS);
     }
   }
 
@@ -74,7 +73,7 @@ class AdmissionTest {
   void aLoopThatIsOftenLateButCatchesUpRefusesNothing() {
     for (int tick = 0; tick < 1000; tick++) {
       serveAll(100);
-      tickAfter((tick % 3 == 0 ? 1 : 8) * HostContext.TICK_NANOS);
+      tickAfter((tick % 3 == 0 ? 1 : 8) * RunClock.TICK_NANOS);
     }
   }
 

@@ -14,24 +14,24 @@ class CheckpointWritersTest {
   private final List<String> pools = new ArrayList<>();
   private final CheckpointWriters writers =
       new CheckpointWriters(
-          _ -> pools.add("yielding"), _ -> pools.add("hurried"), HostSettings.DEFAULTS);
+          _ -> pools.add("lowPriority"), _ -> pools.add("highPriority"), HostSettings.DEFAULTS);
 
   @Test
-  void checkpointsStopYieldingForAWhileAfterAStarvedRound() {
+  void checkpointsGetHighPriorityForAWhileAfterAStarvedRound() {
     writeAt(10, 3, 0);
     writeAt(20, 9, 0);
     writeAt(40, 0, 0);
     writeAt(60, 0, 0);
 
-    assertThat(pools).containsExactly("yielding", "hurried", "hurried", "yielding");
+    assertThat(pools).containsExactly("lowPriority", "highPriority", "highPriority", "lowPriority");
   }
 
   @Test
-  void checkpointsStopYieldingBeforeTheirBacklogRefusesCommands() {
+  void checkpointsGetHighPriorityBeforeTheirBacklogRefusesCommands() {
     writeAt(10, 1, 2 * ROUND_BYTES);
     writeAt(11, 2, 3 * ROUND_BYTES);
 
-    assertThat(pools).containsExactly("yielding", "hurried");
+    assertThat(pools).containsExactly("lowPriority", "highPriority");
   }
 
   private void writeAt(int second, int roundSeconds, long backlogBytes) {
