@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.host.loop.Admission;
+import dev.semel.host.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -187,7 +187,7 @@ final class HostSupervisor {
                     (group.state() == GroupStatus.State.PRIMARY
                             || group.state() == GroupStatus.State.BACKUP)
                         && group.members().contains(current.self())
-                        && group.soundMembers().size() == group.members().size());
+                        && group.healthyMembers().size() == group.members().size());
   }
 
   private HostPorts portsOn(OpenDisk opened) {

@@ -134,7 +134,7 @@ public final class Node {
   /** Counts the groups that this node leads and that have another member to hand over to. */
   private static long primaries(Host host) {
     return host.status().groups().stream()
-        .filter(group -> group.report() != null && group.soundMembers().size() > 1)
+        .filter(group -> group.report() != null && group.healthyMembers().size() > 1)
         .count();
   }
 

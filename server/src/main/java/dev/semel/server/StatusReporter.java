@@ -81,7 +81,7 @@ final class StatusReporter {
         opened == null || cutOff ? null : opened.view(),
         replica.primary() < 0 || cutOff ? null : replica.primary(),
         replica.members().stream().map(Member::node).toList(),
-        replica.soundMembers().stream().map(Member::node).toList(),
+        replica.healthyMembers().stream().map(Member::node).toList(),
         replica.op(),
         replica.commit(),
         opened,

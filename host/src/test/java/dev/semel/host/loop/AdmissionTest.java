@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.host.ModelCluster;
+import dev.semel.host.runtime.RunClock;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {

@@ -116,6 +116,6 @@ class HandOverScriptsTest {
     int backup = members().stream().filter(node -> node != primary.node()).findAny().orElseThrow();
     return requireNonNull(requireNonNull(primary.process()).lastHeartbeatTo(backup))
         .nodeHealth()
-        .heirs();
+        .transferTargets();
   }
 }

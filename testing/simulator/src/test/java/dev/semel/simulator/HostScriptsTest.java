@@ -137,7 +137,7 @@ class HostScriptsTest {
     semel.store(0, RECORD_BYTES);
     semel.run(3 * SECOND);
 
-    Route requests = (_, to, channel) -> to == source.node() && channel == Network.SNAPSHOT_TRACK;
+    Route requests = (_, to, channel) -> to == source.node() && channel == Network.SNAPSHOT_CHANNEL;
     Hazard echo = new Hazard(requests, Harm.DUPLICATE, 1, 7 * SECOND);
     List<Runnable> echoes =
         Stream.generate(() -> semel.cluster.network().add(echo)).limit(20).toList();

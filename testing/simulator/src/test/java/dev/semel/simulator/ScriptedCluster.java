@@ -161,7 +161,7 @@ final class ScriptedCluster {
   boolean isWhole(int group) {
     return leader(group)
         .flatMap(machine -> status(machine, group))
-        .filter(status -> status.soundMembers().size() == 5)
+        .filter(status -> status.healthyMembers().size() == 5)
         .isPresent();
   }
 

@@ -123,7 +123,7 @@ public final class Cluster {
   }
 
   void send(Machine from, int to, int channel, byte[] frame) {
-    if (channel != Network.HEARTBEAT_TRACK) {
+    if (channel != Network.HEARTBEAT_CHANNEL) {
       for (FrameInspector.Part part : FrameInspector.read(frame)) {
         taps.forEach(tap -> tap.onPart(from, machine(to), part));
         if (part.message() instanceof Message message && !from.isTampered()) {
@@ -136,14 +136,14 @@ public final class Cluster {
 
   void announceDisconnect(int node) {
     for (Machine peer : machines) {
-      if (!network.isCut(node, peer.node(), Network.HEARTBEAT_TRACK)) {
+      if (!network.isCut(node, peer.node(), Network.HEARTBEAT_CHANNEL)) {
         world.after(shape.networkNanos(), () -> call(peer, host -> host.onDisconnected(node)));
       }
     }
   }
 
   private void deliver(int from, int to, int channel, byte[] frame) {
-    if (channel != Network.HEARTBEAT_TRACK) {
+    if (channel != Network.HEARTBEAT_CHANNEL) {
       world.trace(() -> from + " -> " + to + " " + FrameInspector.read(frame));
     }
     call(machine(to), host -> host.receive(frame));

@@ -185,7 +185,7 @@ public final class NodeProcess implements HostListener {
 
   private void send(int node, int channel, byte[] frame) {
     if (fakeProcess.isAlive()) {
-      if (channel == Network.HEARTBEAT_TRACK) {
+      if (channel == Network.HEARTBEAT_CHANNEL) {
         lastHeartbeats.put(node, frame);
       }
       cluster.send(machine, node, channel, frame);

@@ -89,7 +89,7 @@ record NetworkFaults(FaultContext context) {
 
   static Route withoutHeartbeats(Route route) {
     return (from, to, channel) ->
-        channel != Network.HEARTBEAT_TRACK && route.includes(from, to, channel);
+        channel != Network.HEARTBEAT_CHANNEL && route.includes(from, to, channel);
   }
 
   private static List<Integer> nodes(List<Machine> machines) {

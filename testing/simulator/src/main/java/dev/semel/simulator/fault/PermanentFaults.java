@@ -81,7 +81,7 @@ record PermanentFaults(FaultContext context) {
                 (from, to, channel) ->
                     from == sender.node()
                         && to == recipient.node()
-                        && !(heartbeatsPass && channel == Network.HEARTBEAT_TRACK)));
+                        && !(heartbeatsPass && channel == Network.HEARTBEAT_CHANNEL)));
   }
 
   private Machine note(Machine machine, String what) {
