@@ -48,7 +48,7 @@ public final class Engine {
       List<Destination> destinations,
       Limits limits) {
     this.limits = limits;
-    cacheBudget = new CacheBudget(limits.lastingBytes());
+    cacheBudget = new CacheBudget(limits.rowCacheBytes());
     for (Destination destination : destinations) {
       if (this.destinations.put(destination.name(), new RateLimiter(destination)) != null) {
         throw new IllegalArgumentException("two destinations are named " + destination.name());
@@ -78,7 +78,7 @@ public final class Engine {
   /**
    * Starts a primary. It loads its state in the background.
    *
-   * @param recovered it has been given the log up to the term's last op
+   * @param recovered it has been given the log up to the last op of {@code primaryLog}
    */
   public GroupEngine lead(
       GroupId group, PrimaryLog primaryLog, RecoveredState recovered, PrimaryPorts ports) {
@@ -91,24 +91,24 @@ public final class Engine {
 
   /**
    * Lets idle nodes lend their parts of rate limits to busy ones. Call it about every 100 ms with
-   * the notes of the neighbours that are up, by node, and pass the result on to them. Nodes count
-   * from 1.
+   * the grants of the peers that are up, by node, and pass the result on to them. Nodes count from
+   * 1.
    *
    * @param nowNanos by the clock of the primaries' ports
    */
   public List<QuotaGrant> exchangeRateNotes(
-      int self, Map<Integer, List<QuotaGrant>> neighbours, long nowNanos) {
+      int self, Map<Integer, List<QuotaGrant>> peers, long nowNanos) {
     List<QuotaGrant> own = new ArrayList<>();
     destinations.forEach(
-        (name, share) -> {
-          if (share.destination().callsPerSecond() != Destination.UNLIMITED) {
+        (name, limiter) -> {
+          if (limiter.destination().callsPerSecond() != Destination.UNLIMITED) {
             SortedMap<Integer, QuotaGrant> theirs = new TreeMap<>();
-            neighbours.forEach(
-                (node, notes) ->
-                    notes.stream()
-                        .filter(note -> note.destination().equals(name))
-                        .forEach(note -> theirs.put(node, note)));
-            own.add(share.exchange(self, theirs, nowNanos));
+            peers.forEach(
+                (node, grants) ->
+                    grants.stream()
+                        .filter(grant -> grant.destination().equals(name))
+                        .forEach(grant -> theirs.put(node, grant)));
+            own.add(limiter.exchange(self, theirs, nowNanos));
           }
         });
     return List.copyOf(own);

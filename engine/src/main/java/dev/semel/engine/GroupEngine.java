@@ -13,7 +13,7 @@ public interface GroupEngine {
   /** Appends the open batch to the log, and asks for a confirmation round if one is needed. */
   void flush();
 
-  /** The term's commit or confirmed round rose. */
+  /** Called when the commit number or the confirmed round of the primary's log has risen. */
   void onProgress();
 
   /** Called every 10 ms. */
@@ -28,7 +28,7 @@ public interface GroupEngine {
    */
   void quiesce();
 
-  /** The view is over. Answers everyone who waits, and never touches the term's log again. */
+  /** The view is over. Answers everyone who waits, and never touches the primary's log again. */
   void close();
 
   PrimaryReport report();

@@ -28,8 +28,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One primary's whole world, in memory: a log with no backups, and a service that accepts
- * everything. No time passes in it, as a {@link Warmup} wants, unless a subclass keeps time.
+ * An in-memory environment for one primary: a log with no backups, and a service that accepts every
+ * effect. Its clock stands still, which suits {@link Warmup}, unless a subclass keeps time.
  */
 public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
   private static final int COMMIT_MILLIS = 3;
@@ -72,7 +72,7 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
     primary().onCheckpoint(commit);
   }
 
-  /** Runs a task later. Here it only waits its turn. */
+  /** Runs a task later. This class ignores the delay, and runs tasks in the order given. */
   protected void after(long delayMillis, Runnable task) {
     tasks.add(task);
   }
@@ -180,7 +180,7 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
 
   @Override
   public void warn(String message, @Nullable Throwable cause) {
-    throw new IllegalStateException("a lone group went wrong: " + message, cause);
+    throw new IllegalStateException("an in-memory group went wrong: " + message, cause);
   }
 
   private void add(Entry.Kind kind, byte[] body) {

@@ -20,7 +20,10 @@ import java.util.function.Consumer;
 
 /** The parts of a primary that has loaded its state, and the order in which events reach them. */
 final class LoadedPrimary {
-  /** How much of the group's running time a change of view may fail to count. */
+  /**
+   * An idle group appends an empty entry this often, to log its clock. A view change therefore
+   * loses at most this much of the group's running time.
+   */
   private static final long IDLE_ENTRY_MILLIS = 5_000;
 
   private final ViewContext view;

@@ -10,17 +10,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a new primary starts from: the stored rows, and the fold of the log above them. It folds in
- * the background, and can be given committed entries long before the term starts, so that little is
- * left to do while customers wait. Every call is made on the replica's loop.
+ * What a new primary starts from: the stored rows, and the result of applying the log above them.
+ * Entries are applied in the background. They can be added long before the view starts, so that
+ * little is left to do while clients wait. Every call is made on the replica's loop.
  */
 public final class RecoveredState {
   final Rows rows;
   private final PrimaryPorts ports;
-  private List<Entry> unfolded = new ArrayList<>();
+  private List<Entry> unapplied = new ArrayList<>();
   private @Nullable Applier applier;
-  private boolean folding;
-  private @Nullable Consumer<Applier> heir;
+  private boolean applying;
+  private @Nullable Consumer<Applier> onReady;
   private volatile boolean abandoned;
 
   public RecoveredState(Rows rows, PrimaryPorts ports) {
@@ -29,57 +29,58 @@ public final class RecoveredState {
   }
 
   /**
-   * Folds more of the log.
+   * Applies more of the log.
    *
    * @param committed those after the last that it was given; at first, those after a checkpoint
    *     that the rows already reflect
    */
   public RecoveredState add(List<Entry> committed) {
-    unfolded.addAll(committed);
+    unapplied.addAll(committed);
     proceed();
     return this;
   }
 
   /** Whether the bulk of the work, which is the first entries that it was given, is done. */
   public boolean isNearlyFolded() {
-    return applier != null || !folding;
+    return applier != null || !applying;
   }
 
-  /** Nobody will lead from this, and the rows may now be dropped. */
+  /** Stops the work, because no primary will start from this state. The rows may now be dropped. */
   public void abandon() {
     abandoned = true;
   }
 
-  /** Passes the fold on once it covers every entry. That is never inside this call. */
-  void passTo(Consumer<Applier> heir) {
-    this.heir = heir;
+  /** Passes the applier to the callback once it covers every entry, but never inside this call. */
+  void passTo(Consumer<Applier> onReady) {
+    this.onReady = onReady;
     proceed();
   }
 
   private void proceed() {
-    if (folding || abandoned) {
+    if (applying || abandoned) {
       return;
     }
-    if (!unfolded.isEmpty() || heir != null) {
-      List<Entry> entries = unfolded;
+    if (!unapplied.isEmpty() || onReady != null) {
+      List<Entry> entries = unapplied;
       Applier before = applier;
-      unfolded = new ArrayList<>();
-      folding = true;
-      ports.background(() -> extend(before, entries), this::onFolded);
+      unapplied = new ArrayList<>();
+      applying = true;
+      ports.background(() -> extend(before, entries), this::onApplied);
     }
   }
 
   private Applier extend(@Nullable Applier before, List<Entry> entries) {
     Applier extended = before == null ? new Applier(rows, entries.size()) : before;
-    // Asked after the rows were read: the entries would not follow on from rows that are dropped.
+    // This is checked after the rows were read. If they were dropped before the read, the entries
+    // would not follow on from them.
     return abandoned ? extended : extended.add(entries);
   }
 
-  private void onFolded(Applier extended) {
-    folding = false;
-    if (heir != null && unfolded.isEmpty() && !abandoned) {
-      applier = null; // The primary lets go of it part by part.
-      heir.accept(extended);
+  private void onApplied(Applier extended) {
+    applying = false;
+    if (onReady != null && unapplied.isEmpty() && !abandoned) {
+      applier = null; // The primary frees its parts as it finishes with them.
+      onReady.accept(extended);
     } else {
       applier = extended;
       proceed();

@@ -64,7 +64,8 @@ final class ViewPrimary implements GroupEngine {
     }
     GroupMetadata metadata = applier.metadata();
     Invariant.check(
-        metadata.op() == view.primaryLog().lastOp(), "a new primary's tip covers its whole log");
+        metadata.op() == view.primaryLog().lastOp(),
+        "a new primary's pending state covers its whole log");
     loaded = new LoadedPrimary(view, metadata, applier.records(), apps, destinations.values());
     loaded.onCheckpoint(checkpointOp);
     openIfReady();
@@ -168,7 +169,7 @@ final class ViewPrimary implements GroupEngine {
     }
   }
 
-  /** What kept them waiting has changed: they are served now, or refused. */
+  /** Submits the early requests again, after the view has opened, stopped or lost its majority. */
   private void resubmitEarly() {
     for (int count = early.size(); count > 0 && !early.isEmpty(); count--) {
       Early next = early.remove();

@@ -22,10 +22,10 @@ import java.util.Set;
  * Takes a made-up group through commands, effects, a take-over and reads, all in memory.
  *
  * <p>A backup runs none of this code, and its first run in a process is spent loading and linking
- * classes. Without a rehearsal, the customers of a node's first primary would wait for that.
+ * classes. Without a warm-up, the clients of a node's first primary would wait for that.
  */
 public final class Warmup {
-  private static final String NAME = "rehearsal";
+  private static final String NAME = "warmup";
   private static final int KEYS = 20;
   private static final byte[] BASKET =
       "{\"note\":\"ring twice\",\"gift\":true,\"lines\":[{\"item\":\"tea\",\"cents\":250}]}"
@@ -66,7 +66,7 @@ public final class Warmup {
         replies.stream()
             .filter(reply -> reply instanceof GroupReply.Done done && done.status() == 200)
             .count();
-    Invariant.check(served == 2 * KEYS, "every rehearsed request is served");
+    Invariant.check(served == 2 * KEYS, "every warm-up request is served");
   }
 
   private static final class Shop implements Application {

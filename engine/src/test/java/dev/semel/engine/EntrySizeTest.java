@@ -119,8 +119,8 @@ class EntrySizeTest {
       for (int i = 0; i < 80; i++) {
         writer.put(ANN, ANN.record("p" + i), new byte[PAGE_BYTES], Row.PERMANENT, Change.NOTHING);
       }
-      byte[] packed = zstd.compress(writer.firstBytes(writer.size()));
-      body.varint(writer.size()).raw(packed, 0, packed.length);
+      byte[] compressed = zstd.compress(writer.firstBytes(writer.size()));
+      body.varint(writer.size()).raw(compressed, 0, compressed.length);
     }
     Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, body.toArray());
 

@@ -19,7 +19,7 @@ class ExpiryTest {
   private final TestGroup group = new TestGroup(1);
 
   @Test
-  void recordsAndReceiptsLastTheirLifetimeAndThenLeaveTheStore() {
+  void recordsAndIdempotencyRecordsLastTheirLifetimeAndThenLeaveTheStore() {
     group.limits = Limits.DEFAULT.withIdempotencyRetention(Shop.ORDER_LIFETIME);
     group.newView().ask(command("a", "order", "\"o\"", 0));
     group.checkpoint();
@@ -30,7 +30,7 @@ class ExpiryTest {
     group.runSeconds(40);
     assertThat(group.read("o")).isNull();
     group.checkpoint();
-    assertThat(group.rows.rows).as("the tally and the sum").hasSize(2);
+    assertThat(group.rows.rows).as("the group metadata and the sum").hasSize(2);
     assertThat(body(group.ask(command("a", "order", "\"o\"", 0)))).isEqualTo("2");
   }
 
@@ -74,7 +74,7 @@ class ExpiryTest {
     GroupReply other = group.ask(new GroupRequest.Query("shop", "bob", "get", Map.of("name", "o")));
     assertThat(((GroupReply.Done) other).status()).isEqualTo(404);
     assertThat(group.rows.rows.values())
-        .as("no receipt is left, nor the order that was charged")
+        .as("no idempotency record is left, nor the order that was charged")
         .filteredOn(row -> row.bucket() != Row.PERMANENT)
         .hasSize(300);
 

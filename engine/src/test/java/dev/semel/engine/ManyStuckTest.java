@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** More effects are stuck than a lane keeps in memory. */
+/** More effects are stuck than a queue keeps in memory. */
 class ManyStuckTest {
   private static final int WINDOW = 8;
 

@@ -139,7 +139,7 @@ class OperatorTest {
   }
 
   @Test
-  void effectsInQueuesAndInTheSpillCanBeGivenUpAndTheRestAreStillSent() {
+  void effectsInQueuesAndOnDiskCanBeGivenUpAndTheRestAreStillSent() {
     group.limits = Limits.DEFAULT.withLittleMemory(3);
     start(Kind.AT_MOST_ONCE);
     group.ask(new GroupRequest.SetPaused("pay", true));

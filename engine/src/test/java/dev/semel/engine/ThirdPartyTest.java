@@ -176,7 +176,7 @@ class ThirdPartyTest {
   }
 
   @Test
-  void aListPagesThroughMemoryAndSpillAndSaysWhyEffectsWait() {
+  void aListPagesThroughMemoryAndDiskAndSaysWhyEffectsWait() {
     group.limits = Limits.DEFAULT.withLittleMemory(3);
     start(Kind.AT_MOST_ONCE);
     group.ask(new GroupRequest.SetPaused("pay", true));

@@ -145,13 +145,13 @@ class ValuesTest {
   }
 
   @Test
-  void aReceiptThatTheFirstReleaseStoredInQuotesIsFoundInEitherSpelling() {
+  void anIdempotencyRecordThatTheFirstReleaseStoredInQuotesIsFoundInEitherSpelling() {
     GroupRequest.Command command = app.command(_ -> ++runs);
     group.ask(withKey(command, "k"));
     group.checkpoint();
     AppKey ann = AppKey.of("shop", "ann");
-    Row bare = group.rows.rows.remove(ann.receipt("k").bytes());
-    byte[] quoted = ann.receipt("\"k\"").bytes();
+    Row bare = group.rows.rows.remove(ann.idempotencyRecord("k").bytes());
+    byte[] quoted = ann.idempotencyRecord("\"k\"").bytes();
     group.rows.rows.put(quoted, new Row(quoted, bare.value(), bare.bucket()));
     group.rows.cold = () -> true;
     group.newView();

@@ -15,16 +15,16 @@ public final class Call {
   final WriteSet.Emitted effect;
 
   /** When the command that led to it ran. */
-  final Duration origin;
+  final Duration commandTime;
 
   private final Sandbox sandbox;
   private final String key;
 
-  Call(Sandbox sandbox, String key, WriteSet.Emitted effect, Duration origin) {
+  Call(Sandbox sandbox, String key, WriteSet.Emitted effect, Duration commandTime) {
     this.sandbox = sandbox;
     this.key = key;
     this.effect = effect;
-    this.origin = origin;
+    this.commandTime = commandTime;
   }
 
   /** The key whose handler emitted it. */

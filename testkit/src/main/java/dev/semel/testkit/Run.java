@@ -15,10 +15,10 @@ final class Run extends WriteSet<Store.Name> {
   Run(
       Store store,
       Set<String> destinations,
-      AppKey subject,
+      AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
-    super(Limits.DEFAULT, subject, input, allowedDestinations);
+    super(Limits.DEFAULT, appKey, input, allowedDestinations);
     this.store = store;
     this.destinations = destinations;
   }

@@ -136,7 +136,7 @@ public final class Sandbox {
     if (intent.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
       decide(run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler()));
-      commit(run, call.origin);
+      commit(run, call.commandTime);
     }
     open.remove(call);
     expire();
@@ -173,10 +173,10 @@ public final class Sandbox {
     }
   }
 
-  private void commit(Run run, Duration origin) {
+  private void commit(Run run, Duration commandTime) {
     run.commit();
     for (WriteSet.Emitted effect : run.emitted()) {
-      open.add(new Call(this, run.key(), effect, origin));
+      open.add(new Call(this, run.key(), effect, commandTime));
     }
   }
 
@@ -187,6 +187,8 @@ public final class Sandbox {
             .filter(call -> call.effect.intent().hasHandler())
             .collect(
                 Collectors.toMap(
-                    Call::key, call -> call.origin, BinaryOperator.minBy(Duration::compareTo))));
+                    Call::key,
+                    call -> call.commandTime,
+                    BinaryOperator.minBy(Duration::compareTo))));
   }
 }

@@ -7,7 +7,7 @@ import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.ViewContext;
 import java.util.Map;
 
-/** What running a handler takes. {@code apps} is by name. */
+/** The parts of a primary that are needed to run a handler. {@code apps} is keyed by name. */
 record AppContext(
     ViewContext view,
     DecisionLog log,

@@ -25,7 +25,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs each command once: its receipt commits with its decisions, and answers every repeat. */
+/**
+ * Runs each command once: its idempotency record commits with its decisions, and answers every
+ * repeat.
+ */
 final class Commands {
   private static final int OK = 200;
 
@@ -67,14 +70,16 @@ final class Commands {
     }
   }
 
-  /** One request. It starts afresh after each fetch, since the tip has moved meanwhile. */
+  /**
+   * One request. It starts afresh after each fetch, since other commands may have run meanwhile.
+   */
   private final class Attempt implements Runnable {
     private final GroupRequest.Command request;
     private final Handlers.Command<?> declared;
     private final Consumer<GroupReply> then;
     private final AppKey appKey;
     private final byte[] body;
-    private final List<String> receiptNames;
+    private final List<String> spellings;
 
     /** The rows that earlier runs were given. */
     private List<RowRef> kept = List.of();
@@ -89,7 +94,7 @@ final class Commands {
       this.then = then;
       this.appKey = appKey;
       this.body = ValueJson.normalize(request.body());
-      this.receiptNames = IdempotencyKeys.spellings(request.idempotencyKey());
+      this.spellings = IdempotencyKeys.spellings(request.idempotencyKey());
     }
 
     @Override
@@ -99,36 +104,39 @@ final class Commands {
         refuse("too many clients of this group wait for effects");
         return;
       }
-      List<RowRef> receiptSlots = new ArrayList<>(receiptNames.size());
-      for (String name : receiptNames) {
-        receiptSlots.add(context.pending().find(appKey.receipt(name)));
+      List<RowRef> recordRefs = new ArrayList<>(spellings.size());
+      for (String name : spellings) {
+        recordRefs.add(context.pending().find(appKey.idempotencyRecord(name)));
       }
-      for (RowRef ref : receiptSlots) {
+      for (RowRef ref : recordRefs) {
         if (!ref.isLoaded()) {
-          await(ref, receiptSlots);
+          await(ref, recordRefs);
           return;
         }
       }
-      byte[] receipt = receiptIn(receiptSlots);
-      if (receipt != null) {
-        repeat(IdempotencyRecord.decode(receipt, view.group()));
+      byte[] idempotencyRecord = storedRecord(recordRefs);
+      if (idempotencyRecord != null) {
+        repeat(IdempotencyRecord.decode(idempotencyRecord, view.group()));
         return;
       }
       String overload = overload(declared);
       if (overload == null) {
-        execute(receiptSlots);
+        execute(recordRefs);
       } else {
         refuse(overload);
       }
     }
 
-    /** Release 1.0.0 may have run a command under each spelling. Each then keeps its answer. */
-    private byte @Nullable [] receiptIn(List<RowRef> slots) {
-      int asSent = receiptNames.indexOf(request.idempotencyKey());
-      byte[] receipt = context.pending().read(slots.get(asSent));
-      return receipt != null
-          ? receipt
-          : context.pending().read(slots.get(slots.size() - 1 - asSent));
+    /**
+     * The stored idempotency record, or null. Release 1.0.0 may have run a command under each
+     * spelling of the key, so the spelling that the client sent is tried first.
+     */
+    private byte @Nullable [] storedRecord(List<RowRef> refs) {
+      int asSent = spellings.indexOf(request.idempotencyKey());
+      byte[] idempotencyRecord = context.pending().read(refs.get(asSent));
+      return idempotencyRecord != null
+          ? idempotencyRecord
+          : context.pending().read(refs.get(refs.size() - 1 - asSent));
     }
 
     private void await(RowRef missing, List<RowRef> found) {
@@ -153,11 +161,11 @@ final class Commands {
       }
     }
 
-    private void execute(List<RowRef> receiptSlots) {
-      RowRef receiptSlot = receiptSlots.getFirst();
+    private void execute(List<RowRef> recordRefs) {
+      RowRef recordRef = recordRefs.getFirst();
       HandlerRun run = new HandlerRun(context, appKey, body, declared.destinations());
       switch (run.run(declared::run)) {
-        case HandlerRun.NeedsRow(RowRef ref) -> await(ref, run.rowsWith(receiptSlots));
+        case HandlerRun.NeedsRow(RowRef ref) -> await(ref, run.rowsWith(recordRefs));
         case HandlerRun.Threw(MalformedInput malformed) ->
             then.accept(
                 new GroupReply.Failure(Problem.MALFORMED, String.valueOf(malformed.getMessage())));
@@ -166,22 +174,22 @@ final class Commands {
                 .log()
                 .await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
         case HandlerRun.Refused(var refusal, byte[] reply) ->
-            decide(receiptSlot, CommandId.NONE, refusal.status(), List.of(), reply);
+            decide(recordRef, CommandId.NONE, refusal.status(), List.of(), reply);
         case HandlerRun.Returned(byte[] reply) -> {
-          long origin = run.hasEffects() ? context.clock().nextOrigin() : CommandId.NONE;
-          decide(receiptSlot, origin, OK, run.commit(origin), reply);
+          long commandId = run.hasEffects() ? context.clock().nextCommandId() : CommandId.NONE;
+          decide(recordRef, commandId, OK, run.commit(commandId), reply);
         }
       }
     }
 
     private void decide(
-        RowRef receiptSlot, long origin, int status, List<EffectId> effects, byte[] reply) {
+        RowRef recordRef, long commandId, int status, List<EffectId> effects, byte[] reply) {
       long op = view.primaryLog().lastOp() + 1;
       IdempotencyRecord stored =
           new IdempotencyRecord(
-              fingerprint(request.name(), body), op, origin, status, effects, reply);
+              fingerprint(request.name(), body), op, commandId, status, effects, reply);
       long bucket = context.clock().bucketFor(limits.idempotencyRetention());
-      context.pending().write(appKey, receiptSlot, stored.encode(), bucket);
+      context.pending().write(appKey, recordRef, stored.encode(), bucket);
       count++;
       view.counters().count(Event.COMMAND);
       answer(stored, false);
@@ -199,10 +207,10 @@ final class Commands {
               stored.effects(),
               repeated,
               false);
-      if (request.settleMillis() > 0 && stored.origin() != CommandId.NONE) {
+      if (request.settleMillis() > 0 && stored.commandId() != CommandId.NONE) {
         context
             .log()
-            .await(settlements.waiter(reply, stored.origin(), request.settleMillis(), then));
+            .await(settlements.waiter(reply, stored.commandId(), request.settleMillis(), then));
       } else {
         context.log().await(repeated ? Waiter.ofRead(reply, then) : Waiter.ofWrite(reply, then));
       }
@@ -210,7 +218,8 @@ final class Commands {
   }
 
   /**
-   * Why a new command cannot be taken now; or null. A repeat adds nothing, so it is never asked.
+   * Why a new command must be refused now, or null. Repeats are not checked, since they write
+   * nothing.
    */
   private @Nullable String overload(Handlers.Command<?> declared) {
     if (context.log().uncommittedBytes() >= limits.uncommittedBytes()) {

@@ -19,7 +19,10 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One run of one handler on a primary. What it decides reaches the tip only in {@link #commit}. */
+/**
+ * One run of one handler on a primary. What it decides reaches the pending state only in {@link
+ * #commit}.
+ */
 final class HandlerRun extends WriteSet<RowRef> {
   /** How a run ended. */
   sealed interface End {}
@@ -35,7 +38,10 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private record Overdue(RowRef ref, byte[] value) {}
 
-  /** Unwinds the handler. It may catch this, so the run does not rely on it. */
+  /**
+   * Thrown to unwind a handler whose run cannot go on. The handler might catch it, so {@link #run}
+   * checks the rows itself and does not rely on seeing it.
+   */
   private static final class Abandoned extends Error {
     private static final long serialVersionUID = 1;
 
@@ -91,17 +97,17 @@ final class HandlerRun extends WriteSet<RowRef> {
    * Adds the writes and effects to the open entry, and returns the effects' IDs. It may seal that
    * entry first, so nothing that must commit with them may have been added yet.
    */
-  List<EffectId> commit(long origin) {
+  List<EffectId> commit(long commandId) {
     for (Emitted effect : emitted()) {
       if (effect.intent().hasHandler()) {
-        renewOverdue(origin);
+        extendOverdue(commandId);
         break;
       }
     }
     List<EffectId> ids = new ArrayList<>(emitted().size());
     for (Emitted effect : emitted()) {
       DestinationQueue queue = Objects.requireNonNull(context.outbox().queue(effect.destination()));
-      ids.add(queue.emit(new EffectRow(origin, appKey, effect.intent(), EffectProgress.PLAIN)));
+      ids.add(queue.emit(new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)));
     }
     for (Touched<RowRef> record : records()) {
       if (record.isWritten()) {
@@ -114,19 +120,21 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   /**
-   * An effect holds the horizon at its origin's time. That does not save a record whose time was up
-   * before then, and which only the horizon's lag let this handler see: it is written again.
+   * Extends the records that this handler read although they were due to expire before its command
+   * ran. They were visible only because the watermark lags the clock. An effect holds the watermark
+   * at its command's time, which is too late to keep them for the outcome handler.
    *
    * <p>A handler may read far more than an entry holds. These writes change no value, so they need
    * not commit with the decision, and go before it into as many entries as they fill.
    */
-  private void renewOverdue(long origin) {
-    // All are read before the first is written, since sealing an entry may move the horizon.
+  private void extendOverdue(long commandId) {
+    // All are read before the first is written, since sealing an entry may move the expiry
+    // watermark.
     List<Overdue> overdue = new ArrayList<>();
     for (Touched<RowRef> record : records()) {
       RowRef ref = record.row();
       byte[] value = record.isWritten() ? null : context.pending().read(ref);
-      if (value != null && Row.expiresBy(ref.bucket(), CommandId.seconds(origin))) {
+      if (value != null && Row.expiresBy(ref.bucket(), CommandId.seconds(commandId))) {
         overdue.add(new Overdue(ref, value));
       }
     }
@@ -163,7 +171,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     try {
       return context.pending().find(appKey.record(name));
     } catch (RuntimeException failure) {
-      storeFailure = failure; // A damaged store is the node's trouble, not the handler's.
+      storeFailure = failure; // A damaged store must fail the node, not the handler.
       throw new Abandoned();
     }
   }

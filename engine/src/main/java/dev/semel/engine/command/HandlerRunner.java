@@ -70,20 +70,20 @@ public final class HandlerRunner implements OutcomeListener {
   }
 
   @Override
-  public void take(OpenEffect effect, ServiceAnswer answer) {
-    outcomes.take(effect, answer);
+  public void onOutcome(OpenEffect effect, ServiceAnswer answer) {
+    outcomes.onOutcome(effect, answer);
   }
 
   @Override
-  public void onQuiet(long origin) {
-    settlements.check(origin);
+  public void onLastEffectClosed(long commandId) {
+    settlements.check(commandId);
   }
 
   public void tick() {
     settlements.tick();
   }
 
-  /** Tells those who wait for effects that their commands have committed, and no more. */
+  /** Replies at once to clients that wait for effects: their commands have committed, unsettled. */
   public void giveUpSettlements() {
     settlements.giveUpAll();
   }

@@ -118,7 +118,10 @@ public final class Handlers {
     return null;
   }
 
-  /** Its name here is this very string, which is quicker to look up than a request's copy. */
+  /**
+   * The app key for one of this application's keys. It shares this object's name string, which is
+   * quicker to look up than a request's copy.
+   */
   public AppKey appKey(String key) {
     return AppKey.of(app, key);
   }

@@ -14,8 +14,8 @@ final class IdempotencyKeys {
   private IdempotencyKeys() {}
 
   /**
-   * The names that a key's receipt may have. A new receipt takes the first, which is the bare one.
-   * Release 1.0.0 stored each under the spelling that it was sent in.
+   * The names that a key's idempotency record may have. A new record takes the first, which is the
+   * bare one. Release 1.0.0 stored each under the spelling that it was sent in.
    */
   static List<String> spellings(String key) {
     if (!isQuoted(key)) {

@@ -8,7 +8,9 @@ import dev.semel.engine.state.RowRef;
 import java.util.List;
 import java.util.function.Function;
 
-/** Runs outcome handlers. One's decisions and the acknowledgement go into the same entry. */
+/**
+ * Runs outcome handlers. A handler's decisions and its effect's acknowledgement share one entry.
+ */
 final class Outcomes {
   private static final byte[] NO_INPUT = new byte[0];
 
@@ -20,11 +22,11 @@ final class Outcomes {
     this.failures = failures;
   }
 
-  void take(OpenEffect effect, ServiceAnswer answer) {
-    take(effect, answer, List.of());
+  void onOutcome(OpenEffect effect, ServiceAnswer answer) {
+    onOutcome(effect, answer, List.of());
   }
 
-  private void take(OpenEffect effect, ServiceAnswer answer, List<RowRef> kept) {
+  private void onOutcome(OpenEffect effect, ServiceAnswer answer, List<RowRef> kept) {
     EffectRow row = effect.row();
     Handlers app = context.apps().get(row.appKey().app());
     Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
@@ -36,12 +38,12 @@ final class Outcomes {
     switch (run.run(handler)) {
       case HandlerRun.NeedsRow(RowRef ref) -> {
         List<RowRef> keep = run.rowsWith(kept);
-        context.pending().whenLoaded(ref, keep, () -> take(effect, answer, keep));
+        context.pending().whenLoaded(ref, keep, () -> onOutcome(effect, answer, keep));
       }
       case HandlerRun.Threw(Throwable cause) -> fail(effect, answer, cause);
       case HandlerRun.Refused(var refusal, _) -> fail(effect, answer, refusal);
       case HandlerRun.Returned _ -> {
-        run.commit(row.origin());
+        run.commit(row.commandId());
         context.outbox().close(effect);
       }
     }

@@ -1,6 +1,6 @@
 package dev.semel.engine.command;
 
-/** A handler has decided more than one entry may hold. The message is fit for a client. */
+/** A handler has decided more than one entry may hold. The message may be shown to a client. */
 final class OverLimit extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -22,14 +22,14 @@ final class SettlementWaits {
    */
   private final class Wait implements Waiter {
     final GroupReply.Done reply;
-    final long origin;
+    final long commandId;
     final long deadlineNanos;
     final Consumer<GroupReply> then;
     boolean committed;
 
-    Wait(GroupReply.Done reply, long origin, long deadlineNanos, Consumer<GroupReply> then) {
+    Wait(GroupReply.Done reply, long commandId, long deadlineNanos, Consumer<GroupReply> then) {
       this.reply = reply;
-      this.origin = origin;
+      this.commandId = commandId;
       this.deadlineNanos = deadlineNanos;
       this.then = then;
     }
@@ -43,10 +43,10 @@ final class SettlementWaits {
       committed = true;
       if (context.log().isStopped()) {
         giveUp();
-      } else if (context.outbox().isSettled(origin)) {
+      } else if (context.outbox().isSettled(commandId)) {
         context.log().await(this);
       } else {
-        byOrigin.computeIfAbsent(origin, _ -> new ArrayList<>(1)).add(this);
+        byCommandId.computeIfAbsent(commandId, _ -> new ArrayList<>(1)).add(this);
         count++;
       }
     }
@@ -76,7 +76,7 @@ final class SettlementWaits {
   }
 
   private final AppContext context;
-  private final Long2ObjectMap<List<Wait>> byOrigin = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<List<Wait>> byCommandId = new Long2ObjectOpenHashMap<>();
   private int count;
   private long sweepNanos;
 
@@ -89,28 +89,31 @@ final class SettlementWaits {
     return count;
   }
 
-  Waiter waiter(GroupReply.Done reply, long origin, long millis, Consumer<GroupReply> then) {
+  Waiter waiter(GroupReply.Done reply, long commandId, long millis, Consumer<GroupReply> then) {
     long nanos = Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Long.MAX_VALUE / 2);
-    return new Wait(reply, origin, context.view().ports().nanos() + nanos, then);
+    return new Wait(reply, commandId, context.view().ports().nanos() + nanos, then);
   }
 
-  void check(long origin) {
-    if (count > 0 && byOrigin.containsKey(origin) && context.outbox().isSettled(origin)) {
-      List<Wait> waits = byOrigin.remove(origin);
+  void check(long commandId) {
+    if (count > 0 && byCommandId.containsKey(commandId) && context.outbox().isSettled(commandId)) {
+      List<Wait> waits = byCommandId.remove(commandId);
       count -= waits.size();
       waits.forEach(context.log()::await);
     }
   }
 
-  /** Ends the waits whose time is up, and those that only a spill was holding. */
+  /**
+   * Ends the waits that have timed out. It also checks the others again, because a command counts
+   * as unsettled while any effect on disk might be its own, and no event says when that ends.
+   */
   void tick() {
     long nowNanos = context.view().ports().nanos();
     if (count == 0 || nowNanos - sweepNanos < 0) {
       return;
     }
     sweepNanos = nowNanos + SWEEP_NANOS;
-    for (long origin : byOrigin.keySet().toLongArray()) {
-      check(origin);
+    for (long commandId : byCommandId.keySet().toLongArray()) {
+      check(commandId);
     }
     giveUp(wait -> nowNanos - wait.deadlineNanos >= 0);
   }
@@ -121,7 +124,7 @@ final class SettlementWaits {
 
   private void giveUp(Predicate<Wait> isOver) {
     List<Wait> over = new ArrayList<>();
-    byOrigin
+    byCommandId
         .values()
         .removeIf(
             waits -> {

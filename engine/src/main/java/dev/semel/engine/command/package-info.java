@@ -1,6 +1,6 @@
 /**
- * Runs applications' handlers for commands, queries and outcomes. Depends on {@code api}, {@code
- * outbox} and {@code view}.
+ * Runs applications' handlers for commands, queries and outcomes, and keeps the idempotency records
+ * that answer repeated commands.
  */
 @NullMarked
 package dev.semel.engine.command;

@@ -13,10 +13,10 @@ import java.util.Arrays;
  */
 public record AppKey(String app, String key, byte[] prefix) {
   private static final byte RECORD = 'r';
-  private static final byte RECEIPT = 'i';
+  private static final byte IDEMPOTENCY_RECORD = 'i';
 
   public static AppKey of(String app, String key) {
-    ByteWriter prefix = new ByteWriter().int8(RowKey.SUBJECT).text(app).text(key);
+    ByteWriter prefix = new ByteWriter().int8(RowKey.APP_KEY).text(app).text(key);
     return new AppKey(app, key, prefix.toArray());
   }
 
@@ -38,8 +38,8 @@ public record AppKey(String app, String key, byte[] prefix) {
     return row((byte) (RECORD + 1), "").bytes();
   }
 
-  public RowKey receipt(String idempotencyKey) {
-    return row(RECEIPT, idempotencyKey);
+  public RowKey idempotencyRecord(String idempotencyKey) {
+    return row(IDEMPOTENCY_RECORD, idempotencyKey);
   }
 
   private RowKey row(byte kind, String name) {

@@ -14,23 +14,25 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One destination's part of the tally, and what the folded entries did to its effects. */
+/**
+ * One destination's part of the group metadata, and what the applied entries did to its effects.
+ */
 public final class AppliedDestination {
   /** In {@link #amended}, an effect that has been closed. */
   private static final byte[] CLOSED = new byte[0];
 
   /** An effect still inside its entry. Nearly all are closed before anyone needs their row. */
   record Emitted(
-      long origin,
+      long commandId,
       long nonce,
       Mutations mutations,
-      int subjectOffset,
+      int appKeyOffset,
       int headOffset,
       int bodyOffset) {
     EffectRow row() {
-      AppKey appKey = AppKey.parse(mutations.from(subjectOffset).bytes());
+      AppKey appKey = AppKey.parse(mutations.from(appKeyOffset).bytes());
       Intent intent = Intent.readFrom(mutations.from(headOffset), mutations.from(bodyOffset));
-      return new EffectRow(origin, appKey, intent, EffectProgress.PLAIN, nonce, 0);
+      return new EffectRow(commandId, appKey, intent, EffectProgress.PLAIN, nonce, 0);
     }
   }
 
@@ -68,7 +70,9 @@ public final class AppliedDestination {
     return sequences;
   }
 
-  /** The effects from before the folded entries lie in the store up to this sequence; 0 if none. */
+  /**
+   * The effects from before the applied entries lie in the store up to this sequence; 0 if none.
+   */
   public long storedThrough() {
     return anyStored ? storedThrough : 0;
   }
@@ -84,7 +88,7 @@ public final class AppliedDestination {
     return value.length == 0 ? null : EffectRow.decode(value);
   }
 
-  /** The effects that the folded entries emitted and did not close. */
+  /** The effects that the applied entries emitted and did not close. */
   public void forEachEmitted(EffectConsumer consumer) {
     for (int i = 0; i < emitted.size(); i++) {
       Emitted effect = emitted.get(i);
@@ -100,9 +104,12 @@ public final class AppliedDestination {
     record = next;
   }
 
-  /** The log up to here is a copy, and whatever followed it is lost. */
+  /**
+   * Records that the log up to here was restored from a copy, and that whatever followed is lost.
+   */
   void onRestore() {
-    // A fenced receiver has been sent nothing since an earlier restore that is still unchecked.
+    // If an earlier restore has not yet been checked against a fenced receiver, nothing has been
+    // sent to it since, so the earlier restore's sequence still applies.
     if (record.kind() != Destination.Kind.FENCED
         || record.restoredThrough() == DestinationRecord.NOT_RESTORED) {
       record = record.withRestoredThrough(sequences.issued());

@@ -11,11 +11,12 @@ import dev.semel.vsr.log.Entry;
 import java.util.List;
 
 /**
- * The net result of a run of entries. It reads one row, the tally, and runs no application code. A
- * checkpoint writes the result to the store; a new primary lays it over the store.
+ * Applies a run of entries in memory, and holds their net result. It reads only the group metadata
+ * row, and runs no application code. A checkpoint writes the result to the store, and a new primary
+ * uses it as an overlay on the store.
  */
 public final class Applier {
-  private static final Mutation[] STEPS = Mutation.values();
+  private static final Mutation[] MUTATIONS = Mutation.values();
   private static final int NOWHERE = -1;
 
   /** A first guess, for the size of the table. */
@@ -24,9 +25,9 @@ public final class Applier {
   private final GroupMetadata metadata;
   private final ChangeTable records;
 
-  // What the entry being read has selected, and where in its steps.
-  private int subjectOffset;
-  private long origin;
+  // What the entry being read has selected, and where in its mutations.
+  private int appKeyOffset;
+  private long commandId;
   private long nonce;
   private int bodyOffset;
 
@@ -36,7 +37,7 @@ public final class Applier {
     records = new ChangeTable(metadata.op * 31 + metadata.clockMillis, ROWS_AN_ENTRY * entries);
   }
 
-  /** Folds those of the entries that it does not reflect yet. */
+  /** Applies those of the entries that it does not reflect yet. */
   public Applier add(List<Entry> entries) {
     try (Decompressor decompressor = new Decompressor()) {
       decompressor.use(metadata.dictionary);
@@ -48,7 +49,7 @@ public final class Applier {
           if (entry.kind() == Entry.Kind.DECISIONS) {
             read(entry.body(), decompressor);
           } else if (entry.followsRestore()) {
-            metadata.restoredOrigin = metadata.lastOrigin;
+            metadata.restoredCommandId = metadata.lastCommandId;
             metadata.destinations.forEach(AppliedDestination::onRestore);
           }
         }
@@ -61,7 +62,7 @@ public final class Applier {
     return metadata;
   }
 
-  /** The last change to each row of a subject, in no order, with every delete. */
+  /** The last change to each row of an app key, in no order, with every delete. */
   public ChangeTable records() {
     return records;
   }
@@ -80,19 +81,19 @@ public final class Applier {
     int version = EntryFormat.readVersion(header, "an entry");
     metadata.clockMillis = header.varint();
     metadata.watermarkSeconds = header.varint();
-    Mutations mutations = decompressor.unpack(header, body);
+    Mutations mutations = decompressor.decompress(header, body);
     ByteReader in = mutations.from(0);
     bodyOffset = NOWHERE;
-    subjectOffset = NOWHERE;
-    origin = CommandId.NONE;
+    appKeyOffset = NOWHERE;
+    commandId = CommandId.NONE;
     nonce = Nonce.NONE;
     while (in.hasMore()) {
-      switch (in.oneOf(STEPS)) {
-        case SUBJECT -> select(in, mutations);
+      switch (in.oneOf(MUTATIONS)) {
+        case APP_KEY -> select(in, mutations);
         case PUT -> put(key(in, mutations), in, mutations);
         case DELETE ->
             records.put(new Change(key(in, mutations), null, Row.PERMANENT, in.varint() - 1));
-        case ORIGIN -> moveOrigin(in.varint());
+        case COMMAND_ID -> moveCommandId(in.varint());
         case NONCE -> nonce = in.int64();
         case EMIT -> emit(destination(in), in, mutations, true);
         case EMIT_SAME_BODY -> emit(destination(in), in, mutations, false);
@@ -109,28 +110,28 @@ public final class Applier {
   }
 
   private void select(ByteReader in, Mutations mutations) {
-    subjectOffset = in.position();
+    appKeyOffset = in.position();
     int length = in.varint32();
     int start = in.skip(length);
-    if (length == 0 || mutations.bytes[start] != RowKey.SUBJECT) {
-      throw new ByteReader.Malformed("a subject does not start as a row's key does");
+    if (length == 0 || mutations.bytes[start] != RowKey.APP_KEY) {
+      throw new ByteReader.Malformed("an app key does not start as a row's key does");
     }
   }
 
-  private int subjectOffset() {
-    if (subjectOffset == NOWHERE) {
-      throw new ByteReader.Malformed("a row or an effect has no subject");
+  private int appKeyOffset() {
+    if (appKeyOffset == NOWHERE) {
+      throw new ByteReader.Malformed("a row or an effect has no app key");
     }
-    return subjectOffset;
+    return appKeyOffset;
   }
 
   private byte[] key(ByteReader in, Mutations mutations) {
-    ByteReader subject = mutations.from(subjectOffset());
-    int shared = subject.varint32();
+    ByteReader appKey = mutations.from(appKeyOffset());
+    int shared = appKey.varint32();
     int length = in.varint32();
     int start = in.skip(length);
     byte[] key = new byte[shared + length];
-    System.arraycopy(mutations.bytes, subject.position(), key, 0, shared);
+    System.arraycopy(mutations.bytes, appKey.position(), key, 0, shared);
     System.arraycopy(mutations.bytes, start, key, shared, length);
     return key;
   }
@@ -142,9 +143,9 @@ public final class Applier {
     records.put(key, mutations.bytes, in.skip(length), length, bucket, replaces);
   }
 
-  private void moveOrigin(long zigzag) {
-    origin += zigzag >>> 1 ^ -(zigzag & 1);
-    metadata.lastOrigin = Math.max(metadata.lastOrigin, origin);
+  private void moveCommandId(long zigzag) {
+    commandId += zigzag >>> 1 ^ -(zigzag & 1);
+    metadata.lastCommandId = Math.max(metadata.lastCommandId, commandId);
   }
 
   private void emit(
@@ -159,7 +160,7 @@ public final class Applier {
     }
     destination.emit(
         new AppliedDestination.Emitted(
-            origin, nonce, mutations, subjectOffset(), headOffset, bodyOffset),
+            commandId, nonce, mutations, appKeyOffset(), headOffset, bodyOffset),
         hasHandler);
     nonce = Nonce.NONE;
   }

@@ -10,14 +10,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses an entry's steps, once, for the wire and the disks of all five replicas. An entry
- * holds only an order or two, so most of the gain comes from a dictionary. It holds native memory.
+ * Compresses an entry's mutations, once, for the wire and the disks of all five replicas. An entry
+ * holds only a command or two, so most of the gain comes from a dictionary. It holds native memory.
  */
 public final class Compressor implements AutoCloseable {
   /**
-   * The most steps that an entry may hold, well within what a segment of the log and a frame
-   * between nodes take. An entry is sealed at 256 KiB, and its last decision then adds at most 1
-   * MiB, or under three times that with the framing of very many tiny records.
+   * The most bytes of mutations that an entry may hold, well within what a segment of the log and a
+   * frame between nodes take. An entry is sealed at 256 KiB, and its last decision then adds at
+   * most 1 MiB, or under three times that with the framing of very many tiny records.
    */
   public static final int MOST_BYTES = 8 << 20;
 
@@ -34,7 +34,7 @@ public final class Compressor implements AutoCloseable {
           .setDictID(false)
           .setContentSize(false);
   private @Nullable ZstdDictCompress dictionary;
-  private byte[] packed = new byte[0];
+  private byte[] compressed = new byte[0];
 
   /** Makes a dictionary, in some tens of milliseconds. It is empty if the samples give none. */
   public static byte[] train(List<byte[]> samples) {
@@ -53,23 +53,25 @@ public final class Compressor implements AutoCloseable {
   }
 
   /**
-   * Writes the steps' length and a zstd frame; or 0 and the steps themselves, if that is shorter.
+   * Writes the mutations' length and a zstd frame; or 0 and the mutations themselves, if that is
+   * shorter.
    */
-  void pack(byte[] steps, int length, ByteWriter out) {
+  void compress(byte[] mutations, int length, ByteWriter out) {
     // Halting here loses one uncommitted entry. Appending it could halt every replica for good.
     Invariant.check(length <= MOST_BYTES, "an entry is small enough to be stored and sent");
     if (length >= LEAST_BYTES) {
       long bound = Zstd.compressBound(length);
-      if (packed.length < bound) {
-        packed = new byte[(int) (2 * bound)];
+      if (compressed.length < bound) {
+        compressed = new byte[(int) (2 * bound)];
       }
-      int packedLength = context.compressByteArray(packed, 0, packed.length, steps, 0, length);
-      if (packedLength < length) {
-        out.varint(length).raw(packed, 0, packedLength);
+      int compressedLength =
+          context.compressByteArray(compressed, 0, compressed.length, mutations, 0, length);
+      if (compressedLength < length) {
+        out.varint(length).raw(compressed, 0, compressedLength);
         return;
       }
     }
-    out.varint(0).raw(steps, 0, length);
+    out.varint(0).raw(mutations, 0, length);
   }
 
   @Override

@@ -25,8 +25,8 @@ final class Decompressor implements AutoCloseable {
     }
   }
 
-  /** The steps in the rest of an entry's body. */
-  Mutations unpack(ByteReader in, byte[] body) {
+  /** The mutations in the rest of an entry's body. */
+  Mutations decompress(ByteReader in, byte[] body) {
     int length = in.varint32();
     int start = in.position();
     if (length == 0) {

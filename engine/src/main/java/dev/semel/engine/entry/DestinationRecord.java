@@ -11,7 +11,7 @@ import dev.semel.engine.port.Destination;
  * @param alarm why the destination is halted, or empty
  * @param forgivenThrough a fenced receiver need not know the closed effects up to here, because an
  *     operator has given one up or has accepted their loss
- * @param accepted a sequence up to there that the receiver must know all the same, or 0
+ * @param accepted a sequence up to {@code forgivenThrough} that the receiver must still know, or 0
  * @param leaseMillis for how long after its view has ended a primary's call may still take effect
  * @param restoredThrough the last sequence that had been issued when the log was restored from a
  *     copy, or {@link #NOT_RESTORED}; the copy does not know what happened to those effects later
@@ -108,7 +108,10 @@ public record DestinationRecord(
         restoredThrough);
   }
 
-  /** {@code stillAccepted} is a sequence that the receiver must go on knowing, or 0. */
+  /**
+   * Records that the receiver need not know the closed effects up to {@code sequence}, except for
+   * {@code stillAccepted} if that is not 0.
+   */
   public DestinationRecord forgiving(long sequence, long stillAccepted) {
     return new DestinationRecord(
         name,

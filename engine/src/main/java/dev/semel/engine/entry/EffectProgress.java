@@ -8,7 +8,10 @@ import dev.semel.engine.port.ServiceAnswer;
 public sealed interface EffectProgress {
   EffectProgress PLAIN = new Plain();
 
-  /** A third party has certainly not seen it. A fenced receiver can be asked. */
+  /**
+   * No attempt is logged. A third party has certainly not acted, and a fenced receiver can be
+   * asked.
+   */
   record Plain() implements EffectProgress {}
 
   /**

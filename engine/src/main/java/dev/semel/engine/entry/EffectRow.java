@@ -11,22 +11,27 @@ import dev.semel.engine.port.ServiceAnswer;
  * @param repeats how often an operator has had it sent again while it was unknown
  */
 public record EffectRow(
-    long origin, AppKey appKey, Intent intent, EffectProgress progress, long nonce, int repeats) {
-  public EffectRow(long origin, AppKey appKey, Intent intent, EffectProgress progress) {
-    this(origin, appKey, intent, progress, Nonce.NONE, 0);
+    long commandId,
+    AppKey appKey,
+    Intent intent,
+    EffectProgress progress,
+    long nonce,
+    int repeats) {
+  public EffectRow(long commandId, AppKey appKey, Intent intent, EffectProgress progress) {
+    this(commandId, appKey, intent, progress, Nonce.NONE, 0);
   }
 
   public EffectRow with(EffectProgress next) {
-    return new EffectRow(origin, appKey, intent, next, nonce, repeats);
+    return new EffectRow(commandId, appKey, intent, next, nonce, repeats);
   }
 
   public EffectRow withNonce(long drawn) {
-    return new EffectRow(origin, appKey, intent, progress, drawn, repeats);
+    return new EffectRow(commandId, appKey, intent, progress, drawn, repeats);
   }
 
   /** The row of an unknown effect that an operator wants sent once more. */
   public EffectRow repeated() {
-    return new EffectRow(origin, appKey, intent, EffectProgress.PLAIN, nonce, repeats + 1);
+    return new EffectRow(commandId, appKey, intent, EffectProgress.PLAIN, nonce, repeats + 1);
   }
 
   /** The row that is kept of a refused effect with no handler. It holds neither body. */
@@ -34,7 +39,7 @@ public record EffectRow(
     byte[] none = new byte[0];
     Intent call = new Intent("", "", intent.path(), none);
     EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
-    return new EffectRow(origin, appKey, call, refusal, nonce, repeats);
+    return new EffectRow(commandId, appKey, call, refusal, nonce, repeats);
   }
 
   /** Whether this is such a row: closed, and kept only for an operator to see. */
@@ -46,7 +51,7 @@ public record EffectRow(
 
   byte[] encode() {
     ByteWriter out = new ByteWriter(128 + intent.body().length);
-    intent.writeHead(out.varint(origin).bytes(appKey.prefix()));
+    intent.writeHead(out.varint(commandId).bytes(appKey.prefix()));
     EffectProgress.write(progress, out.bytes(intent.body()));
     if (nonce != Nonce.NONE || repeats > 0) {
       out.int64(nonce).varint(repeats);
@@ -56,12 +61,12 @@ public record EffectRow(
 
   public static EffectRow decode(byte[] value) {
     ByteReader in = new ByteReader(value);
-    long origin = in.varint();
+    long commandId = in.varint();
     AppKey appKey = AppKey.parse(in.bytes());
     Intent intent = Intent.readFrom(in, in);
     EffectProgress progress = EffectProgress.readFrom(in);
     return in.hasMore()
-        ? new EffectRow(origin, appKey, intent, progress, in.int64(), in.varint32())
-        : new EffectRow(origin, appKey, intent, progress);
+        ? new EffectRow(commandId, appKey, intent, progress, in.int64(), in.varint32())
+        : new EffectRow(commandId, appKey, intent, progress);
   }
 }

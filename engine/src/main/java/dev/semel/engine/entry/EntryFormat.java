@@ -3,17 +3,18 @@ package dev.semel.engine.entry;
 import dev.semel.base.ByteReader;
 
 /**
- * The version that starts every entry and the tally row; the tally's covers all of a group's rows.
+ * The format version that starts every entry and the group metadata row. The version in that row
+ * covers all of the group's rows.
  */
 final class EntryFormat {
   static final int VERSION = 2;
 
-  /** The steps that an entry is made of. The order is part of the format. */
+  /** The kinds of mutation in an entry. The order is part of the format. */
   enum Mutation {
-    SUBJECT,
+    APP_KEY,
     PUT,
     DELETE,
-    ORIGIN,
+    COMMAND_ID,
     EMIT,
     CLOSE,
     AMEND,

@@ -8,13 +8,16 @@ import dev.semel.rows.Rows;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The one row that sums a group up. The fold keeps it, so entries need carry no counters. */
+/**
+ * The row that holds a group's clock, expiry watermark, dictionary and destinations. The {@link
+ * Applier} derives its counters from the mutations, so entries need not carry them.
+ */
 public final class GroupMetadata {
   long op;
   long clockMillis;
   long watermarkSeconds;
-  long lastOrigin;
-  long restoredOrigin;
+  long lastCommandId;
+  long restoredCommandId;
   byte[] dictionary = new byte[0];
 
   /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
@@ -26,7 +29,7 @@ public final class GroupMetadata {
 
   static GroupMetadata read(Rows rows) {
     GroupMetadata metadata = new GroupMetadata();
-    Row row = rows.get(RowKey.ofTally());
+    Row row = rows.get(RowKey.ofMetadata());
     if (row != null) {
       ByteReader in = new ByteReader(row.value());
       int version = EntryFormat.readVersion(in, "the stored state");
@@ -34,10 +37,10 @@ public final class GroupMetadata {
       metadata.op = in.varint();
       metadata.clockMillis = in.varint();
       metadata.watermarkSeconds = in.varint();
-      metadata.lastOrigin = in.varint();
+      metadata.lastCommandId = in.varint();
       metadata.dictionary = in.bytes();
       metadata.destinations.addAll(in.list(item -> AppliedDestination.readFrom(item, version)));
-      metadata.restoredOrigin = version == 1 ? CommandId.NONE : in.varint();
+      metadata.restoredCommandId = version == 1 ? CommandId.NONE : in.varint();
     }
     return metadata;
   }
@@ -47,10 +50,10 @@ public final class GroupMetadata {
     out.varint(op)
         .varint(clockMillis)
         .varint(watermarkSeconds)
-        .varint(lastOrigin)
+        .varint(lastCommandId)
         .bytes(dictionary);
-    out.list(destinations, AppliedDestination::writeTo).varint(restoredOrigin);
-    return new Change(RowKey.ofTally(), out.toArray(), Row.PERMANENT, storedIn);
+    out.list(destinations, AppliedDestination::writeTo).varint(restoredCommandId);
+    return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT, storedIn);
   }
 
   /** The last entry that this reflects. */
@@ -67,16 +70,16 @@ public final class GroupMetadata {
     return watermarkSeconds;
   }
 
-  public long lastOrigin() {
-    return lastOrigin;
+  public long lastCommandId() {
+    return lastCommandId;
   }
 
   /**
-   * The last origin in the copy that the log was last restored from; {@link CommandId#NONE} if
+   * The last command ID in the copy that the log was last restored from; {@link CommandId#NONE} if
    * never.
    */
-  public long restoredOrigin() {
-    return restoredOrigin;
+  public long restoredCommandId() {
+    return restoredCommandId;
   }
 
   /** What the next entry is compressed with; empty if nothing. */

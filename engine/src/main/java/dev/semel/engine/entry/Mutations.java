@@ -4,8 +4,9 @@ import dev.semel.base.ByteReader;
 import java.util.ArrayDeque;
 
 /**
- * One entry's steps, unpacked. Its open effects are read from here, so the array is used for
- * another entry only when the fold has passed it and all of them have closed.
+ * One entry's decompressed mutations, in a reference-counted buffer. Open effects are read from the
+ * buffer, so it is reused only when the {@link Applier} has finished with the entry and all of the
+ * entry's effects have closed.
  */
 final class Mutations {
   final byte[] bytes;

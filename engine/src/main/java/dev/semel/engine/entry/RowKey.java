@@ -5,9 +5,9 @@ import java.util.Arrays;
 
 /** A row's key as a value, for maps; and the layout of a group's keys, by their first byte. */
 public final class RowKey implements Comparable<RowKey> {
-  static final byte TALLY = 0;
+  static final byte METADATA = 0;
   static final byte EFFECT = 1;
-  static final byte SUBJECT = 2;
+  static final byte APP_KEY = 2;
 
   private static final int EFFECT_LENGTH = 1 + Integer.BYTES + Long.BYTES;
 
@@ -19,8 +19,8 @@ public final class RowKey implements Comparable<RowKey> {
     this.hash = Arrays.hashCode(bytes);
   }
 
-  static byte[] ofTally() {
-    return new byte[] {TALLY};
+  static byte[] ofMetadata() {
+    return new byte[] {METADATA};
   }
 
   /** A destination's effects sort by sequence. */

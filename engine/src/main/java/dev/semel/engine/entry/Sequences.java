@@ -3,7 +3,10 @@ package dev.semel.engine.entry;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 
-/** One destination's running totals. The primary and the fold keep them by the same two steps. */
+/**
+ * One destination's effect counters. The primary and the {@link Applier} both update them through
+ * {@link #issue} and {@link #close}, so they agree.
+ */
 public final class Sequences {
   private long issued;
   private long highestClosed;

@@ -1,6 +1,6 @@
 /**
- * What entries and rows hold, and the fold that turns the one into the other. Every replica runs
- * it. Depends on {@code store} and {@code port}.
+ * The formats of entries and rows, and the {@link dev.semel.engine.entry.Applier}, which turns
+ * committed entries into changes to rows. Every replica runs it.
  */
 @NullMarked
 package dev.semel.engine.entry;

@@ -10,12 +10,17 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says how far records may expire. An effect with a handler holds the horizon at the time of its
- * command. When that has lasted long, a {@link TtlExtender} saves what such effects may need, and
- * the horizon passes them.
+ * Decides how far the expiry watermark may advance. Records whose buckets are at or below the
+ * watermark have expired.
+ *
+ * <p>An open effect with an outcome handler holds the watermark at the time of its command, because
+ * the handler may need any record that the command could see. One stuck effect would then stop
+ * expiry in the whole group. So after an hour, or the idempotency retention if that is shorter, a
+ * {@link TtlExtender} extends the records that such effects may need, and the watermark passes
+ * them.
  */
 public final class ExpiryWatermark {
-  private static final long STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LONGEST_HOLD_SECONDS = TimeUnit.HOURS.toSeconds(1);
 
   private final ViewContext view;
@@ -26,7 +31,7 @@ public final class ExpiryWatermark {
   private final long holdSeconds;
 
   private @Nullable TtlExtender extender;
-  private long renewedThroughSeconds;
+  private long extendedThroughSeconds;
   private long checkpointOp;
   private long dueNanos;
 
@@ -52,22 +57,22 @@ public final class ExpiryWatermark {
 
   public void onClosed(EffectRow effect) {
     if (extender != null && !extender.tryInclude(effect)) {
-      extender = null; // The backlog is draining faster than it could be renewed.
+      extender = null; // Effects close faster than their records can be extended.
     }
   }
 
   public void tick(long nowNanos) {
     if (extender != null && extender.advance(checkpointOp, nowNanos)) {
-      renewedThroughSeconds = extender.throughSeconds();
+      extendedThroughSeconds = extender.throughSeconds();
       extender = null;
     }
     if (nowNanos - dueNanos >= 0) {
-      dueNanos = nowNanos + STEP_NANOS;
-      step(Math.max(renewedThroughSeconds, heldAtSeconds.getAsLong()));
+      dueNanos = nowNanos + PERIOD_NANOS;
+      advance(Math.max(extendedThroughSeconds, heldAtSeconds.getAsLong()));
     }
   }
 
-  private void step(long limitSeconds) {
+  private void advance(long limitSeconds) {
     clock.allowWatermark(limitSeconds);
     long overdueSeconds = clock.seconds() - holdSeconds;
     if (extender != null && limitSeconds >= extender.throughSeconds()) {
@@ -75,7 +80,8 @@ public final class ExpiryWatermark {
     } else if (extender == null
         && limitSeconds < overdueSeconds
         && !clock.hasExpired(overdueSeconds)) {
-      // It stops short of the present, so that it leaves the keys of ordinary traffic alone.
+      // The target is half of the hold time before now. Effects of ordinary traffic are younger
+      // than that, so their records are not rewritten.
       extender = new TtlExtender(view, log, clock, pending, clock.seconds() - holdSeconds / 2);
     }
   }

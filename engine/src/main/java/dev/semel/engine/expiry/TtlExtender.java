@@ -21,20 +21,24 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes it safe for the horizon to reach a time, although effects from before it are still open. A
- * handler may read any record of its subject, so every record of those subjects that would expire
- * by then is written again, into a later bucket.
+ * Extends the lifetimes of the records that old open effects may need, so that the expiry watermark
+ * can pass those effects. An outcome handler may read any record of its app key. So for each effect
+ * that has a handler and is older than {@code throughSeconds}, every record of its app key that
+ * would expire by that time is written again into a later bucket.
  *
- * <p>It finds effects and records in the store, once that has all that was decided before it began.
- * Later writes go into later buckets, and later commands hold the horizon themselves.
+ * <p>Effects and records are read from the store, so the work waits for a checkpoint that covers
+ * all that was decided before it began. Later decisions need no extension: their writes go into
+ * later buckets, and their effects hold the watermark back themselves.
  */
 final class TtlExtender {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int ROWS_PER_READ = 256;
-  private static final int SUBJECTS_PER_READ = 128;
-  private static final int MOST_SUBJECTS_WAITING = 16_384;
+  private static final int APP_KEYS_PER_READ = 128;
+  private static final int MOST_APP_KEYS_WAITING = 16_384;
 
-  /** A record's key; or the key at which the search of a subject's records goes on. */
+  /**
+   * The key of a record to extend, or the key at which the search of an app key's records resumes.
+   */
   private record Place(AppKey appKey, byte[] key) {}
 
   private record Found(List<Place> records, List<Place> unfinished) {}
@@ -46,10 +50,10 @@ final class TtlExtender {
   private final long throughSeconds;
   private final long startOp;
 
-  /** Where the scan of stored effects goes on; null once it has seen them all. */
+  /** The key at which the scan of stored effects resumes, or null once the scan is complete. */
   private byte @Nullable [] nextEffect = RowKey.ofEffect(0, 0);
 
-  /** By the key at which each goes on. */
+  /** The app keys whose records must still be searched, by the key at which each search resumes. */
   private final LinkedHashMap<RowKey, Place> toSearch = new LinkedHashMap<>();
 
   private final ArrayDeque<Place> toWrite = new ArrayDeque<>();
@@ -76,17 +80,20 @@ final class TtlExtender {
   }
 
   /**
-   * Takes an effect that is being closed: its handler may have emitted another, at a place that the
-   * scan has passed. Returns false if too many wait, and the renewal must be given up.
+   * Includes the app key of an effect that is being closed. Its handler may have emitted another
+   * effect into a part of the store that the scan has already passed. Returns false if too many app
+   * keys wait, in which case the caller must abandon this extender.
    */
   boolean tryInclude(EffectRow closed) {
     if (nextEffect != null) {
       include(closed);
     }
-    return toSearch.size() <= MOST_SUBJECTS_WAITING;
+    return toSearch.size() <= MOST_APP_KEYS_WAITING;
   }
 
-  /** Does a little more, and returns whether all is done. */
+  /**
+   * Starts the next read or batch of writes, and returns whether every record has been extended.
+   */
   boolean advance(long checkpointOp, long nowNanos) {
     if (checkpointOp < startOp || readsUnderWay > 0 || nowNanos - dueNanos < 0) {
       return false;
@@ -104,7 +111,7 @@ final class TtlExtender {
   }
 
   private void include(EffectRow effect) {
-    if (effect.intent().hasHandler() && CommandId.seconds(effect.origin()) < throughSeconds) {
+    if (effect.intent().hasHandler() && CommandId.seconds(effect.commandId()) < throughSeconds) {
       search(new Place(effect.appKey(), effect.appKey().firstRecordKey()));
     }
   }
@@ -124,7 +131,7 @@ final class TtlExtender {
 
   private void searchRecords() {
     List<Place> starts = new ArrayList<>();
-    while (!toSearch.isEmpty() && starts.size() < SUBJECTS_PER_READ) {
+    while (!toSearch.isEmpty() && starts.size() < APP_KEYS_PER_READ) {
       starts.add(toSearch.pollFirstEntry().getValue());
     }
     read(
@@ -150,14 +157,14 @@ final class TtlExtender {
     return found;
   }
 
-  /** Writes some records again, while the log has room. */
+  /** Extends a batch of records, and stops early if too much of the log is uncommitted. */
   private void write() {
     int count = Math.min(toWrite.size(), ROWS_PER_READ);
     for (int i = 0; i < count && log.uncommittedBytes() < view.limits().uncommittedBytes(); i++) {
       Place record = toWrite.remove();
       RowRef ref = pending.find(new RowKey(record.key()));
       if (ref.isLoaded()) {
-        renew(record.appKey(), ref);
+        extend(record.appKey(), ref);
       } else {
         readsUnderWay++;
         pending.whenLoaded(
@@ -170,7 +177,7 @@ final class TtlExtender {
     }
   }
 
-  private void renew(AppKey appKey, RowRef ref) {
+  private void extend(AppKey appKey, RowRef ref) {
     byte[] value = pending.read(ref);
     if (value != null && Row.expiresBy(ref.bucket(), throughSeconds)) {
       pending.write(appKey, ref, value, clock.bucketFor(Duration.ZERO));

@@ -1,6 +1,6 @@
 package dev.semel.engine.json;
 
-/** Tells the text that survives being stored as UTF-8. */
+/** Checks that text can be stored as UTF-8 without change. */
 public final class Unicode {
   private Unicode() {}
 

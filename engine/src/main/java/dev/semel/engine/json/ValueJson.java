@@ -52,7 +52,10 @@ public final class ValueJson {
   private static final ClassValue<ObjectReader> READERS = readersOf(LENIENT);
   private static final ClassValue<ObjectWriter> WRITERS = writersOf(LENIENT.writer());
 
-  /** A record must read back as it was written. Others expect plain ISO 8601, with no region. */
+  /**
+   * Records keep a time's zone ID, so that they read back as written. Replies and effects leave it
+   * out, because their readers expect plain ISO 8601.
+   */
   private static final ClassValue<ObjectWriter> RECORD_WRITERS =
       writersOf(LENIENT.writer().with(SerializationFeature.WRITE_DATES_WITH_ZONE_ID));
 
@@ -92,7 +95,7 @@ public final class ValueJson {
     }
   }
 
-  /** Studies an input type now, so that the first command need not wait for that. */
+  /** Builds the reader for an input type now, so that the first command need not wait for that. */
   public static void expectInput(Class<?> type) {
     var _ = INPUT_READERS.get(type);
   }
@@ -126,7 +129,9 @@ public final class ValueJson {
     }
   }
 
-  /** An operator sees only the outermost message beside a pending outcome. */
+  /**
+   * The cause's message, to repeat in the wrapper's, since an operator sees only the outermost one.
+   */
   private static @Nullable String reason(IOException failure) {
     return failure instanceof JacksonException json
         ? json.getOriginalMessage()

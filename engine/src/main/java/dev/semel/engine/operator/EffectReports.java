@@ -64,7 +64,7 @@ final class EffectReports {
       queue.refusals().above(above).keySet().stream()
           .limit(limit)
           .forEach(sequence -> found.add(describeRefusal(queue, sequence, State.REFUSED)));
-      long[] shelved =
+      long[] retriesOnDisk =
           backlog
               .onDiskRetries()
               .above(above, limit)
@@ -73,7 +73,7 @@ final class EffectReports {
       reads.add(
           describing(
               queue,
-              backlog.onDiskRetries().reader(shelved),
+              backlog.onDiskRetries().reader(retriesOnDisk),
               State.BACKING_OFF,
               OnDiskRetries.WHY));
       if (all) {
@@ -150,7 +150,7 @@ final class EffectReports {
         row.appKey().key(),
         row.intent().path(),
         status.state(),
-        Math.max(0, nowSeconds - CommandId.seconds(row.origin())),
+        Math.max(0, nowSeconds - CommandId.seconds(row.commandId())),
         status.attempts(),
         row.repeats(),
         status.mayHaveActed() || row.repeats() > 0,
@@ -159,7 +159,8 @@ final class EffectReports {
 
   private static Status withLogged(EffectRow row, Status known) {
     return switch (row.progress()) {
-      // An operator who saw "unknown" would look at the service's records too early.
+      // While an earlier primary's call may be running, the effect is shown as in flight. An
+      // operator who saw "unknown" would check the service's records before that call had ended.
       case EffectProgress.Unknown _ when known.underWay() ->
           new Status(State.IN_FLIGHT, known.attempts(), true, true, EffectReport.UNDER_WAY);
       case EffectProgress.Unknown(String why) ->

@@ -35,7 +35,7 @@ public final class Operations {
   private final Outbox outbox;
   private final EffectReports reports;
 
-  /** Those who wait for the store. */
+  /** The callbacks of operations that wait for a read of the store. */
   private final List<Consumer<GroupReply>> reading = new ArrayList<>();
 
   public Operations(ViewContext view, DecisionLog log, GroupClock clock, Outbox outbox) {
@@ -55,7 +55,10 @@ public final class Operations {
     }
   }
 
-  /** Answers those who wait for the store, once the log has stopped or the majority is lost. */
+  /**
+   * Answers "not primary" to the operations that wait for the store. It is called when the log has
+   * stopped or the majority is lost.
+   */
   public void abandon() {
     List<Consumer<GroupReply>> waiting = List.copyOf(reading);
     reading.clear();
@@ -185,7 +188,10 @@ public final class Operations {
     return unseenCall(effect, resolve.repeats());
   }
 
-  /** The operator has judged by the service's records, which a call that they missed outdates. */
+  /**
+   * Objects if a call may have been made that the operator does not know of, and otherwise returns
+   * null. The operator decided from the service's records, and such a call could have changed them.
+   */
   private @Nullable String unseenCall(OpenEffect effect, int repeats) {
     if (effect.row.repeats() != repeats) {
       return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
@@ -250,7 +256,10 @@ public final class Operations {
     }
   }
 
-  /** Logs a decision before it commits, since it may commit after this node has stopped. */
+  /**
+   * Writes an operator's decision to the node's log at once, because it may commit after this node
+   * has stopped, and replies when it has committed.
+   */
   private void decided(String what, List<EffectReport> effects, Consumer<GroupReply> then) {
     view.ports().warn("an operator " + what, null);
     log.await(Waiter.ofWrite(effects(effects), then));

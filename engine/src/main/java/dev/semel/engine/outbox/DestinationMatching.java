@@ -28,7 +28,10 @@ final class DestinationMatching {
         .withAddresses(List.of(""));
   }
 
-  /** A longer lifetime is not believed of keys that were sent under a shorter one. */
+  /**
+   * The key lifetime to log. While effects are open it can only shrink, because the service may
+   * have received their keys when it still kept keys for the shorter time.
+   */
   static long keyLifetimeMillis(Destination declared, AppliedDestination logged) {
     long millis = declared.keyLifetime().toMillis();
     return logged.sequences().open() == 0

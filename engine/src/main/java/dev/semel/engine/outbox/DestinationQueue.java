@@ -37,19 +37,17 @@ import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.ViewContext;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group's effects for one destination: it moves each from stage to stage. Lanes share no limit.
+ * One group's effects for one destination. It connects the parts that hold an effect, and moves
+ * each effect from stage to stage. A backlog or failure here does not slow another destination.
  */
 public final class DestinationQueue {
-  private static final int WINDOWS_IN_TAKE_OVER = 8;
-
   /**
-   * With fewer inherited effects open, a take-over is as good as done: some may be stuck for good.
-   * The receiver has kept every outcome of it, and is told soon that it may forget them.
+   * A take-over counts as finished when fewer inherited effects than this are open, since some may
+   * be stuck for good. The receiver has had to keep all their outcomes, so the next report of
+   * closed effects is then brought forward.
    */
   private static final int STRAGGLERS = 1024;
 
@@ -79,14 +77,11 @@ public final class DestinationQueue {
   private final ProgressLog progress;
   private final Acknowledgements acknowledgements;
   private final RetryQueue retries;
-
-  private long inheritedOpen;
-
-  private boolean loading;
+  private final EffectLoader loader;
 
   DestinationQueue(
       OutboxContext context,
-      RateLimiter share,
+      RateLimiter limiter,
       int number,
       AppliedDestination inherited,
       boolean undeclared) {
@@ -96,10 +91,9 @@ public final class DestinationQueue {
     this.ports = view.ports();
     this.log = context.log();
     this.number = number;
-    this.declared = share.destination();
+    this.declared = limiter.destination();
     this.sequences = inherited.sequences();
     this.inheritedThrough = sequences.issued();
-    this.inheritedOpen = sequences.open();
 
     destinationState = new DestinationState(view, log, declared, number, inherited.record());
     OnDiskRanges onDisk =
@@ -108,14 +102,14 @@ public final class DestinationQueue {
             number,
             inherited,
             view.primaryLog().lastOp(),
-            context.clock().lastOrigin());
-    backlog = new Backlog(context.origins(), onDisk, new OnDiskRetries(view.rows(), number));
+            context.clock().lastCommandId());
+    backlog = new Backlog(context.commandIds(), onDisk, new OnDiskRetries(view.rows(), number));
     ready = new ReadyQueues(log);
     progress = new ProgressLog(log);
     refusals = new KeptRefusals(context, destinationState, sequences);
     acknowledgements = new Acknowledgements(context, sequences, backlog, progress, refusals);
     retries = new RetryQueue(context, destinationState, backlog, ready, progress, this::retry);
-    throttle = new Throttle(share, view.group().groupCount(), ports.nanos());
+    throttle = new Throttle(limiter, view.group().groupCount(), ports.nanos());
     takeOver = new TakeOver(ports, log, destinationState, ready::addOld);
     fence =
         declared.kind() == Kind.FENCED
@@ -125,7 +119,7 @@ public final class DestinationQueue {
                 sequences,
                 () -> backlog.closedRanges(sequences.issued(), progress.pendingOutcomes() > 0))
             : null;
-    breaker = share.breaker();
+    breaker = limiter.breaker();
     protocol = fence != null ? fence : new ThirdPartyProtocol(context, destinationState, breaker);
     dispatcher =
         new Dispatcher(
@@ -138,10 +132,20 @@ public final class DestinationQueue {
             acknowledgements,
             this::onCallEnded);
 
-    List<OnDiskRanges.Stored> unstored = new ArrayList<>();
-    inherited.forEachEmitted(
-        (sequence, row) -> unstored.add(new OnDiskRanges.Stored(sequence, row)));
-    admit(unstored);
+    loader =
+        new EffectLoader(
+            context,
+            destinationState,
+            sequences,
+            undeclared,
+            backlog,
+            ready,
+            retries,
+            takeOver,
+            progress,
+            refusals,
+            () -> advance(ports.nanos()));
+    loader.admitUnstored(inherited);
   }
 
   public String name() {
@@ -161,11 +165,12 @@ public final class DestinationQueue {
     long sequence = sequences.issue(row.intent().hasHandler());
     OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
     backlog.add(effect);
-    if (row.origin() > context.restoredOrigin()) {
+    if (row.commandId() > context.restoredCommandId()) {
       ready.addFresh(effect);
       throttle.onEmit();
     } else {
-      // Its handler may have run after the copy was taken, and emitted it under another ID and key.
+      // The command ran before a restore. The lost part of the log may have run this handler
+      // already, and sent this effect under another ID and key.
       String why =
           "it follows an effect that was open in a restored copy, and may have been sent before";
       progress.amendWithinDecision(effect, row.with(new EffectProgress.Unknown(why)));
@@ -236,7 +241,7 @@ public final class DestinationQueue {
 
   /** Starts whatever loads, questions and calls are possible now. */
   void advance(long nowNanos) {
-    load();
+    loader.load();
     if (undeclared) {
       if (fence != null) {
         fence.letLeaseEnd(nowNanos);
@@ -245,7 +250,7 @@ public final class DestinationQueue {
     }
     boolean paused = destinationState.record().paused();
     protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
-    if (!destinationState.isSound() || (fence != null && !fence.isConfirmed())) {
+    if (!destinationState.allowsCalls() || (fence != null && !fence.isConfirmed())) {
       return;
     }
     takeOver.ask(nowNanos);
@@ -259,7 +264,9 @@ public final class DestinationQueue {
 
   void tick(long nowNanos) {
     if (fence != null && fence.isFailing() && destinationState.isUnreachable()) {
-      throttle.slowToProbes(); // No effect can be sent to fail, and the drain must still ramp up.
+      // While the fence fails no effect is sent, so the throttle sees no failures. It must slow
+      // down all the same, so that the backlog drains gradually when the receiver returns.
+      throttle.slowToProbes();
     }
 
     throttle.tick(ready.peek(true) == null && backlog.onDisk().isEmpty(), nowNanos);
@@ -304,7 +311,8 @@ public final class DestinationQueue {
   }
 
   /**
-   * The group time that the horizon must not pass, for the sake of this lane's outcome handlers.
+   * The group time that the expiry watermark must not pass, because an outcome handler may still
+   * need records from then. It is 0 while an effect with a handler may be on disk, its age unknown.
    */
   long watermarkLimitSeconds() {
     return backlog.onDisk().mayHoldThrough(sequences.lastWithHandler())
@@ -319,7 +327,7 @@ public final class DestinationQueue {
     destinationState.update(destinationState.record().withPaused(paused));
   }
 
-  /** Takes the receiver as it is now, whatever it has lost. */
+  /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
   public void clearAlarm() {
     destinationState.update(
         destinationState.record().withAlarm("").withStore("").forgiving(sequences.issued(), 0));
@@ -336,9 +344,7 @@ public final class DestinationQueue {
     throttle.close();
   }
 
-  // From stage to stage.
-
-  /** Returns whether it was the last effect of its origin in memory. */
+  /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
   boolean close(OpenEffect effect) {
     countClosed(effect);
     return acknowledgements.close(effect);
@@ -352,8 +358,8 @@ public final class DestinationQueue {
 
   private void countClosed(OpenEffect effect) {
     if (effect.sequence <= inheritedThrough) {
-      inheritedOpen--;
-      if (fence != null && inheritedOpen < STRAGGLERS) {
+      loader.onInheritedClosed();
+      if (fence != null && loader.inheritedOpen() < STRAGGLERS) {
         fence.reports().expedite();
       }
     }
@@ -373,7 +379,9 @@ public final class DestinationQueue {
     }
   }
 
-  /** An operator's word that an unknown effect did not happen, or may happen twice. */
+  /**
+   * Sends an unknown effect again, because an operator says that it did not happen or may repeat.
+   */
   public void repeat(OpenEffect effect) {
     retries.release(effect);
     progress.amend(effect, effect.row.repeated());
@@ -382,7 +390,7 @@ public final class DestinationQueue {
     retry(effect);
   }
 
-  /** Takes a waiting effect from whatever part has it, so that an operator's word can close it. */
+  /** Removes a waiting effect from the part that holds it, so that an operator can close it. */
   public void withdraw(OpenEffect effect) {
     switch (effect.stage) {
       case QUEUED -> ready.withdraw(effect);
@@ -398,9 +406,9 @@ public final class DestinationQueue {
     acknowledgements.begin(effect);
   }
 
-  /** Gives a withdrawn effect's handler an operator's word on what became of it. */
+  /** Runs a withdrawn effect's handler with the answer that an operator has given. */
   public void resolve(OpenEffect effect, ServiceAnswer answer) {
-    // The handler may have to wait for the disk, and the operator's word must commit all the same.
+    // The answer is logged first, so that it commits even if the handler has to wait for the disk.
     progress.amend(effect, new EffectProgress.Answered(answer));
     context.onOutcome().accept(effect, answer);
   }
@@ -413,105 +421,9 @@ public final class DestinationQueue {
     }
   }
 
-  // Back from the store.
-
   /** Runs {@code then} once the effect is in memory, if it is open. */
   public void fetch(long sequence, Runnable then) {
-    OnDiskRanges onDisk = backlog.onDisk();
-    if (!onDisk.mayHold(sequence)) {
-      retries.fetch(sequence, then);
-      return;
-    }
-    ports.background(
-        onDisk.reader(sequence - 1, 1),
-        window -> {
-          if (log.isStopped()) {
-            return;
-          }
-          if (onDisk.mayHold(sequence)) {
-            onDisk.remove(sequence);
-            admit(window.effects().stream().filter(each -> each.sequence() == sequence).toList());
-          }
-          retries.fetch(sequence, then);
-        });
-  }
-
-  private void load() {
-    int window = view.limits().window();
-    boolean hasRoom =
-        ready.oldCount() < window && takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window;
-    if (!loading && !backlog.onDisk().isEmpty() && hasRoom) {
-      loading = true;
-      ports.background(backlog.onDisk().reader(0, window), this::onLoaded);
-    }
-  }
-
-  private void onLoaded(OnDiskRanges.Window window) {
-    loading = false;
-    if (!log.isStopped()) {
-      OnDiskRanges onDisk = backlog.onDisk();
-      // An operator may have fetched one of them since the read began.
-      List<OnDiskRanges.Stored> effects =
-          window.effects().stream().filter(stored -> onDisk.mayHold(stored.sequence())).toList();
-      onDisk.removeThrough(window.through());
-      admit(effects);
-      retries.trim();
-      advance(ports.nanos());
-    }
-  }
-
-  private void admit(List<OnDiskRanges.Stored> effects) {
-    List<OpenEffect> toCheck = new ArrayList<>();
-    for (OnDiskRanges.Stored stored : effects) {
-      if (stored.row().isKeptRefusal()) {
-        inheritedOpen--;
-        refusals.add(stored.sequence(), stored.row());
-        continue;
-      }
-      OpenEffect effect = new OpenEffect(destinationState, stored.sequence(), stored.row(), 0);
-      backlog.add(effect);
-      progress.count(effect.row, 1);
-      if (effect.sequence <= inheritedThrough) {
-        effect.addDoubt(Doubt.ofStored(declared.kind(), stored.row()));
-        markIfRestored(effect);
-        bindIfUnbound(effect);
-      }
-      switch (effect.row.progress()) {
-        case EffectProgress.Plain _ when fence != null && effect.sequence <= inheritedThrough ->
-            toCheck.add(effect);
-        case EffectProgress.Plain _ -> ready.addOld(effect);
-        case EffectProgress.Marked _ when declared.kind() == Kind.AT_MOST_ONCE ->
-            retries.makeUnknown(effect, "an earlier primary may have made the call");
-        case EffectProgress.Marked _ -> ready.addOld(effect);
-        case EffectProgress.Unknown _ -> retries.park(effect);
-        case EffectProgress.Answered _ -> retries.backOff(effect, 0);
-      }
-    }
-    takeOver.add(toCheck);
-  }
-
-  /** A mark of format 1 has no address. The first primary to see it takes the present one. */
-  private void bindIfUnbound(OpenEffect effect) {
-    if (!undeclared
-        && effect.row.progress() instanceof EffectProgress.Marked mark
-        && mark.address().isEmpty()) {
-      String address = destinationState.channel().address();
-      progress.amend(
-          effect, new EffectProgress.Marked(mark.wallMillis(), mark.clockMillis(), address));
-    }
-  }
-
-  /** A copy of the log cannot know which calls were made after it was taken. */
-  private void markIfRestored(OpenEffect effect) {
-    if (fence == null
-        && effect.sequence <= destinationState.record().restoredThrough()
-        && effect.row.progress() instanceof EffectProgress.Plain) {
-      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
-      String address = destinationState.channel().address();
-      progress.amend(
-          effect, new EffectProgress.Marked(emittedMillis, context.clock().millis(), address));
-      effect.addDoubt(Doubt.UNANSWERED);
-    }
+    loader.fetch(sequence, then);
   }
 
   int pendingOutcomes() {
@@ -529,7 +441,7 @@ public final class DestinationQueue {
         dispatcher.inFlight(),
         progress.unknown(),
         refusals.size(),
-        Math.min(open, inheritedOpen),
+        Math.min(open, loader.inheritedOpen()),
         Math.max(0, context.clock().seconds() - backlog.oldestSeconds()),
         fence != null && fence.isConfirmed() ? destinationState.channel().view() : -1,
         record.paused(),

@@ -28,17 +28,17 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A primary's open effects, in a lane for each destination. */
+/** A primary's open effects, in one {@link DestinationQueue} for each destination. */
 public final class Outbox {
-  /** Recovered outcomes go in slices, so that the loop's other work is not held up. */
+  /** A take-over acknowledges at most this many outcomes at once, so that other work can run. */
   private static final int RECOVERED_PER_SLICE = 2048;
 
   private final ViewContext view;
   private final DecisionLog log;
   private final GroupClock clock;
-  private final Multiset origins = new Multiset();
+  private final Multiset commandIds = new Multiset();
 
-  /** In order of number. */
+  /** In order of destination number. */
   private final List<DestinationQueue> queues = new ArrayList<>();
 
   private final Int2ObjectMap<DestinationQueue> queuesByNumber = new Int2ObjectOpenHashMap<>();
@@ -57,23 +57,23 @@ public final class Outbox {
     this.watermark = new ExpiryWatermark(view, log, clock, pending, this::watermarkLimitSeconds);
   }
 
-  /** Makes the lanes, and starts to fence. */
+  /** Creates the destination queues, and starts to fence their receivers. */
   public void start(
-      Collection<RateLimiter> declared, GroupMetadata metadata, OutcomeListener taker) {
+      Collection<RateLimiter> declared, GroupMetadata metadata, OutcomeListener listener) {
     List<AppliedDestination> logged = metadata.destinations();
-    outcomes = taker;
+    outcomes = listener;
     OutboxContext context =
         new OutboxContext(
             view,
             log,
             clock,
-            metadata.restoredOrigin(),
-            origins,
+            metadata.restoredCommandId(),
+            commandIds,
             () -> opened && view.primaryLog().inContact(),
             this::onOutcome);
     int lastNumber = logged.size();
-    for (RateLimiter share : declared) {
-      Destination destination = share.destination();
+    for (RateLimiter limiter : declared) {
+      Destination destination = limiter.destination();
       int number = DestinationMatching.numberOf(destination, logged);
       AppliedDestination inherited =
           number == 0
@@ -81,7 +81,7 @@ public final class Outbox {
               : logged.get(number - 1);
       DestinationQueue queue =
           new DestinationQueue(
-              context, share, number == 0 ? ++lastNumber : number, inherited, false);
+              context, limiter, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record =
           inherited
               .record()
@@ -104,14 +104,18 @@ public final class Outbox {
     tick();
   }
 
-  /** A receiver can still take an effect that an operator gave up, until its lease has run out. */
+  /**
+   * Whether a destination that this node does not declare needs a queue. It does if it has open
+   * effects, or if an operator gave up an effect that the receiver could still take under an
+   * earlier view's lease, because the new view must wait for that lease to end.
+   */
   private static boolean needsQueue(AppliedDestination undeclared) {
     DestinationRecord record = undeclared.record();
     return undeclared.sequences().open() > 0
         || (record.forgivenThrough() > 0 && record.leaseMillis() > 0);
   }
 
-  /** The lane for new effects to a destination, or null if this node does not declare it. */
+  /** The queue for new effects to a destination, or null if this node does not declare it. */
   public @Nullable DestinationQueue queue(String destination) {
     return queuesByName.get(destination);
   }
@@ -120,7 +124,7 @@ public final class Outbox {
     return queues;
   }
 
-  /** A destination has a second lane if its kind was changed while effects were open. */
+  /** A destination has a second queue if its kind was changed while effects were open. */
   public List<DestinationQueue> queuesNamed(String destination) {
     return queues.stream().filter(queue -> queue.name().equals(destination)).toList();
   }
@@ -137,8 +141,9 @@ public final class Outbox {
   }
 
   /**
-   * Whether the view may show. By then every receiver is fenced or has let the old view's lease run
-   * out, so nobody who has seen this view can find the old one accepted.
+   * Whether the view is open, which means that it may serve requests and appear in status. It opens
+   * once every fenced receiver has confirmed the new view or the old view's lease has run out. So
+   * nobody who has seen this view can afterwards see a receiver accept a call from an older one.
    */
   public boolean isOpened() {
     if (!opened) {
@@ -148,10 +153,10 @@ public final class Outbox {
     return opened;
   }
 
-  /** Whether, at the tip, nothing is left of what the command with this origin led to. */
-  public boolean isSettled(long origin) {
-    return !origins.contains(origin)
-        && queues.stream().noneMatch(queue -> queue.backlog().mayHaveStoredOrigin(origin));
+  /** Whether every effect that this command led to is closed, counting uncommitted decisions. */
+  public boolean isSettled(long commandId) {
+    return !commandIds.contains(commandId)
+        && queues.stream().noneMatch(queue -> queue.backlog().mayHaveCommandOnDisk(commandId));
   }
 
   /**
@@ -162,14 +167,16 @@ public final class Outbox {
     afterClosing(effect, queueOf(effect).close(effect));
   }
 
-  private void afterClosing(OpenEffect effect, boolean lastOfOrigin) {
-    if (lastOfOrigin) {
-      requireNonNull(outcomes).onQuiet(effect.row.origin());
+  private void afterClosing(OpenEffect effect, boolean lastOfCommand) {
+    if (lastOfCommand) {
+      requireNonNull(outcomes).onLastEffectClosed(effect.row.commandId());
     }
     log.sealIfFull();
   }
 
-  /** Decides the acknowledgement alone, and keeps the outcome for another run of its handler. */
+  /**
+   * Logs an effect's answer after its handler has failed, and schedules another run of the handler.
+   */
   public void postpone(OpenEffect effect, ServiceAnswer answer, String why) {
     queueOf(effect).postpone(effect, answer, why);
     log.sealIfFull();
@@ -182,7 +189,7 @@ public final class Outbox {
     }
   }
 
-  /** Goes on with a take-over, while that leaves room in the log for commands. */
+  /** Starts any calls that are possible, and continues a take-over if the log has room to spare. */
   public void afterFlush() {
     onProgress();
     if (log.uncommittedBytes() < view.limits().uncommittedBytes() / 2) {
@@ -195,7 +202,7 @@ public final class Outbox {
     for (DestinationQueue queue : queues) {
       queue.tick(nowNanos);
     }
-    // Commands that keep the log half full must not stop a take-over altogether.
+    // Under heavy load afterFlush never finds room, so each tick also gives a take-over one slice.
     if (!recoveredSinceTick && log.uncommittedBytes() < 2 * view.limits().uncommittedBytes()) {
       recover();
     }
@@ -208,7 +215,10 @@ public final class Outbox {
     watermark.onCheckpoint(op);
   }
 
-  /** The last decisions before a planned hand-over. */
+  /**
+   * Before a planned hand-over, removes the marks of effects that were never sent, so that the next
+   * primary does not have to treat them as in doubt.
+   */
   public void beforeHandOver() {
     queues.forEach(DestinationQueue::liftUnusedMarks);
   }
@@ -246,7 +256,7 @@ public final class Outbox {
 
   private void onOutcome(OpenEffect effect, ServiceAnswer answer) {
     if (effect.row.intent().hasHandler()) {
-      requireNonNull(outcomes).take(effect, answer);
+      requireNonNull(outcomes).onOutcome(effect, answer);
     } else if (answer.succeeded()) {
       close(effect);
     } else {

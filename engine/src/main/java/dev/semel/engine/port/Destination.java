@@ -29,7 +29,7 @@ public record Destination(
     ReplyRules replies) {
   public static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
-  /** The help that the service gives against repeats. The order is part of the stored format. */
+  /** How the service protects against repeated calls. The order is part of the stored format. */
   public enum Kind {
     FENCED,
     IDEMPOTENCY_KEY,

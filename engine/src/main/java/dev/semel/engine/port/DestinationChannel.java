@@ -1,8 +1,9 @@
 package dev.semel.engine.port;
 
 /**
- * One view's line to one destination. The engine passes the same object with every call, until it
- * learns the receiver's store identity, so a sender may cache what it derives from it.
+ * Identifies one view's calls to one destination. The engine passes the same object with every
+ * call, until it learns the receiver's store identity, so a sender may cache what it derives from
+ * it.
  *
  * @param number the destination's number in this group
  * @param store the receiver's store identity as the log has it; empty before the first fence reply,

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * The engine's bounds. Those that count waiting work hold for each group, so that a hot key cannot
- * cost another group's customers a refusal.
+ * cost another group's clients a refusal.
  *
  * @param idempotencyRetention the least time for which a command's answer is kept
  * @param bodyBytes the largest body of a command
@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param uncommittedBytes the log that may await a majority before commands are refused
  * @param window the open effects of a destination kept in memory; the others spill to the store
  * @param cachedBytes the memory for stored rows that were used lately
- * @param lastingBytes the memory for small permanent rows; unlike the rest, for the whole node
+ * @param rowCacheBytes the memory for small permanent rows; unlike the rest, for the whole node
  */
 public record Limits(
     Duration idempotencyRetention,
@@ -25,7 +25,7 @@ public record Limits(
     long uncommittedBytes,
     int window,
     long cachedBytes,
-    long lastingBytes) {
+    long rowCacheBytes) {
   public static final Limits DEFAULT =
       new Limits(
           Duration.ofDays(7), 256 << 10, 1 << 20, 64, 8192, 8 << 20, 16_384, 4 << 20, 384 << 20);
@@ -40,7 +40,7 @@ public record Limits(
         uncommittedBytes,
         window,
         cachedBytes,
-        lastingBytes);
+        rowCacheBytes);
   }
 
   /** With this window and no caches, so that a small run already leans on the store. */

@@ -4,7 +4,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 
 /**
- * What a node tells its neighbours of its part of a destination's rate limit.
+ * What a node tells its peers of its part of a destination's rate limit.
  *
  * @param wantsMore whether its calls wait for the limit
  * @param lentGroups how many groups' parts the node {@code borrower} may use; 0 if none

@@ -127,7 +127,10 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
         .orElse(null);
   }
 
-  /** Once a rule says what a verdict with this status holds, a response that lacks it is none. */
+  /**
+   * Whether a rule describes this verdict for this status. If so, a response that does not match
+   * the rule is not given that verdict by default.
+   */
   private boolean hasRule(Meaning meaning, int status) {
     return rules.stream()
         .anyMatch(rule -> rule.meaning() == meaning && rule.match().covers(status));

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * A primary at one moment.
  *
- * @param opened until it is true, the view must show in no status
+ * @param opened whether the view is open; until it is, no status may show it
  * @param commands those run in this view, by which load can be compared
  */
 public record PrimaryReport(

@@ -9,7 +9,7 @@ public sealed interface GroupReply {
   /**
    * What the application's handler decided, now committed.
    *
-   * @param op the entry that holds the command, or the tip that a query read
+   * @param op the entry that holds the command, or the last decided op when a query ran
    * @param status 200, or the 4xx status of the application's refusal
    * @param body JSON: the handler's result, or for a refusal {@code {"detail":…}}
    * @param effects the effects that the command itself emitted

@@ -4,7 +4,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The memory that a node's primaries share evenly for {@link RowCache}. Thread-safe. */
 public final class CacheBudget {
-  /** A larger table would hold up its loop each time that it grows. */
+  /**
+   * No primary gets more than one part in this many, because a larger table would stall its loop
+   * each time that it grew.
+   */
   private static final int LEAST_SHARES = 8;
 
   private final long bytes;

@@ -8,7 +8,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers decisions into entries, and holds each answer back until what it rests on is certain. */
+/**
+ * Gathers decisions into entries, and holds each answer back until the decisions that it depends on
+ * have committed and the view is confirmed.
+ */
 public final class DecisionLog {
   private static final int FULL_ENTRY_BYTES = 256 << 10;
   private static final long NO_ROUND = Long.MIN_VALUE;
@@ -70,7 +73,8 @@ public final class DecisionLog {
   }
 
   public void await(Waiter waiter) {
-    Invariant.check(!stopped, "nothing is answered from the tip after a primary has stopped");
+    Invariant.check(
+        !stopped, "nothing is answered from the pending state after a primary has stopped");
     unsealed.add(waiter);
     waiting++;
     requestFlush();
@@ -95,7 +99,7 @@ public final class DecisionLog {
     }
   }
 
-  /** The flush that was asked for. */
+  /** Seals the open entry. The host calls this in response to {@link #requestFlush}. */
   public void flush() {
     flushRequested = false;
     seal();
@@ -152,7 +156,10 @@ public final class DecisionLog {
     writer.close();
   }
 
-  /** Gives every waiter up. Unless the log has stopped, their entries may still commit. */
+  /**
+   * Abandons every waiter. Appended entries may still commit, and so may the open one unless the
+   * log has stopped.
+   */
   public void abandonWaiters() {
     List<Sealed> appended = List.copyOf(sealed);
     List<Waiter> open = unsealed;

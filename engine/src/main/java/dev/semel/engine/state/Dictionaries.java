@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a group's compression dictionary fit for its traffic. It trains one from recent entries
+ * Keeps a group's compression dictionary suited to its traffic. It trains one from recent entries
  * when there is none, when entries compress differently than they did, and when the last has grown
  * old.
  */
@@ -20,7 +20,10 @@ final class Dictionaries {
   private static final int STRETCH_BYTES = 2 << 20;
   private static final double DRIFT = 0.2;
 
-  /** Training takes tens of milliseconds, so a group does it seldom, and not when the others do. */
+  /**
+   * Training takes tens of milliseconds, so a group waits at least this long between trainings. A
+   * random extra keeps groups from all training at once.
+   */
   private static final long LEAST_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long MOST_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -32,19 +35,22 @@ final class Dictionaries {
   private @Nullable List<byte[]> samples;
 
   private int sampledBytes;
-  private long restUntilNanos;
+  private long cooldownEndNanos;
 
-  /** Packed bytes over plain ones, in the first stretch under this dictionary; 0 before its end. */
+  /**
+   * The ratio of compressed to plain bytes over the first {@link #STRETCH_BYTES} under this
+   * dictionary, or 0 until that many have been written.
+   */
   private double firstRatio;
 
   private long plainBytes;
-  private long packedBytes;
+  private long compressedBytes;
 
   Dictionaries(PrimaryPorts ports, boolean inheritsOne, Consumer<byte[]> adopt) {
     this.ports = ports;
     this.adopt = adopt;
     this.samples = inheritsOne ? null : new ArrayList<>();
-    this.restUntilNanos = ports.nanos();
+    this.cooldownEndNanos = ports.nanos();
   }
 
   /** Looks at the open entry just before it is sealed. */
@@ -59,25 +65,25 @@ final class Dictionaries {
     if (sampledBytes >= SAMPLES_BYTES) {
       samples = null;
       sampledBytes = 0;
-      restUntilNanos =
+      cooldownEndNanos =
           ports.nanos() + ports.random().nextLong(LEAST_AGE_NANOS, 2 * LEAST_AGE_NANOS);
       ports.background(() -> Compressor.train(gathered), this::onTrained);
     }
   }
 
-  void onSealed(int plain, int packed) {
+  void onSealed(int plain, int compressed) {
     plainBytes += plain;
-    packedBytes += packed;
+    compressedBytes += compressed;
     if (plainBytes < STRETCH_BYTES) {
       return;
     }
-    double ratio = (double) packedBytes / plainBytes;
+    double ratio = (double) compressedBytes / plainBytes;
     plainBytes = 0;
-    packedBytes = 0;
+    compressedBytes = 0;
     firstRatio = firstRatio == 0 ? ratio : firstRatio;
-    long rested = ports.nanos() - restUntilNanos;
+    long sinceCooldownNanos = ports.nanos() - cooldownEndNanos;
     boolean drifted = Math.abs(ratio - firstRatio) > DRIFT * firstRatio;
-    if (samples == null && rested > (drifted ? 0 : MOST_AGE_NANOS)) {
+    if (samples == null && sinceCooldownNanos > (drifted ? 0 : MOST_AGE_NANOS)) {
       samples = new ArrayList<>();
     }
   }
@@ -85,7 +91,7 @@ final class Dictionaries {
   private void onTrained(byte[] dictionary) {
     firstRatio = 0;
     plainBytes = 0;
-    packedBytes = 0;
+    compressedBytes = 0;
     if (dictionary.length > 0) {
       adopt.accept(dictionary);
     }

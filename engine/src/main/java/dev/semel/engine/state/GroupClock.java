@@ -17,7 +17,7 @@ public final class GroupClock {
   private final PrimaryPorts ports;
   private final long startMillis;
   private final long startNanos;
-  private long lastOrigin;
+  private long lastCommandId;
 
   /** As of the last entry, so that a row seen to be gone stays gone in every later view. */
   private long watermarkSeconds;
@@ -28,7 +28,7 @@ public final class GroupClock {
     this.ports = ports;
     this.startMillis = inherited.clockMillis();
     this.startNanos = ports.nanos();
-    this.lastOrigin = inherited.lastOrigin();
+    this.lastCommandId = inherited.lastCommandId();
     this.watermarkSeconds = inherited.watermarkSeconds();
   }
 
@@ -40,22 +40,22 @@ public final class GroupClock {
     return millis() / 1000;
   }
 
-  public long nextOrigin() {
-    lastOrigin = CommandId.next(lastOrigin, millis());
-    return lastOrigin;
+  public long nextCommandId() {
+    lastCommandId = CommandId.next(lastCommandId, millis());
+    return lastCommandId;
   }
 
-  public long lastOrigin() {
-    return lastOrigin;
+  public long lastCommandId() {
+    return lastCommandId;
   }
 
   /**
    * The bucket of a row that must last this long. Buckets are a quarter to a half of the lifetime
-   * wide, and wider while the horizon is held back, so that only a few are alive at once.
+   * wide, and wider while the expiry watermark is held back, so that only a few are alive at once.
    */
   public long bucketFor(Duration lifetime) {
     long now = seconds();
-    // One second for the fraction of the clock, and one for that of the lifetime.
+    // Two seconds are added because both the clock and the lifetime are rounded down.
     long seconds = Math.min(lifetime.toSeconds(), LONGEST_LIFETIME_SECONDS) + 2;
     long width = Long.highestOneBit(Math.max(seconds, now - watermarkSeconds) / 2);
     return Math.ceilDiv(now + seconds, width) * width;
@@ -65,12 +65,12 @@ public final class GroupClock {
     return bucket != Row.PERMANENT && bucket <= watermarkSeconds;
   }
 
-  /** Lets the next entry move the horizon up to now, but not past {@code limitSeconds}. */
+  /** Lets the next entry move the expiry watermark up to now, but not past {@code limitSeconds}. */
   public void allowWatermark(long limitSeconds) {
     allowedWatermarkSeconds = Math.min(seconds(), limitSeconds);
   }
 
-  /** The horizon for the entry that is being sealed. */
+  /** The expiry watermark for the entry that is being sealed. */
   long advanceWatermark() {
     watermarkSeconds = Math.max(watermarkSeconds, allowedWatermarkSeconds);
     return watermarkSeconds;

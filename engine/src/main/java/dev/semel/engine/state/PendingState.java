@@ -17,14 +17,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The subjects' rows as of the last decision. A row that differs from the store is among the recent
- * ones, so for any other row the store is right, whichever checkpoint it has reached.
+ * Applications' rows as of the last decision, whether or not it has committed. Every row that
+ * differs from the store is in {@link RecentRows}. Any other row can therefore be read from the
+ * store, whichever checkpoint that has reached.
  */
 public final class PendingState {
   private static final int FETCHES_IN_FLIGHT = 4;
   private static final int ROWS_PER_FETCH = 256;
 
-  /** Waking a reader costs as much as a read. Fewer rows wait for a fetch to end, or for a tick. */
+  /**
+   * Waking a reader thread costs as much as a read. So while a fetch is running, fewer rows than
+   * this wait for it to end, or for the next tick.
+   */
   private static final int ROWS_WORTH_A_FETCH = 32;
 
   /** Work that needs a row from the disk. */
@@ -43,7 +47,7 @@ public final class PendingState {
   private final GroupClock clock;
 
   private final RecentRows recent;
-  private final RowCache lasting;
+  private final RowCache cache;
   private final PinnedRows pinned = new PinnedRows();
 
   /** The rows on their way from the disk. Nothing writes them meanwhile. */
@@ -61,7 +65,7 @@ public final class PendingState {
     recent =
         new RecentRows(
             inherited, log.tipOp(), context.limits().cachedBytes(), context.ports().random());
-    lasting = new RowCache(context.cacheBudget(), context.ports().random());
+    cache = new RowCache(context.cacheBudget(), context.ports().random());
   }
 
   /** The row as it is now. If it is not loaded, a fetch is on its way. */
@@ -80,7 +84,7 @@ public final class PendingState {
       ref.set(known.value(), known.bucket());
       return ref;
     }
-    byte[] kept = lasting.find(key.bytes());
+    byte[] kept = cache.find(key.bytes());
     Row row =
         kept != null ? new Row(key.bytes(), kept, Row.PERMANENT) : context.rows().peek(key.bytes());
     if (row == Rows.NOT_IN_MEMORY) {
@@ -115,7 +119,7 @@ public final class PendingState {
   }
 
   public void whenLoaded(RowRef ref, Retry retry) {
-    Objects.requireNonNull(ref.waiters, "the slot is loaded").add(retry);
+    Objects.requireNonNull(ref.waiters, "the row is loaded").add(retry);
   }
 
   /**
@@ -144,7 +148,7 @@ public final class PendingState {
         });
   }
 
-  /** Refuses the requests that wait for the disk. Outcomes wait on. */
+  /** Refuses the requests that wait for the disk. Outcome handlers keep waiting. */
   public void abandonRetries() {
     for (RowRef ref : List.copyOf(unloaded.values())) {
       List<Retry> waiters = Objects.requireNonNull(ref.waiters);
@@ -163,12 +167,12 @@ public final class PendingState {
 
   public void tick() {
     recent.tick(log.tipOp(), checkpointOp);
-    lasting.tick();
+    cache.tick();
     fetch();
   }
 
   private void set(RowRef ref, byte @Nullable [] value, long bucket) {
-    lasting.put(ref.key.bytes(), value, bucket, ref.bucket);
+    cache.put(ref.key.bytes(), value, bucket, ref.bucket);
     ref.set(value, bucket);
     recent.put(ref.key.bytes(), value, bucket);
   }

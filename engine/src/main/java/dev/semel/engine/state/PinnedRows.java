@@ -11,19 +11,20 @@ import org.jspecify.annotations.Nullable;
  * The rows that waiting handlers have already been given. No cache may drop them, or a handler that
  * needs two rows from a busy disk could lose the first each time that it waits for the second.
  *
- * <p>While a row is pinned, its one slot serves every reader and writer, so it cannot go stale.
+ * <p>While a row is pinned, its one {@link RowRef} serves every reader and writer, so it cannot go
+ * stale.
  */
 final class PinnedRows {
-  private final Map<RowKey, RowRef> slots = new HashMap<>();
+  private final Map<RowKey, RowRef> refs = new HashMap<>();
 
   @Nullable RowRef find(RowKey key) {
-    return slots.isEmpty() ? null : slots.get(key);
+    return refs.isEmpty() ? null : refs.get(key);
   }
 
   void pin(List<RowRef> rows) {
     for (RowRef ref : rows) {
       if (ref.pins++ == 0) {
-        Invariant.check(slots.put(ref.key, ref) == null, "a pinned row has one slot");
+        Invariant.check(refs.put(ref.key, ref) == null, "a pinned row has one RowRef");
       }
     }
   }
@@ -31,7 +32,7 @@ final class PinnedRows {
   void unpin(List<RowRef> rows) {
     for (RowRef ref : rows) {
       if (--ref.pins == 0) {
-        slots.remove(ref.key);
+        refs.remove(ref.key);
       }
     }
   }

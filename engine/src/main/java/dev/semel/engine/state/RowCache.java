@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * of every change to a permanent row, and may forget any row at any time.
  */
 final class RowCache {
-  /** Of key and value together. */
+  /** The largest row that is cached, counting its key and its value. */
   private static final int LARGEST_ROW_BYTES = 256;
 
   private final CacheBudget budget;
@@ -27,14 +27,16 @@ final class RowCache {
     older = new ChangeTable(random.nextLong(), 0);
   }
 
-  /** The value of a permanent row; null says nothing. */
+  /** The value of a permanent row, or null if it is not cached. The row may exist all the same. */
   byte @Nullable [] find(byte[] key) {
     Change row = current.find(key);
     row = row == null ? older.find(key) : row;
     return row == null ? null : row.value();
   }
 
-  /** Notes what a row now is. It was in {@code bucketBefore}, if anywhere. */
+  /**
+   * Records a row's new value and bucket. {@code bucketBefore} is the bucket that held it, if any.
+   */
   void put(byte[] key, byte @Nullable [] value, long bucket, long bucketBefore) {
     boolean wanted =
         bucket == Row.PERMANENT && value != null && key.length + value.length <= LARGEST_ROW_BYTES;

@@ -5,7 +5,10 @@ import dev.semel.rows.Change;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One row at the tip, or its absence. It is good for one run of a handler, or while pinned. */
+/**
+ * A reference to one row of the pending state, which may be absent. It is valid for one run of a
+ * handler, or for as long as it is pinned.
+ */
 public final class RowRef {
   final RowKey key;
   byte @Nullable [] value;
@@ -13,7 +16,7 @@ public final class RowRef {
   /** The bucket that holds the row, expired or not; {@link Change#NOTHING} if none does. */
   long bucket = Change.NOTHING;
 
-  /** Not null while the row is being fetched. Until then nothing reads or writes the slot. */
+  /** Not null while the row is being fetched. Until then nothing reads or writes the row. */
   @Nullable List<PendingState.Retry> waiters;
 
   /** How many waiting handlers have it in {@link PinnedRows}. */

@@ -7,7 +7,7 @@ import dev.semel.engine.report.Counters;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
 
-/** What the host gives a primary, and all its parts share. */
+/** What the host gives a primary. All parts of the primary share it. */
 public record ViewContext(
     GroupId group,
     PrimaryLog primaryLog,

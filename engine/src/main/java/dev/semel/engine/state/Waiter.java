@@ -3,13 +3,18 @@ package dev.semel.engine.state;
 import dev.semel.engine.request.GroupReply;
 import java.util.function.Consumer;
 
-/** An answer that was computed from the tip, and may not leave the node yet. Called once. */
+/**
+ * An answer that was computed from the pending state, and may not leave the node yet. Called once.
+ */
 public interface Waiter {
-  /** The tip has committed, and a majority has confirmed the view since the request arrived. */
+  /**
+   * Called when all that the answer depends on has committed, and a majority has confirmed the view
+   * since the request arrived.
+   */
   void release();
 
   /**
-   * That will not be known here.
+   * Called when this primary can no longer learn whether the answer holds.
    *
    * @param mayCommit false if the entry that was open when the waiter came has been thrown away
    */

@@ -1,6 +1,6 @@
 /**
- * A primary's state at the tip of its log, and the gate that holds answers back until that tip has
- * committed. Depends on {@code log}.
+ * A primary's pending state: its rows and clock as of the last decision, and the log that holds
+ * answers back until those decisions have committed.
  */
 @NullMarked
 package dev.semel.engine.state;

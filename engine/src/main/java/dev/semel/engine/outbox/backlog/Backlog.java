@@ -13,20 +13,23 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Every effect of one lane that has a row at the tip: in memory, spilled or on the shelf. */
+/**
+ * All of one destination's effects that still have a row. Each is in memory, in the {@link
+ * OnDiskRanges} or among the {@link OnDiskRetries}.
+ */
 public final class Backlog {
   private final EffectTable inMemory = new EffectTable();
-  private final Multiset origins;
+  private final Multiset commandIds;
 
-  // The group times of the origins in memory, by whether the effect has a handler.
+  // For each effect in memory, the group time of its command, split by whether it has a handler.
   private final Multiset secondsWithout = new Multiset();
   private final Multiset secondsWithHandler = new Multiset();
   private final OnDiskRanges onDisk;
   private final OnDiskRetries onDiskRetries;
 
-  public Backlog(Multiset origins, OnDiskRanges onDisk, OnDiskRetries onDiskRetries) {
+  public Backlog(Multiset commandIds, OnDiskRanges onDisk, OnDiskRetries onDiskRetries) {
     this.onDiskRetries = onDiskRetries;
-    this.origins = origins;
+    this.commandIds = commandIds;
     this.onDisk = onDisk;
   }
 
@@ -38,8 +41,8 @@ public final class Backlog {
     return onDiskRetries;
   }
 
-  public boolean mayHaveStoredOrigin(long origin) {
-    return onDisk.mayHoldOrigin(origin) || onDiskRetries.mayHoldOrigin(origin);
+  public boolean mayHaveCommandOnDisk(long commandId) {
+    return onDisk.mayHoldCommand(commandId) || onDiskRetries.mayHoldCommand(commandId);
   }
 
   OpenEffect require(long sequence) {
@@ -56,19 +59,19 @@ public final class Backlog {
 
   public void add(OpenEffect effect) {
     inMemory.add(effect);
-    long origin = effect.row.origin();
-    origins.add(origin);
+    long commandId = effect.row.commandId();
+    commandIds.add(commandId);
     (effect.row.intent().hasHandler() ? secondsWithHandler : secondsWithout)
-        .add(CommandId.seconds(origin));
+        .add(CommandId.seconds(commandId));
   }
 
-  /** Returns whether it was the last of its origin in memory. */
+  /** Drops an effect from memory, and returns whether it was its command's last there. */
   public boolean remove(OpenEffect effect) {
     inMemory.remove(effect);
-    long origin = effect.row.origin();
+    long commandId = effect.row.commandId();
     (effect.row.intent().hasHandler() ? secondsWithHandler : secondsWithout)
-        .remove(CommandId.seconds(origin));
-    return origins.remove(origin);
+        .remove(CommandId.seconds(commandId));
+    return commandIds.remove(commandId);
   }
 
   public void evict(OpenEffect effect) {
@@ -80,12 +83,15 @@ public final class Backlog {
     return Math.min(oldestWithHandlerSeconds(), secondsWithout.least());
   }
 
-  /** Any effect on the shelf counts as having a handler. */
+  /**
+   * The group time of the oldest command with an open effect that has a handler. Every on-disk
+   * retry is counted, because whether it has a handler is not kept in memory.
+   */
   public long oldestWithHandlerSeconds() {
     return Math.min(secondsWithHandler.least(), onDiskRetries.oldestSeconds());
   }
 
-  /** The sequences through {@code issued} that are sure to have an acknowledgement at the tip. */
+  /** The sequences up to {@code issued} whose acknowledgements are certainly decided. */
   public List<Range> closedRanges(long issued, boolean anyAnswered) {
     LongArrayList unanswered = inMemory.sequences();
     if (anyAnswered) {

@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's effects in memory, by sequence. Neighbours share a page, because they open and close
- * at about the same time: a hash of each would be a cache miss for each.
+ * One destination's effects in memory, by sequence. Consecutive sequences share a page. They open
+ * and close at about the same time, so this saves the cache miss of a hash lookup for each.
  */
 final class EffectTable {
   private static final int PAGE_SIZE = 32;
@@ -24,14 +24,14 @@ final class EffectTable {
     return page == null ? null : page.effects[placeOf(sequence)];
   }
 
-  /** Its sequence must be free. */
+  /** Adds an effect whose sequence is not in the table. */
   void add(OpenEffect effect) {
     Page page = pages.computeIfAbsent(effect.sequence / PAGE_SIZE, (long _) -> new Page());
     page.effects[placeOf(effect.sequence)] = effect;
     page.count++;
   }
 
-  /** It must be here. */
+  /** Removes an effect that is in the table. */
   void remove(OpenEffect effect) {
     Page page = pages.get(effect.sequence / PAGE_SIZE);
     page.effects[placeOf(effect.sequence)] = null;
@@ -40,7 +40,7 @@ final class EffectTable {
     }
   }
 
-  /** In no order. */
+  /** The sequences in the table, in no particular order. */
   LongArrayList sequences() {
     LongArrayList sequences = new LongArrayList();
     pages.forEach(

@@ -14,35 +14,42 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sequences of one lane whose effects are only in the store. Nothing changes such an effect, so
- * it can be read at any later checkpoint. At take-over, all that the store holds is spilled.
+ * The ranges of one destination's sequences whose effects are only in the store. An effect does not
+ * change while it is here, so it can be read at any later checkpoint. A new primary starts with all
+ * stored effects here.
  */
 public final class OnDiskRanges {
-  /** An effect as it was read. */
+  /** An effect's row as it was read from the store. */
   public record Stored(long sequence, EffectRow row) {}
 
-  /** Every effect that was spilled when a read began, from its start through a sequence. */
+  /**
+   * The result of one read: every effect that was on disk when the read began, from the read's
+   * starting point up to the sequence {@code through}.
+   */
   public record Window(List<Stored> effects, long through) {}
 
   private final Rows rows;
   private final int number;
 
-  /** Disjoint and rising. */
+  /** The ranges do not overlap, and are in ascending order. */
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
 
-  /** What inherited entries did to stored effects; null once the store is sure to reflect them. */
+  /**
+   * What the entries of earlier views did to stored effects. It is null once a checkpoint has
+   * written those entries to the store.
+   */
   private @Nullable AppliedDestination inherited;
 
   private final long inheritedOp;
-  private long lastOrigin;
+  private long lastCommandId;
 
   public OnDiskRanges(
-      Rows rows, int number, AppliedDestination inherited, long inheritedOp, long lastOrigin) {
+      Rows rows, int number, AppliedDestination inherited, long inheritedOp, long lastCommandId) {
     this.rows = rows;
     this.number = number;
     this.inherited = inherited;
     this.inheritedOp = inheritedOp;
-    this.lastOrigin = lastOrigin;
+    this.lastCommandId = lastCommandId;
     if (inherited.storedThrough() > 0) {
       ranges.add(new Range(1, inherited.storedThrough()));
     }
@@ -60,7 +67,7 @@ public final class OnDiskRanges {
     return ranges.stream().anyMatch(range -> range.first() <= sequence && sequence <= range.last());
   }
 
-  /** This one sequence is in memory again, or closed. */
+  /** Removes one sequence, because its effect is in memory again or is closed. */
   public void remove(long sequence) {
     for (int count = ranges.size(); count > 0; count--) {
       Range range = ranges.removeFirst();
@@ -73,8 +80,8 @@ public final class OnDiskRanges {
     }
   }
 
-  boolean mayHoldOrigin(long origin) {
-    return !ranges.isEmpty() && origin <= lastOrigin;
+  boolean mayHoldCommand(long commandId) {
+    return !ranges.isEmpty() && commandId <= lastCommandId;
   }
 
   public boolean mayHoldThrough(long sequence) {
@@ -92,14 +99,14 @@ public final class OnDiskRanges {
     }
   }
 
-  /** Takes an effect that the store has, and that is above all that were added before. */
+  /** Adds an effect whose row is in the store. Its sequence must be above all that are here. */
   void add(OpenEffect effect) {
     boolean joins = !ranges.isEmpty() && ranges.getLast().last() == effect.sequence - 1;
     ranges.add(new Range(joins ? ranges.removeLast().first() : effect.sequence, effect.sequence));
-    lastOrigin = Math.max(lastOrigin, effect.row.origin());
+    lastCommandId = Math.max(lastCommandId, effect.row.commandId());
   }
 
-  /** The effects through this sequence are in memory again. */
+  /** Removes the sequences up to this one, because their effects are in memory again. */
   public void removeThrough(long sequence) {
     while (mayHoldThrough(sequence)) {
       Range first = ranges.removeFirst();

@@ -14,25 +14,25 @@ import java.util.stream.LongStream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
- * The sequences of one lane's stuck effects that were set aside. They lie scattered among closed
- * ones, so unlike the {@link OnDiskRanges} this is a bitmap, which a sweep goes through pass after
- * pass.
+ * The sequences of one destination's failing or unknown effects that were spilled to the store.
+ * They are scattered among closed sequences, so they are kept in a bitmap and not in ranges. The
+ * {@link RetryQueue} sweeps the bitmap in repeated passes, in order of sequence.
  */
 public final class OnDiskRetries {
-  /** All that is known of why an effect failed, once it has left memory. */
+  /** The reason that operators see for such an effect, since its last error was only in memory. */
   public static final String WHY =
       "it failed, and was set aside with many others to be tried in turn";
 
   private final Rows rows;
   private final int number;
   private final Roaring64NavigableMap sequences = new Roaring64NavigableMap();
-  private long lastOrigin;
+  private long lastCommandId;
 
-  // The pass has yet to take what lies above sweptThrough, up to passThrough.
+  // The current pass has yet to visit the sequences above sweptThrough, up to passThrough.
   private long sweptThrough;
   private long passThrough;
 
-  // The group times of the oldest origins that were added before this pass began, and since.
+  // The group time of the oldest command among the effects added before this pass, and during it.
   private long oldestBeforePass = Long.MAX_VALUE;
   private long oldestInPass = Long.MAX_VALUE;
 
@@ -53,11 +53,14 @@ public final class OnDiskRetries {
     sequences.forEach(action::accept);
   }
 
-  boolean mayHoldOrigin(long origin) {
-    return !isEmpty() && origin <= lastOrigin;
+  boolean mayHoldCommand(long commandId) {
+    return !isEmpty() && commandId <= lastCommandId;
   }
 
-  /** No effect here is older. The one that was may have left in the last two passes. */
+  /**
+   * A lower bound on the group time of these effects' commands. It may come from an effect that was
+   * removed during the last two passes.
+   */
   long oldestSeconds() {
     return isEmpty() ? Long.MAX_VALUE : Math.min(oldestBeforePass, oldestInPass);
   }
@@ -68,12 +71,12 @@ public final class OnDiskRetries {
       oldestInPass = Long.MAX_VALUE;
     }
     sequences.addLong(effect.sequence);
-    oldestInPass = Math.min(oldestInPass, CommandId.seconds(effect.row.origin()));
+    oldestInPass = Math.min(oldestInPass, CommandId.seconds(effect.row.commandId()));
   }
 
-  /** The effect is now only in the store. */
+  /** Records that the effect has been dropped from memory, and is now only in the store. */
   void onLeftMemory(OpenEffect effect) {
-    lastOrigin = Math.max(lastOrigin, effect.row.origin());
+    lastCommandId = Math.max(lastCommandId, effect.row.commandId());
   }
 
   void remove(long sequence) {
@@ -84,7 +87,7 @@ public final class OnDiskRetries {
     return sweptThrough >= passThrough;
   }
 
-  /** The shelf must not be empty. */
+  /** Starts a pass over all present sequences. There must be at least one. */
   void startPass() {
     sweptThrough = 0;
     passThrough = sequences.select(sequences.getLongCardinality() - 1);
@@ -98,7 +101,7 @@ public final class OnDiskRetries {
     return LongStream.of(next);
   }
 
-  /** The first {@code limit} sequences above one. */
+  /** The first {@code limit} sequences above {@code sequence}. */
   public LongStream above(long sequence, int limit) {
     return LongStream.range(
             sequences.rankLong(Math.max(0, sequence)), sequences.getLongCardinality())

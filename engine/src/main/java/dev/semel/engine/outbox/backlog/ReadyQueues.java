@@ -8,22 +8,25 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The effects of one lane that want a call. New ones, old ones and retries take turns. */
+/**
+ * One destination's effects that are ready to be sent. New effects, old ones and retries wait in
+ * separate queues, which are served in weighted round-robin order.
+ */
 public final class ReadyQueues {
   private final DecisionLog log;
 
   /** Emitted in this view, in order of sequence. The last of them may not have committed. */
   private final ArrayDeque<OpenEffect> fresh = new ArrayDeque<>();
 
-  /** Inherited, or back from the store. */
+  /** Inherited from an earlier view, or loaded from the store. */
   private final ArrayDeque<OpenEffect> old = new ArrayDeque<>();
 
   private final ArrayDeque<OpenEffect> retries = new ArrayDeque<>();
 
   /**
-   * New effects have most of the turns. The others then make less than the quarter of all calls at
-   * whose failure the {@link Throttle} slows down, so they cannot hold back new effects that
-   * succeed.
+   * The round-robin order. New effects get six turns in eight. The {@link Throttle} slows down when
+   * a quarter of calls fail, so with this share old effects and retries that keep failing do not
+   * slow new effects that succeed.
    */
   private final List<ArrayDeque<OpenEffect>> all =
       List.of(fresh, fresh, fresh, old, fresh, fresh, fresh, retries);
@@ -80,7 +83,7 @@ public final class ReadyQueues {
     turn = (turn + 1) % all.size();
   }
 
-  /** Takes an effect out of its turn. */
+  /** Removes an effect from whichever queue holds it. */
   public void withdraw(OpenEffect effect) {
     Invariant.check(
         fresh.remove(effect) || old.remove(effect) || retries.remove(effect),

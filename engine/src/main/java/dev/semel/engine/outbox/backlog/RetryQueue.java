@@ -19,13 +19,16 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * One lane's effects that wait: for their next attempt, or for an operator. Some stay in memory.
- * The others go on the {@link OnDiskRetries}, and a sweep brings each back in turn. So any number
- * can be stuck without holding up a new effect.
+ * One destination's effects that wait for their next attempt or for an operator. A bounded number
+ * stay in memory. The rest are spilled to the {@link OnDiskRetries}, and a sweep loads each of them
+ * in turn. So any number of effects can be stuck without delaying a new one.
  */
 public final class RetryQueue {
-  /** An effect that has failed less often will probably succeed soon, and is shelved last. */
-  private static final int STUBBORN_ATTEMPTS = 4;
+  /**
+   * An effect with this many attempts is spilled once retries fill half of the window. One with
+   * fewer will probably succeed soon, so it is spilled only when they fill all of it.
+   */
+  private static final int ATTEMPTS_WHEN_STUCK = 4;
 
   private static final int SWEPT_PER_STEP = 1024;
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -45,10 +48,13 @@ public final class RetryQueue {
   private final PriorityQueue<OpenEffect> backingOff =
       new PriorityQueue<>((a, b) -> Long.signum(a.dueNanos - b.dueNanos));
 
-  /** Unknown effects that are not on the shelf. */
+  /** The number of unknown effects that have not been spilled. */
   private int parked;
 
-  /** Shelved, but in memory until the store has their rows. Some may have come back since. */
+  /**
+   * Spilled effects that stay in memory until a checkpoint has stored their rows. The list may also
+   * hold effects that the sweep or an operator has since taken back.
+   */
   private final List<OpenEffect> leaving = new ArrayList<>();
 
   private long checkpointOp;
@@ -79,8 +85,8 @@ public final class RetryQueue {
 
   public void backOff(OpenEffect effect, long nanos) {
     effect.stage = Stage.BACKING_OFF;
-    if (retrying() >= (effect.attempts < STUBBORN_ATTEMPTS ? window : window / 2)) {
-      shelve(effect);
+    if (retrying() >= (effect.attempts < ATTEMPTS_WHEN_STUCK ? window : window / 2)) {
+      spill(effect);
     } else {
       effect.dueNanos = ports.nanos() + nanos;
       backingOff.add(effect);
@@ -100,13 +106,13 @@ public final class RetryQueue {
   public void park(OpenEffect effect) {
     effect.stage = Stage.PARKED;
     if (parked >= window / 2) {
-      shelve(effect);
+      spill(effect);
     } else {
       parked++;
     }
   }
 
-  /** Gives up an effect that is backing off or parked, because an operator acts on it. */
+  /** Removes an effect that is backing off or parked, because an operator is acting on it. */
   public void release(OpenEffect effect) {
     if (onDiskRetries.contains(effect.sequence)) {
       onDiskRetries.remove(effect.sequence);
@@ -117,7 +123,7 @@ public final class RetryQueue {
     }
   }
 
-  /** Runs {@code then} once the effect is in memory, if it was on the shelf. */
+  /** Loads the effect if it is an on-disk retry, and then runs {@code then}. */
   public void fetch(long sequence, Runnable then) {
     if (onDiskRetries.contains(sequence)) {
       bringToMemory(LongStream.of(sequence), _ -> then.run());
@@ -143,9 +149,9 @@ public final class RetryQueue {
     }
   }
 
-  /** Drops from memory the shelved effects that the store has. */
+  /** Drops from memory the spilled effects whose current rows are in the store. */
   public void trim() {
-    // A read that is under way could otherwise bring back an older row.
+    // Nothing is dropped during a read, which could then replace the effect with an older row.
     if (reads == 0) {
       leaving.removeIf(this::leave);
     }
@@ -155,12 +161,15 @@ public final class RetryQueue {
     return backingOff.size() + ready.retryCount();
   }
 
-  private void shelve(OpenEffect effect) {
+  private void spill(OpenEffect effect) {
     onDiskRetries.add(effect);
     leaving.add(effect);
   }
 
-  /** Drops an effect from memory if it may be, and returns whether that is the end of leaving. */
+  /**
+   * Drops a spilled effect from memory if the store has its current row. Returns false if the
+   * effect must stay in {@link #leaving} until a later checkpoint.
+   */
   @SuppressWarnings("ReferenceEquality")
   private boolean leave(OpenEffect effect) {
     if (!onDiskRetries.contains(effect.sequence) || backlog.get(effect.sequence) != effect) {
@@ -184,10 +193,10 @@ public final class RetryQueue {
     }
     bringToMemory(
         onDiskRetries.nextOfPass(Math.min(SWEPT_PER_STEP, 4 * window)),
-        effects -> effects.forEach(this::unshelve));
+        effects -> effects.forEach(this::takeBack));
   }
 
-  private void unshelve(OpenEffect effect) {
+  private void takeBack(OpenEffect effect) {
     onDiskRetries.remove(effect.sequence);
     if (effect.stage == Stage.PARKED) {
       park(effect);
@@ -196,7 +205,7 @@ public final class RetryQueue {
     }
   }
 
-  /** Gives {@code then} those of the effects that are still on the shelf when they have come. */
+  /** Loads these effects, and gives {@code then} those that are still on-disk retries by then. */
   private void bringToMemory(LongStream sequences, Consumer<List<OpenEffect>> then) {
     long[] wanted = sequences.toArray();
     reads++;
@@ -224,7 +233,7 @@ public final class RetryQueue {
               ? Stage.PARKED
               : Stage.BACKING_OFF;
       effect.addDoubt(Doubt.ofStored(destinationState.record().kind(), stored.row()));
-      effect.attempts = STUBBORN_ATTEMPTS;
+      effect.attempts = ATTEMPTS_WHEN_STUCK;
       effect.detail = OnDiskRetries.WHY;
       backlog.add(effect);
       leaving.add(effect);

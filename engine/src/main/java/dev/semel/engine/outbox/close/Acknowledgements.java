@@ -11,11 +11,14 @@ import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.Counters.Event;
 
-/** Takes one lane's answered effects to their outcome handlers, and closes them in the log. */
+/**
+ * Passes one destination's answered effects to their outcome handlers, and closes them in the log.
+ */
 public final class Acknowledgements {
   /**
-   * No more calls start while this part of a window has answers whose handlers wait for the disk.
-   * Otherwise a drain could turn a whole backlog into such answers, faster than they are handled.
+   * No more calls start while the answers that wait for their handlers fill one part in this many
+   * of the window. Handlers may have to wait for the disk, so a draining backlog could otherwise
+   * fill memory with answers.
    */
   private static final int WINDOW_PARTS_FOR_HANDLING = 8;
 
@@ -41,7 +44,7 @@ public final class Acknowledgements {
     this.mostHandling = Math.ceilDiv(context.view().limits().window(), WINDOW_PARTS_FOR_HANDLING);
   }
 
-  /** Whether more answers should be sought now. */
+  /** Whether few enough answers wait for their handlers that more calls may start. */
   public boolean hasRoom() {
     return handling < mostHandling;
   }
@@ -52,13 +55,13 @@ public final class Acknowledgements {
     context.onOutcome().accept(effect, answer);
   }
 
-  /** Takes charge of an effect that is about to be closed or postponed. */
+  /** Moves an effect to the handling stage. The caller must then close or postpone it. */
   public void begin(OpenEffect effect) {
     effect.stage = Stage.HANDLING;
     handling++;
   }
 
-  /** Returns whether it was the last effect of its origin in memory. */
+  /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
   public boolean close(OpenEffect effect) {
     context.log().entry().close(effect.destination(), effect.sequence);
     sequences.close(effect.sequence);

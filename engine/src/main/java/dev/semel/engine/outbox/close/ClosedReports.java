@@ -19,7 +19,7 @@ public final class ClosedReports {
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final DestinationState destinationState;
-  private final Supplier<List<Range>> closedAtTip;
+  private final Supplier<List<Range>> closedRanges;
   private int inFlight;
   private long dueNanos;
 
@@ -32,15 +32,15 @@ public final class ClosedReports {
       PrimaryPorts ports,
       DecisionLog log,
       DestinationState destinationState,
-      Supplier<List<Range>> closedAtTip) {
+      Supplier<List<Range>> closedRanges) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
-    this.closedAtTip = closedAtTip;
+    this.closedRanges = closedRanges;
     this.dueNanos = ports.nanos();
   }
 
-  /** Brings the next report forward. */
+  /** Makes the next report due within 50 ms. */
   public void expedite() {
     long soonNanos = ports.nanos() + SOON_NANOS;
     if (soonNanos - dueNanos < 0) {
@@ -51,8 +51,8 @@ public final class ClosedReports {
   /** Makes a report if one is due. Each call gets a new callback from {@code replies}. */
   public void advance(Supplier<Consumer<Result.OfFence>> replies, long nowNanos) {
     if (nowNanos - dueNanos >= 0 && inFlight == 0 && closed.isEmpty()) {
-      closed = closedAtTip.get();
-      // Every stuck effect leaves a gap, and a long report is made seldom.
+      closed = closedRanges.get();
+      // Each stuck effect splits a range, so the list can be long. A long list is sent less often.
       dueNanos = nowNanos + PERIOD_NANOS * (1 + closed.size() / RANGES_PER_CALL);
       closedAtOp = log.tipOp();
     }

@@ -8,7 +8,7 @@ import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.ViewContext;
 import java.util.concurrent.TimeUnit;
 
-/** One destination's standing: its record at the tip, and how calls to it have gone lately. */
+/** One destination's latest record, which may not have committed, and its recent failures. */
 public final class DestinationState {
   private static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int UNREACHABLE_FAILURES = 3;
@@ -52,8 +52,11 @@ public final class DestinationState {
     }
   }
 
-  /** Whether the record has committed and shows no alarm. A pause stops only effects. */
-  public boolean isSound() {
+  /**
+   * Whether the latest record has committed and has no alarm. A pause does not count here, because
+   * it stops only effects, and control calls go on.
+   */
+  public boolean allowsCalls() {
     return !record.halted() && log.isCommitted(recordOp);
   }
 
@@ -75,7 +78,7 @@ public final class DestinationState {
     failuresInRow = 0;
   }
 
-  /** Takes note of a call that came to nothing, and returns the reason. */
+  /** Records a failed call, halts the destination if it raised an alarm, and returns the reason. */
   public String onFailure(Result.Failure failure) {
     switch (failure) {
       case Result.Failed failed -> {

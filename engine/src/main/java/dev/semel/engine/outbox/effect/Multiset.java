@@ -23,7 +23,7 @@ public final class Multiset {
     return counts.containsKey(value);
   }
 
-  /** The most that a long holds, if there is none. */
+  /** The smallest value, or {@link Long#MAX_VALUE} if the set is empty. */
   public long least() {
     return counts.keySet().longStream().min().orElse(Long.MAX_VALUE);
   }

@@ -5,29 +5,34 @@ import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.port.Destination;
 
 /**
- * An effect that is in a primary's memory. One part of its lane has it at a time: see {@link
- * Stage}.
+ * An open effect in a primary's memory. Exactly one part of its destination queue holds it at a
+ * time, and its {@link Stage} says which.
  */
 public final class OpenEffect {
-  /** Who has the effect. */
+  /** Where the effect is on its way from emission to closing. */
   public enum Stage {
-    /** In one of the backlog's queues, never tried in this view. */
+    /** It waits in one of the ready queues for its turn to be sent. */
     QUEUED,
-    /** Inherited; the receiver is being asked whether it has taken it. */
+    /** It is inherited, and the take-over is asking the receiver whether it has taken it. */
     CHECKING,
-    /** Its mark is on the way to a majority. */
+    /**
+     * Its {@link EffectProgress.Marked} progress is in the log, and must commit before the call.
+     */
     MARKING,
     IN_FLIGHT,
-    /** Among the retries: of the call, or of the handler if it is answered. May be shelved. */
+    /** It waits to retry the call, or the handler if it has an answer. It may be spilled. */
     BACKING_OFF,
     /** It has an answer, which its handler is about to get. */
     HANDLING,
-    /** Unknown. May be shelved. */
+    /** Its outcome is unknown, and it waits for an operator. It may be spilled. */
     PARKED,
     CLOSED
   }
 
-  /** What the attempts so far leave open. It only rises, since no later reply takes it back. */
+  /**
+   * Whether an earlier attempt may have acted. A later reply never lowers the doubt, because it
+   * describes only its own attempt.
+   */
   public enum Doubt {
     /** Every attempt certainly did nothing. */
     NONE,
@@ -49,7 +54,7 @@ public final class OpenEffect {
   public final long sequence;
   public EffectRow row;
 
-  /** The entry that last changed the row. It is not sent before that commits. */
+  /** The op of the entry that last changed the row. The effect is not sent until that commits. */
   public long op;
 
   public Stage stage = Stage.QUEUED;
@@ -62,7 +67,10 @@ public final class OpenEffect {
   /** Whether a fenced receiver has answered that it is closed. */
   public boolean saidClosed;
 
-  /** The group time of the first refusal that could not be believed, or the most a long holds. */
+  /**
+   * The group time of the first refusal that followed an attempt in doubt, or {@link
+   * Long#MAX_VALUE} if there was none.
+   */
   public long firstRefusalMillis = Long.MAX_VALUE;
 
   public OpenEffect(DestinationState destinationState, long sequence, EffectRow row, long op) {

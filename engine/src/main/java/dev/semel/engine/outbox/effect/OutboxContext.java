@@ -8,10 +8,11 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /**
- * What the lanes of one outbox share.
+ * What the queues of one outbox share.
  *
- * @param restoredOrigin the commands up to this one ran before the log was last restored
- * @param origins of the effects in memory, so that a client can wait for all that a command led to
+ * @param restoredCommandId the commands up to this one ran before the log was last restored
+ * @param commandIds the command IDs of the effects in memory, so that a client can wait for all
+ *     that a command led to
  * @param maySend whether the view is opened and its majority is in contact
  * @param onOutcome takes an effect's answer, and sees to it that the effect is closed or postponed
  */
@@ -19,7 +20,7 @@ public record OutboxContext(
     ViewContext view,
     DecisionLog log,
     GroupClock clock,
-    long restoredOrigin,
-    Multiset origins,
+    long restoredCommandId,
+    Multiset commandIds,
     BooleanSupplier maySend,
     BiConsumer<OpenEffect, ServiceAnswer> onOutcome) {}

@@ -41,7 +41,9 @@ public final class Breaker {
     return reason == null || nowNanos - probeDueNanos >= 0;
   }
 
-  /** Such an effect is being sent. */
+  /**
+   * Records that an effect not yet in doubt is being sent. If the breaker is open, it is a probe.
+   */
   public synchronized void onAdmitted(long nowNanos) {
     if (reason != null) {
       probeNanos = Math.min(2 * probeNanos, slowestProbeNanos);
@@ -49,21 +51,26 @@ public final class Breaker {
     }
   }
 
-  /** The service itself has answered. */
+  /** Closes the breaker, because an answer has certainly come from the service itself. */
   public synchronized void onVerdict() {
     doubts = 0;
     refusals = 0;
     reason = null;
   }
 
-  /** An effect has just fallen into doubt. */
+  /**
+   * Counts an effect that has just fallen into doubt, and opens the breaker after a run of them.
+   */
   public synchronized void onDoubt(String why, long nowNanos) {
     if (++doubts >= RUN_TO_OPEN) {
       open(RUN_TO_OPEN + " calls in a row were left in doubt, the last by: " + why, nowNanos);
     }
   }
 
-  /** Takes a refusal that a gateway could have written, and returns whether to believe it. */
+  /**
+   * Counts a refusal that a gateway could have written, and returns whether to believe it. After a
+   * run of identical refusals the next is not believed, and the breaker opens.
+   */
   public synchronized boolean believes(Result.Response refusal, long nowNanos) {
     int hash = 31 * Arrays.hashCode(refusal.body()) + refusal.status();
     if (hash != refusalHash) {

@@ -7,7 +7,7 @@ import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
 import org.jspecify.annotations.Nullable;
 
-/** The rules by which one lane calls its kind of destination, and believes the results. */
+/** The rules for calling one kind of destination, and for judging the results. */
 public interface CallProtocol {
   /** What the result of an attempt means for its effect. */
   sealed interface Verdict {}
@@ -41,7 +41,10 @@ public interface CallProtocol {
   /** Whether an effect that is not in doubt may be among those calls. */
   boolean admitsNewEffects(long nowNanos);
 
-  /** An effect is next. Returns the mark that must commit before it is sent, if it needs one. */
+  /**
+   * Called for the effect that is to be sent next. Returns the mark that must commit first, or null
+   * if it needs none.
+   */
   EffectProgress.@Nullable Marked prepare(OpenEffect effect, long nowNanos);
 
   /** Why sending the effect could now repeat its action, or null. */

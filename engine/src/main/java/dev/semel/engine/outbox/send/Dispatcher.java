@@ -21,11 +21,14 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Makes one lane's calls within its limits, and acts on what its {@link CallProtocol} makes of
- * them.
+ * Sends one destination's effects within its limits. The {@link CallProtocol} judges each result,
+ * and the dispatcher then acknowledges, retries or parks the effect.
  */
 public final class Dispatcher {
-  /** A loop that made calls for seconds on end would be taken for dead. The rest wait a tick. */
+  /**
+   * The longest that one dispatch may run. The remaining effects wait for the next tick, because a
+   * loop that only made calls for seconds would be suspected of having failed.
+   */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int CALLS_A_CLOCK_READING = 16;
@@ -42,7 +45,7 @@ public final class Dispatcher {
   private final Throttle throttle;
   private final CallProtocol protocol;
 
-  /** In order of their marks' ops. */
+  /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
 
   private int inFlight;
@@ -103,7 +106,10 @@ public final class Dispatcher {
     }
   }
 
-  /** Lifts the marks of effects that will not be sent soon, lest they end as unknown. */
+  /**
+   * Removes the marks of effects that have not been sent and will not be soon. A later primary
+   * would otherwise have to assume that their calls were made.
+   */
   public void liftUnusedMarks(ReadyQueues ready) {
     while (!marking.isEmpty()) {
       OpenEffect effect = marking.remove();

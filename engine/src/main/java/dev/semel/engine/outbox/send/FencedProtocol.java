@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * and this log still belong together.
  */
 public final class FencedProtocol implements CallProtocol {
-  /** A fence request that was lost must not hold the lane for a whole timeout. */
+  /** An unanswered fence request is repeated after this time, in case it was lost. */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int FENCES_IN_FLIGHT = 4;
@@ -58,14 +58,14 @@ public final class FencedProtocol implements CallProtocol {
       OutboxContext context,
       DestinationState destinationState,
       Sequences sequences,
-      Supplier<List<Range>> closedAtTip) {
+      Supplier<List<Range>> closedRanges) {
     this.ports = context.view().ports();
     this.log = context.log();
     this.destinationState = destinationState;
     this.sequences = sequences;
     this.fenceDueNanos = ports.nanos();
     this.lease = new Lease(context.view().primaryLog(), destinationState, fenceDueNanos);
-    this.reports = new ClosedReports(ports, log, destinationState, closedAtTip);
+    this.reports = new ClosedReports(ports, log, destinationState, closedRanges);
   }
 
   /** Whether the receiver has said that it rejects every earlier view. */
@@ -89,7 +89,10 @@ public final class FencedProtocol implements CallProtocol {
     fenceDueNanos = ports.nanos();
   }
 
-  /** Stands in for {@link #advance} on a node that cannot call the receiver at all. */
+  /**
+   * Replaces {@link #advance} on a node that does not declare the destination. It only logs that
+   * the lease is over once it has run out.
+   */
   public void letLeaseEnd(long nowNanos) {
     lease.advance(false, nowNanos);
   }
@@ -102,7 +105,8 @@ public final class FencedProtocol implements CallProtocol {
   public void advance(boolean busy, long nowNanos) {
     this.busy = busy;
     if (confirmed || failures > 0) {
-      // An outdated receiver takes a late call at any time, so the next view must try to fence it.
+      // An outdated receiver ignores leases and would take a late call at any time. Its lease stays
+      // in the log even while it is unreachable, so that the next view waits and tries to fence it.
       lease.advance(failures == 0 || outdated, nowNanos);
     }
     boolean needsReply = suspect || (busy && !outdated && lease.needsReading(nowNanos));
@@ -116,7 +120,7 @@ public final class FencedProtocol implements CallProtocol {
           .sender()
           .fence(destinationState.channel(), lease.until(), then.andThen(_ -> fencesInFlight--));
     }
-    if (confirmed && destinationState.isSound()) {
+    if (confirmed && destinationState.allowsCalls()) {
       reports.advance(this::expectReply, nowNanos);
     }
   }
@@ -173,8 +177,8 @@ public final class FencedProtocol implements CallProtocol {
         return new Again("it reached the receiver after its lease had run out", false, 0);
       }
       case Result.Closed _ when !effect.saidClosed -> {
-        // A later view may have closed it while the call ran. A second call is then told of that
-        // view.
+        // A later view may have closed the effect while the call ran. If so, a second call is
+        // rejected as stale, so the alarm is raised only if the receiver says "closed" twice.
         effect.saidClosed = true;
         effect.addDoubt(Doubt.UNANSWERED);
         return new Again("the receiver says that it is closed", false, 0);
@@ -197,7 +201,10 @@ public final class FencedProtocol implements CallProtocol {
     }
   }
 
-  /** A sequence that the receiver must know of, or 0. */
+  /**
+   * A sequence that the receiver has accepted before, or 0. A receiver that does not know it has
+   * lost data.
+   */
   public long acknowledged() {
     long highest = sequences.highestClosed();
     return highest > destinationState.record().forgivenThrough()
@@ -213,7 +220,8 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   private Consumer<Result.OfFence> expectReply() {
-    // Effects that close while the call is under way may be taken after the receiver has answered.
+    // This is read before the call. An effect that closes while the call is under way may have been
+    // taken after the receiver wrote its reply, and would then look lost.
     long acknowledged = acknowledged();
     long askedNanos = ports.nanos();
     return result -> {
@@ -251,7 +259,8 @@ public final class FencedProtocol implements CallProtocol {
   private void check(Result.Fenced reply, long acknowledged) {
     DestinationRecord record = destinationState.record();
     long highest = reply.highestSequence();
-    // Nothing is sent between a restore and this check, although more may have been issued.
+    // After a restore, effects are issued but not sent until this check has passed. So the receiver
+    // can rightly know only the sequences that the copy had issued.
     boolean restored = record.restoredThrough() != DestinationRecord.NOT_RESTORED;
     long sent = restored ? record.restoredThrough() : sequences.issued();
     if (!record.store().isEmpty() && !record.store().equals(reply.store())) {

@@ -9,18 +9,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The time for which a fenced receiver may take this view's effects.
  *
- * <p>The receiver tells its time, a majority then confirms the view, and only then does the primary
- * grant a lease that runs from that time. The reading is thus older than any later view, so a new
- * primary that cannot reach the receiver need only wait for the length that the log gives.
+ * <p>The receiver reports its clock, a majority then confirms the view, and only then does the
+ * primary grant a lease that runs from that time. The clock was therefore read before any later
+ * view began, so a new primary that cannot reach the receiver need only wait for the length that
+ * the log gives.
  */
 final class Lease {
   private static final long SHORTEST_MILLIS = 1_000;
   private static final long LONGEST_MILLIS = 32_000;
 
-  /** A lease is renewed this often in its length, and is made longer until that is possible. */
+  /**
+   * A lease is renewed this many times within its length. If a renewal takes too long for that, the
+   * length is doubled until it fits.
+   */
   private static final int RENEWALS = 4;
 
-  /** A receiver's time, when this node asked for it, and the round that must follow it. */
+  /**
+   * A reading of the receiver's clock, the local time at which it was requested, and the
+   * confirmation round that must complete before a lease may be based on it.
+   */
   private record Reading(ReceiverTime time, long askedNanos, long round) {}
 
   private final PrimaryLog primaryLog;
@@ -70,13 +77,14 @@ final class Lease {
   }
 
   /**
-   * Grants a lease if a reading has been confirmed, and keeps the length in the log as short as is
-   * true. A receiver that cannot be reached gets none, so a later view need not wait for it.
+   * Grants a lease if a reading has been confirmed, and updates the lease length in the log. The
+   * logged length shrinks only when no longer lease can still be running. For an unreachable
+   * receiver it shrinks to 0, so that a later view need not wait for that receiver.
    */
   void advance(boolean reachable, long nowNanos) {
     if (unconfirmed != null
         && primaryLog.confirmedRound() >= unconfirmed.round()
-        && destinationState.isSound()) {
+        && destinationState.allowsCalls()) {
       grant(unconfirmed, nowNanos);
       unconfirmed = null;
     }

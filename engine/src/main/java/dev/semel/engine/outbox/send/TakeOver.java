@@ -59,17 +59,18 @@ public final class TakeOver {
     int place = questions.size();
     for (int from = 0; from < effects.size(); from += PAGE) {
       List<OpenEffect> page = effects.subList(from, Math.min(from + PAGE, effects.size()));
-      // The latest are the likeliest to need sending still, and a service may take seconds.
+      // Later pages are asked about first. The newest effects are the most likely to be unsent, and
+      // a receiver may take seconds to answer each question.
       questions.add(place, new Question(page, 0, ports.nanos()));
     }
   }
 
-  /** The effects that are held here. */
+  /** The number of effects that are being checked, or whose outcomes wait to be delivered. */
   public int size() {
     return unasked + recovered.size();
   }
 
-  /** Call it only once the fence is confirmed. */
+  /** Sends the questions that are due. The fence must have been confirmed. */
   public void ask(long nowNanos) {
     for (Iterator<Question> all = questions.iterator();
         all.hasNext() && inFlight < QUESTIONS_IN_FLIGHT; ) {
@@ -91,7 +92,7 @@ public final class TakeOver {
     }
   }
 
-  /** Hands over one of the outcomes that were found, and returns false if there is none. */
+  /** Passes one recovered outcome to {@code then}, and returns false if there is none. */
   public boolean deliverNext(BiConsumer<OpenEffect, ServiceAnswer> then) {
     Recovered next = recovered.poll();
     if (next != null) {

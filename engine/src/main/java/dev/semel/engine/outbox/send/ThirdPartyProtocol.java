@@ -23,12 +23,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls a service that knows no views and cannot be asked what it took.
+ * Calls a service that does not check views and cannot be asked which effects it has taken.
  *
- * <p>An effect is <i>marked</i> in the log before it is sent, so whoever inherits a mark knows that
- * the call may have been made. The mark is lifted only while every attempt has certainly done
- * nothing. The service cannot reject a deposed primary either, so each call has a deadline that
- * runs from the last time a majority confirmed the view.
+ * <p>An effect is <i>marked</i> in the log before it is sent, so a later primary that finds the
+ * mark knows that the call may have been made. The mark is lifted only while every attempt has
+ * certainly done nothing. The service cannot reject a deposed primary either, so each call has a
+ * deadline that runs from the last time a majority confirmed the view.
  */
 public final class ThirdPartyProtocol implements CallProtocol {
   /**
@@ -36,7 +36,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
    */
   private static final long SEND_WINDOW_MILLIS = 2_000;
 
-  /** A refusal that cannot be believed may mean "still running" for this many timeouts. */
+  /**
+   * After an attempt in doubt, a refusal may only mean that the earlier attempt is still running.
+   * The effect is retried for this many timeouts, and then becomes unknown.
+   */
   private static final int TIMEOUTS_OF_PATIENCE = 4;
 
   private final PrimaryPorts ports;
@@ -159,7 +162,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
     };
   }
 
-  /** A refusal speaks of its own attempt, and an earlier one may have acted all the same. */
+  /**
+   * Judges a refusal. It describes only its own attempt, so it is not final if an earlier attempt
+   * may have acted, unless the service says that it is replaying its first answer.
+   */
   private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
     if (effect.isInDoubt() && !reading.replay()) {
       destinationState.onReply();
@@ -186,7 +192,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private Verdict doubt(OpenEffect effect, Result.Response response) {
     int status = response.status();
-    // 408 and 409 can speak of a call that is still running.
+    // 408 and 409 can mean that a call is still running, so they do not count as rejections.
     boolean rejected = status / 100 == 4 && status != 408 && status != 409;
     Doubt doubt = rejected ? Doubt.REJECTED : Doubt.UNANSWERED;
     return doubt(effect, doubt, failure(response), response.retryAfterMillis());
@@ -224,8 +230,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   /**
-   * For how much longer a repeat is sure to find the key, with a tenth of its lifetime to spare. It
-   * goes by the clock that has moved further, and distrusts a wall clock that has gone back.
+   * For how much longer the service is sure to remember the effect's key, with a tenth of the
+   * lifetime as a margin. The key's age is the greater of the wall clock's and the group clock's.
+   * If the wall clock has fallen behind the group clock by the margin, the key counts as expired.
    */
   private long keyMillisLeft(EffectProgress.Marked mark) {
     if (destination.kind() != Kind.IDEMPOTENCY_KEY) {
@@ -243,7 +250,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
     return confirmed != null && millisSince(confirmed) < millis;
   }
 
-  /** The monotonic clock stands still while a machine is suspended, and the wall clock may not. */
+  /**
+   * The age of a round, by whichever clock has advanced more. The monotonic clock stops while a
+   * machine is suspended, so it is not enough alone.
+   */
   private long millisSince(Round round) {
     return Math.max(
         TimeUnit.NANOSECONDS.toMillis(ports.nanos() - round.nanos()),

@@ -1,9 +1,7 @@
-package dev.semel.engine;
+package dev.semel.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.rows.Change;
-import dev.semel.rows.ChangeTable;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

@@ -16,11 +16,11 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class FoldTest {
+class ApplierTest {
   private final Random random = new Random(1);
   private final List<Entry> log = history();
 
-  /** A log with every kind of step, that leaves effects in every state. */
+  /** A log with every kind of mutation, that leaves effects in every state. */
   private static List<Entry> history() {
     TestGroup group = new TestGroup(1);
     group.destinations =
@@ -65,7 +65,7 @@ class FoldTest {
     group.ask(group.command("flood", "50"));
     assertThat(group.services.get("ship").actions).hasSize(50);
     assertThat(Engine.fold(group.rows, group.log).changes())
-        .as("the tally and a receipt")
+        .as("the group metadata and an idempotency record")
         .hasSize(2);
   }
 
@@ -105,7 +105,7 @@ class FoldTest {
   }
 
   @Test
-  void damagedEntriesFoldOrAreMalformed() {
+  void damagedEntriesApplyOrAreMalformed() {
     assertSomeAreMalformed(
         () -> {
           List<Entry> entries = new ArrayList<>(log);
@@ -123,10 +123,11 @@ class FoldTest {
     List<Row> effects = rows.scan(new byte[] {1}, new byte[] {2}, 100);
     assertSomeAreMalformed(
         () -> EffectRow.decode(damage(effects.get(random.nextInt(effects.size())).value())));
-    Row tally = rows.rows.firstEntry().getValue();
+    Row metadata = rows.rows.firstEntry().getValue();
     assertSomeAreMalformed(
         () -> {
-          rows.rows.put(tally.key(), new Row(tally.key(), damage(tally.value()), tally.bucket()));
+          rows.rows.put(
+              metadata.key(), new Row(metadata.key(), damage(metadata.value()), metadata.bucket()));
           Engine.fold(rows, List.of());
         });
   }
