@@ -15,6 +15,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.semel</groupId>
+      <artifactId>semel-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http2</artifactId>
     </dependency>

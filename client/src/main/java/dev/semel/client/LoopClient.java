@@ -3,6 +3,7 @@ package dev.semel.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.semel.base.Backoff;
 import dev.semel.client.routing.ApiNames;
 import dev.semel.client.routing.Delivery;
 import dev.semel.client.routing.RequestRouter;
@@ -15,6 +16,7 @@ import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
 import io.netty.channel.EventLoop;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,10 +27,19 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a client that lives on one event loop. They share no state. */
+/** The part of a client that lives on one event loop. It shares no state with the other loops. */
 final class LoopClient {
-  private static final long FIRST_BACK_OFF_NANOS = MILLISECONDS.toNanos(50);
-  private static final int MAX_BACK_OFF_DOUBLINGS = 5;
+  private static final Backoff BACKOFF =
+      Backoff.exponential(Duration.ofMillis(50), Duration.ofMillis(1_600));
+
+  /**
+   * A call that the retry budget turns down waits again, unless it has waited more often than this.
+   */
+  private static final int MAX_WAITS_FOR_BUDGET = 5;
+
+  /** A retry is made only if it would have this long before the call's deadline. */
+  private static final long MIN_ATTEMPT_NANOS = MILLISECONDS.toNanos(50);
+
   private static final String CLOSED = "the client was closed";
 
   final EventLoop loop;
@@ -115,11 +126,11 @@ final class LoopClient {
 
   private void seekRouting() {
     SemelException trouble = fetcher.trouble();
-    boolean hopeless = trouble.status() == 401;
+    boolean unauthorized = trouble.status() == 401;
     long nowNanos = System.nanoTime();
     List<PendingCall> failed = new ArrayList<>();
     awaitingRouting.removeIf(
-        job -> (hopeless || nowNanos - job.deadlineNanos >= 0) && failed.add(job));
+        job -> (unauthorized || nowNanos - job.deadlineNanos >= 0) && failed.add(job));
     if (!closed && router == null) {
       fetcher.fetch(null);
     }
@@ -148,9 +159,8 @@ final class LoopClient {
 
   /** Waits a random, growing time after a 429, unless the deadline comes first. */
   private void backOff(PendingCall job, HttpResponse overloaded) {
-    long mostNanos = FIRST_BACK_OFF_NANOS << Math.min(job.overloads++, MAX_BACK_OFF_DOUBLINGS);
-    long waitNanos = ThreadLocalRandom.current().nextLong(mostNanos / 2, mostNanos);
-    if (job.deadlineNanos - System.nanoTime() <= waitNanos + FIRST_BACK_OFF_NANOS) {
+    long waitNanos = BACKOFF.jitteredNanos(++job.overloads, ThreadLocalRandom.current());
+    if (job.deadlineNanos - System.nanoTime() <= waitNanos + MIN_ATTEMPT_NANOS) {
       job.end(overloaded);
       return;
     }
@@ -162,10 +172,10 @@ final class LoopClient {
           }
           if (budget.tryRetry(System.nanoTime())) {
             send(job);
-          } else if (job.overloads <= MAX_BACK_OFF_DOUBLINGS) {
+          } else if (job.overloads <= MAX_WAITS_FOR_BUDGET) {
             backOff(job, overloaded);
           } else {
-            // Calls kept until their deadlines would prolong the overload by as much.
+            // Keeping calls until their deadlines would make the overload last that much longer.
             job.end(overloaded);
           }
         };

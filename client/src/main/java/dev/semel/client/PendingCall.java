@@ -13,9 +13,10 @@ final class PendingCall {
   final long deadlineNanos;
   private final Callback callback;
 
-  /** Some attempt may have been applied. Doubt is sticky: no later refusal takes it back. */
+  /** Whether some attempt may have been applied. A later refusal does not clear it. */
   boolean inDoubt;
 
+  /** How often the call has backed off after a 429. */
   int overloads;
 
   PendingCall(Call call, long deadlineNanos, Callback callback) {

@@ -1,6 +1,6 @@
 /**
- * The Java client: start at {@link dev.semel.client.SemelClient}. Depends on {@code http} and
- * Jackson.
+ * The Java client: start at {@link dev.semel.client.SemelClient}. Depends on {@code base}, {@code
+ * http} and Jackson.
  */
 @NullMarked
 package dev.semel.client;

@@ -5,8 +5,8 @@ import dev.semel.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request on its way to a group's primary. Exactly one of the two callbacks runs, on the
- * dispatcher's loop; neither may throw.
+ * A request on its way to a group's primary. Exactly one of the two callbacks runs, on the router's
+ * loop; neither may throw.
  */
 public abstract class Delivery {
   final HttpRequest request;

@@ -11,11 +11,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The way to one node, and whether that node is alive. A request may rightly take long, so a quiet
- * node is probed with one that never does.
+ * The connections to one node, with a failure detector for it. A request may rightly take long, so
+ * a quiet node is probed with a request that is always answered at once.
  *
- * <p>Suspicion is quick because a mistake is cheap: requests move only when another member names
- * another primary, and any response clears it.
+ * <p>A node is suspected quickly because a mistake is cheap: requests move only when another member
+ * names another primary, and any response ends the suspicion.
  */
 final class NodeLink {
   private static final long PROBE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -73,7 +73,7 @@ final class NodeLink {
         });
   }
 
-  /** Asks whom the node takes for a group's primary. It may never say. */
+  /** Asks which node is a group's primary. The callback does not run if the request fails. */
   void askForPrimary(int group, Consumer<HttpResponse> onAnswer) {
     send(
         HttpRequest.get(ApiNames.ROUTING_PATH + "/" + group, new Headers()),
@@ -100,7 +100,7 @@ final class NodeLink {
     }
   }
 
-  /** Gives the node a chance to show that it is alive. */
+  /** Sends a probe, unless one was sent a moment ago. */
   void probe(long nowNanos) {
     if (nowNanos - nextProbeNanos >= 0 && !retired) {
       nextProbeNanos = nowNanos + PROBE_AFTER_NANOS;

@@ -60,7 +60,7 @@ public final class RequestRouter {
     }
   }
 
-  /** Passes on first-hand knowledge of who leads a group. */
+  /** Tells the router of a group's primary, when the caller knows it from its own replica. */
   public void suggest(int group, int primary) {
     routes.get(group).believe(links.get(primary));
   }

@@ -1,8 +1,10 @@
 package dev.semel.client.routing;
 
+import dev.semel.base.Backoff;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,13 +13,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group's primary, as far as it is known, and the deliveries bound for it. While there is none
- * they are parked, and one member after another is asked. So a view change costs the cluster a
- * question a tick, however many requests wait for it.
+ * Tracks one group's primary and the deliveries bound for it. While no primary is known, deliveries
+ * are parked and the members are asked in turn. A view change therefore costs the cluster one
+ * question a tick, however many requests are waiting.
  */
 final class Route {
-  private static final long BACK_OFF_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-  private static final int MAX_BACK_OFF_STEPS = 12;
+  private static final Backoff BACKOFF =
+      Backoff.linear(Duration.ofMillis(4), Duration.ofMillis(48));
 
   private final int group;
   private final RequestRouter router;
@@ -39,7 +41,9 @@ final class Route {
     this.members = members;
   }
 
-  /** Takes somebody's word for who the primary is, unless that node seems to be down. */
+  /**
+   * Accepts a node as the primary unless it is suspected to be down, and returns whether it did.
+   */
   boolean believe(@Nullable NodeLink named) {
     if (named == null) {
       return false;
@@ -86,7 +90,10 @@ final class Route {
     }
   }
 
-  /** Sends again what a silent node holds. Returns whether some must go on waiting. */
+  /**
+   * Resends the deliveries that are outstanding at suspect nodes. Returns whether some must wait
+   * because no primary is known.
+   */
   private boolean moveStranded(long nowNanos) {
     boolean waiting = false;
     for (Delivery delivery : List.copyOf(sent)) {
@@ -157,9 +164,9 @@ final class Route {
     link.send(delivery.request, millis, new Attempt(delivery, link, ++delivery.attempts));
   }
 
-  private void park(Delivery delivery, int backOffSteps) {
+  private void park(Delivery delivery, long waitNanos) {
     delivery.link = null;
-    delivery.notBeforeNanos = System.nanoTime() + backOffSteps * BACK_OFF_STEP_NANOS;
+    delivery.notBeforeNanos = System.nanoTime() + waitNanos;
     parked.add(delivery);
   }
 
@@ -176,7 +183,10 @@ final class Route {
     return first;
   }
 
-  /** One sending. A later one overtakes it, and then only a real answer to it still counts. */
+  /**
+   * One attempt at a delivery. Once a later attempt has started, only a successful response to this
+   * one counts.
+   */
   private final class Attempt implements ResponseHandler {
     private final Delivery delivery;
     private final NodeLink link;
@@ -225,11 +235,11 @@ final class Route {
       if (primary == null && !link.equals(named)) {
         believe(named);
       }
-      // Only the first detour is taken at once: in a view change two nodes can name each other.
+      // Only the first retry is immediate, because in a view change two nodes can name each other.
       if (number == 1 && System.nanoTime() - delivery.patienceNanos < 0) {
         deliver(delivery);
       } else {
-        park(delivery, Math.min(number - 1, MAX_BACK_OFF_STEPS));
+        park(delivery, number == 1 ? 0 : BACKOFF.nanos(number - 1));
       }
     }
   }

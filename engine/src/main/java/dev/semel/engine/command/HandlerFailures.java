@@ -1,31 +1,28 @@
 package dev.semel.engine.command;
 
+import dev.semel.base.LogLimiter;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import dev.semel.engine.state.ViewContext;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 
-/** Tells of handlers that fail. What one threw goes to the node's log, not to a client. */
+/** Counts and logs handlers that throw. The exception goes to the node's log, never to a client. */
 final class HandlerFailures {
-  /** Broken code fails on every request; one stack trace a second says enough. */
-  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** A broken handler fails on every request, so at most one stack trace a second is logged. */
+  private final LogLimiter logLimiter = LogLimiter.perPeriod(1, Duration.ofSeconds(1));
 
   private final ViewContext view;
-  private long quietUntilNanos;
 
   HandlerFailures(ViewContext view) {
     this.view = view;
-    this.quietUntilNanos = view.ports().nanos();
   }
 
-  /** Takes note, and returns what a client is told. */
+  /** Records the failure, and returns the reply for the client. */
   GroupReply.Failure failed(String app, String handler, Throwable cause) {
     String what = "the handler " + app + "/" + handler + " failed";
     view.counters().count(Event.HANDLER_FAILURE);
-    long nowNanos = view.ports().nanos();
-    if (nowNanos - quietUntilNanos >= 0) {
-      quietUntilNanos = nowNanos + QUIET_NANOS;
+    if (logLimiter.allows(what, view.ports().nanos())) {
       view.ports().warn(what + " in group " + view.group().group(), cause);
     }
     return cause instanceof OverLimit

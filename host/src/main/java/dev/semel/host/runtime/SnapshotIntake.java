@@ -1,31 +1,38 @@
 package dev.semel.host.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.base.TokenBucket;
 import dev.semel.vsr.log.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** Limits how many snapshots a node takes at once, and how fast they come. Thread-safe. */
+/**
+ * Limits how many snapshots a node receives at once, and at how many bytes a second. Thread-safe.
+ */
 public final class SnapshotIntake {
   private static final int SLOTS = 4;
 
-  /** So that one source neither bears the whole load nor, if it is slow, holds every slot. */
-  private static final int SLOTS_A_SOURCE = 2;
+  /** Keeps one source from bearing the whole load or, if it is slow, from holding every slot. */
+  private static final int SLOTS_PER_SOURCE = 2;
 
-  /** A group that lacks no copy is only moving, and gets this fraction of the rate. */
-  private static final int MOVE_FRACTION_OF_RATE = 4;
+  /** A transfer that only moves a replica, and repairs nothing, gets the rate divided by this. */
+  private static final int MOVE_RATE_DIVISOR = 4;
 
-  /** A primary repeats its advice to take a snapshot several times within this. */
+  /**
+   * An urgent transfer that found no slot keeps others out for this long, within which its primary
+   * asks again several times.
+   */
   private static final long URGENCY_NANOS = MILLISECONDS.toNanos(300);
 
-  /** Takers look at the time only every tick, and may make up for that. */
+  /** Snapshot receivers read the clock only once a tick, so they may use this much of the past. */
   private static final long CREDIT_NANOS = 2 * HostContext.TICK_NANOS;
 
-  private final long bytesPerSecond;
+  /** One token for each byte. */
+  private final TokenBucket bucket;
+
   private final LongSupplier nanoTime;
 
   /** The source of each transfer under way. */
@@ -33,21 +40,18 @@ public final class SnapshotIntake {
 
   private long urgentUntilNanos;
 
-  /** By then the rate has allowed for every chunk that has come. */
-  private long paidNanos;
-
   SnapshotIntake(long bytesPerSecond, LongSupplier nanoTime) {
-    this.bytesPerSecond = bytesPerSecond;
+
     this.nanoTime = nanoTime;
     urgentUntilNanos = nanoTime.getAsLong();
-    paidNanos = urgentUntilNanos;
+    bucket = new TokenBucket(bytesPerSecond, CREDIT_NANOS / 1e9 * bytesPerSecond, urgentUntilNanos);
   }
 
   /** Takes a slot if one is free, and no urgent snapshot is waiting for it. */
   public synchronized boolean tryBegin(Member source, boolean urgent) {
     long now = nanoTime.getAsLong();
     boolean inTurn =
-        now - urgentUntilNanos >= 0 && Collections.frequency(sources, source) < SLOTS_A_SOURCE;
+        now - urgentUntilNanos >= 0 && Collections.frequency(sources, source) < SLOTS_PER_SOURCE;
     if (sources.size() < SLOTS && (urgent || inTurn)) {
       sources.add(source);
       return true;
@@ -62,12 +66,10 @@ public final class SnapshotIntake {
     sources.remove(source);
   }
 
-  /** Counts a chunk that has come, and returns how long its taker is to wait before the next. */
+  /** Counts a received chunk, and returns how long to wait before asking for the next. */
   public synchronized long pauseNanosAfter(int bytes, boolean repair) {
-    long now = nanoTime.getAsLong();
-    long costNanos = SECONDS.toNanos(bytes) / bytesPerSecond * (repair ? 1 : MOVE_FRACTION_OF_RATE);
-    long pauseNanos = Math.max(paidNanos - now, -CREDIT_NANOS) + costNanos;
-    paidNanos = now + pauseNanos;
-    return pauseNanos;
+    bucket.refill(nanoTime.getAsLong());
+    bucket.take((double) bytes * (repair ? 1 : MOVE_RATE_DIVISOR));
+    return bucket.debtNanos();
   }
 }

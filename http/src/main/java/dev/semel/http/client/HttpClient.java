@@ -1,5 +1,6 @@
 package dev.semel.http.client;
 
+import dev.semel.base.Backoff;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure.Kind;
@@ -7,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +23,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class HttpClient implements AutoCloseable {
   /** The pause after a failed attempt to connect, so that a dead server costs little. */
-  private static final long RECONNECT_MILLIS = 20;
+  private static final Backoff RECONNECT = Backoff.constant(Duration.ofMillis(20));
 
   private final EventLoop loop;
   private final Origin origin;
@@ -195,7 +197,7 @@ public final class HttpClient implements AutoCloseable {
             pausing = false;
             dispatch();
           };
-      loop.schedule(resume, RECONNECT_MILLIS, TimeUnit.MILLISECONDS);
+      loop.schedule(resume, RECONNECT.nanos(1), TimeUnit.NANOSECONDS);
     }
   }
 
@@ -229,7 +231,7 @@ public final class HttpClient implements AutoCloseable {
     }
   }
 
-  /** The innermost cause's words, since Netty wraps the ones that say what happened. */
+  /** The innermost cause's message, since Netty wraps the exception that says what happened. */
   static String describe(Throwable failure) {
     Throwable cause = failure.getCause();
     if (cause != null) {

@@ -1,5 +1,6 @@
 package dev.semel.server.admin;
 
+import dev.semel.base.LogLimiter;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.Loop;
@@ -21,15 +22,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's copy of the map up to date. Once a second it asks one other node, at random,
- * whether that has a newer one. So every map reaches every node, whoever dies, at a cost to each
- * that does not grow with the cluster.
+ * whether it has a newer map. So every map reaches every node, whichever nodes fail, and the work
+ * of each node does not grow with the cluster.
  */
 public final class MapKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(MapKeeper.class);
   private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long POLL_WITHOUT_MAP_NANOS = POLL_NANOS / 4;
 
-  /** The rest of the node. */
+  /** What the keeper needs from the node that runs it. */
   public interface Owner {
     /** Makes the map durable. Called on the keeper's loop. */
     void store(ClusterMap map);
@@ -50,13 +51,13 @@ public final class MapKeeper {
 
   // These belong to the loop.
   private int fetches;
-  private String lastComplaint = "";
+  private final LogLimiter logLimiter = LogLimiter.onChange();
 
   /**
    * Starts nothing yet.
    *
    * @param seeds the nodes of the cluster file
-   * @param loop one that may wait for a disk
+   * @param loop a loop that may block on disk writes
    */
   public MapKeeper(NodeEntry self, List<NodeEntry> seeds, NodeCalls calls, Loop loop, Owner owner) {
     this.self = self;
@@ -78,12 +79,11 @@ public final class MapKeeper {
     return map;
   }
 
-  /** Asks a node that is said to have a newer map, without waiting for chance to pick it. */
+  /** Asks a node that is reported to have a newer map, without waiting for the random poll. */
   public void fetchFrom(int node) {
     loop.execute(
         () -> {
-          // Hints come with every heartbeat. One that is skipped is repeated, or made good by a
-          // poll.
+          // Skipping a hint is safe: every heartbeat repeats it, and polling finds the map too.
           if (fetches < 2) {
             others().filter(it -> it.id() == node).findFirst().ifPresent(this::fetch);
           }
@@ -158,14 +158,14 @@ public final class MapKeeper {
     fetches++;
     calls
         .mapAfter(from, current == null ? 0 : current.version())
-        // A node that is down is normal here, and status says which are.
+        // A node that is down is not logged here, since the cluster status shows it.
         .exceptionally(_ -> Optional.empty())
         .thenAccept(newer -> loop.execute(() -> onFetched(newer)));
   }
 
   private void onFetched(Optional<ClusterMap> newer) {
     if (--fetches == 0) {
-      // Otherwise a node would in time hold a connection to every other.
+      // Random polling would otherwise leave this node with a connection to every other.
       calls.hangUp();
     }
     newer.ifPresent(this::consider);
@@ -178,12 +178,12 @@ public final class MapKeeper {
       if (offered.node(self.id()).filter(it -> it.peer().equals(self.peer())).isPresent()) {
         take(offered);
       } else {
-        complain(
+        warn(
             "cluster %s has no node %d at %s; waiting for `semel nodes add %d`"
                 .formatted(offered.cluster(), self.id(), self.peer(), self.id()));
       }
     } else if (!current.canBecome(offered)) {
-      complain("ignoring the map of another cluster, " + offered.cluster());
+      warn("ignoring the map of another cluster, " + offered.cluster());
     } else if (offered.version() > current.version()) {
       take(offered);
     }
@@ -212,10 +212,9 @@ public final class MapKeeper {
         .distinct();
   }
 
-  private void complain(String line) {
-    if (!line.equals(lastComplaint)) {
+  private void warn(String line) {
+    if (logLimiter.allows(line, System.nanoTime())) {
       LOG.warn("{}", line);
-      lastComplaint = line;
     }
   }
 }

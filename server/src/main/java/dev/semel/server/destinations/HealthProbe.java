@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import dev.semel.base.LogLimiter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.client.HttpClient;
@@ -22,19 +23,22 @@ final class HealthProbe {
   private static final int PERIOD_MILLIS = 1000;
   private static final int PROBE_TIMEOUT_MILLIS = 2000;
 
-  /** Other people's servers are probed only once in this many periods. */
+  /**
+   * A destination that is not fenced is a third party's, and is probed only once in this many
+   * periods.
+   */
   private static final int THIRD_PARTY_PERIODS = 10;
 
   private final Endpoint endpoint;
   private final List<HttpClient> clients;
   private final Thread thread;
   private volatile boolean reachable;
-  private String lastSecretsError = "";
+  private final LogLimiter secretsErrors = LogLimiter.onChange();
 
   HealthProbe(Endpoint endpoint, EventLoop loop) {
     this.endpoint = endpoint;
     clients = endpoint.controlClients(loop);
-    thread = Thread.ofVirtual().name("lookout-" + name()).unstarted(this::watch);
+    thread = Thread.ofVirtual().name("probe-" + name()).unstarted(this::watch);
   }
 
   void start() {
@@ -98,7 +102,7 @@ final class HealthProbe {
     client.send(HttpRequest.get(target, new Headers()), PROBE_TIMEOUT_MILLIS).get();
   }
 
-  /** No request is known to be harmless at a third party, so none is made. */
+  /** Only opens a connection, because no request is known to be harmless at a third party. */
   private static void connect(URI url) throws IOException {
     int usualPort = url.getScheme().equals("https") ? 443 : 80;
     int port = url.getPort() < 0 ? usualPort : url.getPort();
@@ -110,13 +114,12 @@ final class HealthProbe {
   private void refreshSecrets() {
     try {
       endpoint.refreshHeaders();
-      lastSecretsError = "";
+      secretsErrors.reset();
     } catch (IllegalArgumentException e) {
       String error = String.valueOf(e.getMessage());
-      if (!error.equals(lastSecretsError)) {
+      if (secretsErrors.allows(error, System.nanoTime())) {
         LOG.warn("Destination {} keeps its old headers: {}", name(), error);
       }
-      lastSecretsError = error;
     }
   }
 }

@@ -26,9 +26,9 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
   private final @Nullable PeerTls tls;
   private final Inbox inbox;
   private final IntConsumer onPeerSeen;
-  private final Complaints complaints;
+  private final ConnectionWarnings warnings;
 
-  /** The latest connection for each sender and track. */
+  /** The latest connection for each sender and channel ID. */
   private final Map<Hello, Channel> admitted = new ConcurrentHashMap<>();
 
   /** The cluster's name is empty until this node has a map. */
@@ -39,14 +39,14 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       @Nullable PeerTls tls,
       Inbox inbox,
       IntConsumer onPeerSeen,
-      Complaints complaints) {
+      ConnectionWarnings warnings) {
     this.self = self;
     this.cluster = cluster;
     this.channels = channels;
     this.tls = tls;
     this.inbox = inbox;
     this.onPeerSeen = onPeerSeen;
-    this.complaints = complaints;
+    this.warnings = warnings;
   }
 
   @Override
@@ -68,14 +68,14 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
   private final class Reader extends SimpleChannelInboundHandler<byte[]> {
     private final Channel channel;
     private final Frames frames;
-    private final String subject;
+    private final String summary;
     private @Nullable Hello sender;
     private boolean ended;
 
     Reader(SocketChannel channel, Frames frames) {
       this.channel = channel;
       this.frames = frames;
-      this.subject = "dropped a connection from " + channel.remoteAddress().getHostString();
+      this.summary = "dropped a connection from " + channel.remoteAddress().getHostString();
     }
 
     @Override
@@ -111,7 +111,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
     private void refuse(String reason) {
       ended = true;
-      complaints.about(subject, reason);
+      warnings.warn(summary, reason);
       answer(reason).addListener(ChannelFutureListener.CLOSE);
     }
 
@@ -128,7 +128,11 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       channel
           .deregister()
           .addListener(
-              _ -> channels.loopOf(hello.track()).register(channel).addListener(_ -> answer("")));
+              _ ->
+                  channels
+                      .loopOf(hello.channelId())
+                      .register(channel)
+                      .addListener(_ -> answer("")));
     }
 
     private ChannelFuture answer(String refusal) {
@@ -139,7 +143,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     public void channelInactive(ChannelHandlerContext context) {
       if (sender != null
           && admitted.remove(sender, channel)
-          && sender.track() == Network.HEARTBEAT_TRACK) {
+          && sender.channelId() == Network.HEARTBEAT_TRACK) {
         inbox.onDisconnected(sender.from());
       }
     }
@@ -147,7 +151,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       ended = true;
-      complaints.about(subject, cause);
+      warnings.warn(summary, cause);
       context.close();
     }
   }

@@ -6,12 +6,14 @@ import dev.semel.base.ByteWriter;
 /**
  * The first frame of a connection, from the node that dialled. The answer is an empty frame, or the
  * reason for a refusal as text.
+ *
+ * @param channelId which of the sender's channels the connection carries
  */
-record Hello(String cluster, int from, int to, int track) {
+record Hello(String cluster, int from, int to, int channelId) {
   /** Covers this handshake, the framing, and the host's messages within the frames. */
   static final int PROTOCOL = 2;
 
-  /** No frame of the handshake is longer, so a stranger cannot make a node buffer more. */
+  /** No frame of the handshake is longer, so an unknown caller cannot make a node buffer more. */
   static final int MAX_BYTES = 1024;
 
   private static final int MAGIC = 0x53454D4C;
@@ -23,7 +25,7 @@ record Hello(String cluster, int from, int to, int track) {
         .text(cluster)
         .varint(from)
         .varint(to)
-        .int32(track)
+        .int32(channelId)
         .toArray();
   }
 

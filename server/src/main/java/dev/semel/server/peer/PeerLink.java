@@ -2,6 +2,7 @@ package dev.semel.server.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.base.Backoff;
 import dev.semel.server.map.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -14,23 +15,29 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connection that carries one track to one peer. It is dialled when there is a frame for it.
+ * The connection that carries one channel to one peer. It is dialled when there is a frame for it.
  */
 final class PeerLink {
-  /** A frame is taken while less than this waits, so the largest frame always fits an idle link. */
+  /**
+   * A frame is accepted while fewer bytes than this are queued, so even the largest frame fits an
+   * idle link.
+   */
   static final int MAX_QUEUED_BYTES = 16 << 20;
 
-  private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** The wait is short and does not grow, so that a peer that returns is reached at once. */
+  private static final Backoff REDIAL = Backoff.constant(Duration.ofMillis(50));
 
-  /** After this long unused it is closed, so that a node keeps no socket to a former peer. */
+  /**
+   * A link that is unused for this long is closed, so that a node keeps no socket to a former peer.
+   */
   private static final int IDLE_SECONDS = 60;
 
   private final Hello hello;
@@ -38,7 +45,7 @@ final class PeerLink {
   private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final @Nullable PeerTls tls;
-  private final Complaints complaints;
+  private final ConnectionWarnings warnings;
 
   /** Bytes taken by {@link #send} and not yet given to the kernel or dropped. */
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -59,12 +66,16 @@ final class PeerLink {
   }
 
   PeerLink(
-      Hello hello, Address address, EventLoop loop, @Nullable PeerTls tls, Complaints complaints) {
+      Hello hello,
+      Address address,
+      EventLoop loop,
+      @Nullable PeerTls tls,
+      ConnectionWarnings warnings) {
     this.hello = hello;
     this.address = address;
     this.loop = loop;
     this.tls = tls;
-    this.complaints = complaints;
+    this.warnings = warnings;
     this.bootstrap = Sockets.dialler(loop).handler(new Setup());
   }
 
@@ -82,7 +93,7 @@ final class PeerLink {
     return true;
   }
 
-  /** The peer has shown that it is up, so a failed attempt is no reason to wait. */
+  /** Ends the wait after a failed dial, because the peer has just connected to this node. */
   void onPeerSeen() {
     noDialBeforeNanos = System.nanoTime();
   }
@@ -142,7 +153,7 @@ final class PeerLink {
       return;
     }
     if (resolved.isUnresolved()) {
-      complaints.about(subject(), "no such host");
+      warnings.warn(summary(), "no such host");
       onDown();
       return;
     }
@@ -153,7 +164,7 @@ final class PeerLink {
           if (attempt.isSuccess()) {
             attempt.channel().closeFuture().addListener(_ -> onDown());
           } else {
-            complaints.about(subject(), attempt.cause());
+            warnings.warn(summary(), attempt.cause());
             loop.execute(this::onDown);
           }
         });
@@ -161,7 +172,7 @@ final class PeerLink {
 
   private void onDown() {
     if (state == State.DIALLING) {
-      noDialBeforeNanos = System.nanoTime() + REDIAL_NANOS;
+      noDialBeforeNanos = System.nanoTime() + REDIAL.nanos(1);
     }
     if (state != State.CLOSED) {
       state = State.DOWN;
@@ -170,7 +181,7 @@ final class PeerLink {
     dropWaiting();
   }
 
-  private String subject() {
+  private String summary() {
     return "no connection to node " + hello.to() + " at " + address;
   }
 
@@ -198,7 +209,7 @@ final class PeerLink {
     @Override
     protected void channelRead0(ChannelHandlerContext context, byte[] refusal) {
       if (refusal.length > 0) {
-        complaints.about(subject(), "it refuses: " + new String(refusal, UTF_8));
+        warnings.warn(summary(), "it refuses: " + new String(refusal, UTF_8));
         context.close();
       } else if (state == State.DIALLING) {
         context
@@ -218,7 +229,7 @@ final class PeerLink {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      complaints.about(subject(), cause);
+      warnings.warn(summary(), cause);
       context.close();
     }
   }

@@ -15,14 +15,14 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real {@link Network}. Each direction of each track has its own connection, made on first use,
- * so a node is connected only to the nodes that it has something to say to.
+ * The real {@link Network}. Each direction of each channel has its own connection, made on first
+ * use, so a node is connected only to the nodes that it has something to say to.
  */
 public final class PeerNetwork implements Network, AutoCloseable {
   private final int self;
   private final PeerChannels channels;
   private final @Nullable PeerTls tls;
-  private final Complaints complaints = new Complaints();
+  private final ConnectionWarnings warnings = new ConnectionWarnings();
   private final Acceptor acceptor;
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder droppedFrames = new LongAdder();
@@ -31,18 +31,17 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private volatile Map<Integer, Peer> peers = Map.of();
   private @Nullable Channel listener;
 
-  /** A node's address, and the links to it by track. */
+  /** A node's address, and the links to it by channel ID. */
   private record Peer(Address address, Map<Integer, PeerLink> links) {}
 
   public PeerNetwork(int self, PeerChannels channels, @Nullable PeerTls tls, Inbox inbox) {
     this.self = self;
     this.channels = channels;
     this.tls = tls;
-    acceptor =
-        new Acceptor(self, () -> cluster, channels, tls, inbox, this::onPeerSeen, complaints);
+    acceptor = new Acceptor(self, () -> cluster, channels, tls, inbox, this::onPeerSeen, warnings);
   }
 
-  /** Binds. Nobody is admitted before the first call of {@link #follow}. */
+  /** Binds the address. No connection is admitted before the first call of {@link #follow}. */
   public void listen(InetSocketAddress address) throws IOException {
     ChannelFuture bound = Sockets.acceptor(channels.control()).childHandler(acceptor).bind(address);
     if (!bound.awaitUninterruptibly().isSuccess()) {
@@ -66,13 +65,13 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
     cluster = map.cluster();
     peers = next;
-    gone.values().forEach(PeerNetwork::hangUp);
+    gone.values().forEach(PeerNetwork::closeLinks);
   }
 
   @Override
-  public void send(int node, int track, byte[] frame) {
+  public void send(int node, int channelId, byte[] frame) {
     Peer peer = peers.get(node);
-    if (peer != null && linkTo(peer, node, track).send(frame)) {
+    if (peer != null && linkTo(peer, node, channelId).send(frame)) {
       sentBytes.add(frame.length);
     } else {
       droppedFrames.increment();
@@ -94,21 +93,21 @@ public final class PeerNetwork implements Network, AutoCloseable {
     if (listener != null) {
       listener.close().awaitUninterruptibly();
     }
-    peers.values().forEach(PeerNetwork::hangUp);
+    peers.values().forEach(PeerNetwork::closeLinks);
     peers = Map.of();
     acceptor.closeAll();
   }
 
-  private PeerLink linkTo(Peer peer, int node, int track) {
-    PeerLink link = peer.links().get(track);
+  private PeerLink linkTo(Peer peer, int node, int channelId) {
+    PeerLink link = peer.links().get(channelId);
     if (link != null) {
       return link;
     }
-    Hello hello = new Hello(cluster, self, node, track);
+    Hello hello = new Hello(cluster, self, node, channelId);
     return peer.links()
         .computeIfAbsent(
-            track,
-            _ -> new PeerLink(hello, peer.address(), channels.loopOf(track), tls, complaints));
+            channelId,
+            _ -> new PeerLink(hello, peer.address(), channels.loopOf(channelId), tls, warnings));
   }
 
   private void onPeerSeen(int node) {
@@ -118,7 +117,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
   }
 
-  private static void hangUp(Peer peer) {
+  private static void closeLinks(Peer peer) {
     peer.links().values().forEach(PeerLink::close);
   }
 }

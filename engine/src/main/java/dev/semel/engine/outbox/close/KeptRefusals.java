@@ -1,6 +1,6 @@
 package dev.semel.engine.outbox.close;
 
-import dev.semel.base.Interval;
+import dev.semel.base.LogLimiter;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.effect.DestinationState;
@@ -9,24 +9,26 @@ import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.ViewContext;
+import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's refused effects that have no outcome handler. The application never hears of them, so
- * the latest keep their rows until an operator discards them. They are not part of the backlog.
+ * One destination queue's refused effects that have no outcome handler. The application never hears
+ * of them, so the latest keep their rows until an operator discards them. They are not part of the
+ * backlog.
  */
 public final class KeptRefusals {
-  /** An application may ignore refusals on purpose, and must not fill the disk by that. */
+  /**
+   * The rows are limited because an application may ignore refusals on purpose, and they would fill
+   * the disk.
+   */
   static final int MOST = 1024;
 
-  private static final long LOG_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final NavigableMap<Long, EffectRow> rows = new TreeMap<>();
-  private final Interval logging = new Interval(LOG_PERIOD_NANOS);
+  private final LogLimiter logLimiter = LogLimiter.perPeriod(1, Duration.ofSeconds(1));
   private final ViewContext view;
   private final DecisionLog log;
   private final DestinationState destinationState;
@@ -52,20 +54,22 @@ public final class KeptRefusals {
     return rows.tailMap(sequence, false);
   }
 
-  /** Decides the acknowledgement of an effect that has just been refused. */
+  /** Logs an entry that marks the effect as refused, and keeps its row. */
   void keep(OpenEffect effect, int status) {
     EffectRow row = effect.row.refused(status);
     log.entry().amend(destinationState.channel().number(), effect.sequence, row);
     view.counters().count(Event.UNHANDLED_REFUSAL);
-    if (logging.take(view.ports().nanos())) {
-      String what =
-          destinationState.record().name() + " refused effect " + effect + " with HTTP " + status;
+    String destination = destinationState.record().name();
+    if (logLimiter.allows(destination, view.ports().nanos())) {
+      String what = destination + " refused effect " + effect + " with HTTP " + status;
       view.ports().warn(what + ", and it has no outcome handler", null);
     }
     add(effect.sequence, row);
   }
 
-  /** Takes a refusal whose row is in the log. */
+  /**
+   * Adds a refusal whose row is already in the log, and discards the oldest if there are too many.
+   */
   public void add(long sequence, EffectRow row) {
     rows.put(sequence, row);
     if (rows.size() > MOST) {

@@ -1,25 +1,28 @@
 package dev.semel.engine.outbox.effect;
 
-import java.util.concurrent.TimeUnit;
+import dev.semel.base.Backoff;
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/** Waits that double with each failure, jittered so that what failed together spreads out. */
+/** The jittered, exponential waits before each kind of retry in the outbox. */
 public enum RetryPolicy {
+  /** A call that delivers an effect. */
   CALL(50, 5_000),
-  /** The fence, and questions about inherited effects: everything else waits for these. */
+  /**
+   * The fence and the questions about inherited effects are retried soonest: all calls wait for
+   * them.
+   */
   CONTROL(20, 500),
+  /** An outcome handler that threw. */
   HANDLER(1_000, 30_000);
 
-  private final long firstNanos;
-  private final long longestNanos;
+  private final Backoff backoff;
 
   RetryPolicy(long firstMillis, long longestMillis) {
-    firstNanos = TimeUnit.MILLISECONDS.toNanos(firstMillis);
-    longestNanos = TimeUnit.MILLISECONDS.toNanos(longestMillis);
+    backoff = Backoff.exponential(Duration.ofMillis(firstMillis), Duration.ofMillis(longestMillis));
   }
 
   public long nanos(int failures, RandomGenerator random) {
-    long ceiling = Math.min(longestNanos, firstNanos << Math.clamp(failures - 1, 0, 16));
-    return random.nextLong(ceiling / 2, ceiling);
+    return backoff.jitteredNanos(failures, random);
   }
 }

@@ -1,5 +1,6 @@
 package dev.semel.engine.outbox.limit;
 
+import dev.semel.base.TokenBucket;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.QuotaGrant;
 import java.util.List;
@@ -8,28 +9,33 @@ import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What the groups that one node leads share of a destination. Each group owns an equal part of the
- * cluster's rate limit; the node pools the parts of its groups, so the busy ones use those of the
- * idle. A node that has no use for its pool lends it to one neighbour that has. Thread-safe.
+ * Enforces a destination's declared rate limit for all the groups that one node leads. Each group
+ * owns an equal part of the cluster's limit. The node pools the parts of its groups, so that busy
+ * groups use those of idle ones. A node whose pool is idle lends it to one peer that wants more.
+ * Thread-safe.
  */
 public final class RateLimiter {
-  /** Lanes look at the clock once a tick, so this much of the past is still theirs to use. */
+  /** Destination queues read the clock only once a tick, so they may use this much of the past. */
   private static final long CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  /** How fast a node works a destination's backlog off, on top of new effects. */
+  /** How many calls a second a node spends on a destination's backlog, on top of new effects. */
   private static final double DRAIN_PER_SECOND = 30_000;
 
+  /** A pool that was unused for this long may be lent. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** A loan is used for this long after it was last heard of. */
+  /** A borrower uses a loan for this long after it last read the lender's grant. */
   private static final long LOAN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** By then the borrower has heard that a loan is over, or has stopped counting on the lender. */
+  /**
+   * A lender waits this long after ending a loan. By then the borrower has heard of the end, or has
+   * stopped counting on the lender.
+   */
   private static final long RECALL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   private static final int NOBODY = 0;
 
-  /** The right to make some calls, from a time on. */
+  /** A permit for some calls, none of which may start before {@code fromNanos}. */
   record Grant(int calls, long fromNanos) {}
 
   private final Destination destination;
@@ -38,8 +44,11 @@ public final class RateLimiter {
   private int draining;
   private boolean started;
 
-  /** Calls are booked up to this time. */
-  private long nextNanos;
+  /**
+   * The pool's unused time. A token is a nanosecond, not a call, because the pool's rate changes
+   * with every group and loan. A debt is time booked ahead.
+   */
+  private final TokenBucket freeNanos = new TokenBucket(1e9, Double.POSITIVE_INFINITY, 0);
 
   private long wantsMoreUntilNanos;
   private int borrower = NOBODY;
@@ -73,40 +82,40 @@ public final class RateLimiter {
 
   /** Books the next free time. Grants are about a tick long, so busy groups take turns. */
   synchronized Grant reserve(int wanted, int groupCount, long nowNanos) {
-    start(nowNanos);
+    advanceTo(nowNanos);
     if (borrower != NOBODY) {
-      recall(nowNanos);
-    } else if (nowNanos - nextNanos > CREDIT_NANOS) {
-      nextNanos = nowNanos;
-    } else if (nextNanos - nowNanos > 0) {
-      wantsMoreUntilNanos = nextNanos + IDLE_NANOS;
+      recall();
+    } else if (freeNanos.tokens() > CREDIT_NANOS) {
+      freeNanos.setTokens(0);
+    } else if (freeNanos.tokens() < 0) {
+      wantsMoreUntilNanos = nowNanos + freeNanos.debtNanos() + IDLE_NANOS;
     }
     long parts = groups + (nowNanos - borrowedUntilNanos < 0 ? (long) borrowedGroups : 0);
     double perSecond = destination.callsPerSecond() * parts / groupCount;
     int calls = Math.clamp((long) Math.ceil(perSecond / 100), 1, wanted);
-    Grant grant = new Grant(calls, nextNanos);
-    nextNanos += (long) (calls * 1e9 / perSecond);
+    Grant grant = new Grant(calls, nowNanos + freeNanos.debtNanos());
+    freeNanos.take(Math.floor(calls * 1e9 / perSecond));
     return grant;
   }
 
-  /** Takes the neighbours' latest notes on this destination, by node, and gives this node's. */
+  /** Reads each peer's latest grant for this destination, and returns this node's own. */
   public synchronized QuotaGrant exchange(
-      int self, SortedMap<Integer, QuotaGrant> neighbours, long nowNanos) {
-    start(nowNanos);
+      int self, SortedMap<Integer, QuotaGrant> peers, long nowNanos) {
+    advanceTo(nowNanos);
     borrowedGroups =
-        neighbours.values().stream()
-            .filter(note -> note.borrower() == self)
+        peers.values().stream()
+            .filter(grant -> grant.borrower() == self)
             .mapToInt(QuotaGrant::lentGroups)
             .sum();
     borrowedUntilNanos = nowNanos + LOAN_NANOS;
     List<Integer> wanting =
-        neighbours.entrySet().stream()
-            .filter(note -> note.getValue().wantsMore())
+        peers.entrySet().stream()
+            .filter(grant -> grant.getValue().wantsMore())
             .map(Map.Entry::getKey)
             .toList();
     if (borrower != NOBODY && !wanting.contains(borrower)) {
-      recall(nowNanos);
-    } else if (borrower == NOBODY && !wanting.isEmpty() && nowNanos - nextNanos > IDLE_NANOS) {
+      recall();
+    } else if (borrower == NOBODY && !wanting.isEmpty() && freeNanos.tokens() > IDLE_NANOS) {
       borrower = wanting.get(self % wanting.size());
     }
     return new QuotaGrant(
@@ -116,16 +125,17 @@ public final class RateLimiter {
         borrower == NOBODY ? 0 : groups);
   }
 
-  private void recall(long nowNanos) {
+  private void recall() {
     borrower = NOBODY;
-    nextNanos = nowNanos + RECALL_NANOS;
+    freeNanos.setTokens(-RECALL_NANOS);
   }
 
-  /** The engine has no clock until it is first handed a time. */
-  private void start(long nowNanos) {
+  /** The pool starts empty at the first call, since the engine has no clock before that. */
+  private void advanceTo(long nowNanos) {
+    freeNanos.refill(nowNanos);
     if (!started) {
       started = true;
-      nextNanos = nowNanos;
+      freeNanos.setTokens(0);
       wantsMoreUntilNanos = nowNanos;
     }
   }

@@ -1,14 +1,17 @@
 package dev.semel.engine.outbox.limit;
 
+import dev.semel.base.TokenBucket;
 import dev.semel.engine.port.Destination;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How fast one lane may call. A healthy lane is limited only by the declared rate. When many new
- * effects fail, it slows to the rate at which calls succeed, down to a few probes a second; from
- * there it speeds up by steps, to the rate of new effects plus its part of the node's drain rate.
+ * Limits how fast one destination queue makes calls. A healthy queue is limited only by the
+ * declared rate. When many new effects fail, the queue is paced: it slows to the rate at which
+ * calls succeed, down to a few probes a second. As calls succeed it speeds up in steps, to twice
+ * the rate of new effects plus its part of the node's drain rate.
  *
- * <p>Only first attempts count as failures, so a few effects that always fail slow no others.
+ * <p>Only first attempts count as failures, so a few effects that always fail do not slow the
+ * others.
  */
 public final class Throttle {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -16,23 +19,29 @@ public final class Throttle {
   private static final double PROBES_PER_SECOND = 2;
   private static final int FAILURES_TO_SLOW = 8;
 
-  /** A queue of this length is a backlog, and is not let out at once. */
+  /** A longer queue is a backlog, which is paced so that it does not flood the destination. */
   private static final int BACKLOG = 2048;
 
-  /** A grant that was not used in its time is lost, or many would be used at once. */
+  /** Unused calls of a grant expire after this long, so that they cannot add up to a burst. */
   private static final long GRANT_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final RateLimiter share;
+  /** A loop that is behind ticks seldom, so one tick may earn the calls of up to this long. */
+  private static final double LONGEST_TICK_SECONDS = 1;
+
+  private final RateLimiter limiter;
   private final int groupCount;
+
+  /** One token for each call. It limits calls only while the queue is paced. */
+  private final TokenBucket bucket;
 
   private boolean paced;
   private double callsPerSecond;
   private double emittedPerSecond;
-  private double tokens;
-  private long tickNanos;
+
   private long heldUntilNanos;
 
-  // Since the step began. A quiet lane keeps its failures and first attempts until they tell.
+  // Counted since the step began. Failures and first attempts carry over to the next step until
+  // there are enough to judge by.
   private long stepNanos;
   private int emitted;
   private boolean burst;
@@ -43,28 +52,28 @@ public final class Throttle {
   private int grantedCalls;
   private long grantNanos;
 
-  public Throttle(RateLimiter share, int groupCount, long nowNanos) {
-    this.share = share;
+  public Throttle(RateLimiter limiter, int groupCount, long nowNanos) {
+    this.limiter = limiter;
     this.groupCount = groupCount;
-    this.tickNanos = nowNanos;
+    this.bucket = new TokenBucket(0, 0, nowNanos);
     this.stepNanos = nowNanos;
     this.heldUntilNanos = nowNanos;
-    share.addGroups(1);
+    limiter.addGroups(1);
   }
 
-  /** Takes the right to one call, if there is one. {@code queued} effects would like one. */
+  /** Takes a permit for one call, if there is one. {@code queued} effects are waiting for one. */
   public boolean tryAcquire(int queued, long nowNanos) {
     if (!paced && queued > BACKLOG) {
       setPaced(true);
       callsPerSecond = ceiling();
-      tokens = BACKLOG;
+      bucket.setTokens(BACKLOG);
     }
-    if ((paced && tokens < 1)
+    if ((paced && bucket.tokens() < 1)
         || nowNanos - heldUntilNanos < 0
         || !withinRateLimit(queued, nowNanos)) {
       return false;
     }
-    tokens--;
+    bucket.take(1);
     return true;
   }
 
@@ -72,7 +81,10 @@ public final class Throttle {
     emitted++;
   }
 
-  /** What follows from outcomes recovered in bulk is a backlog, and no measure of new traffic. */
+  /**
+   * Ignores this step's new effects: they follow from outcomes recovered in bulk, and do not show
+   * the rate of new traffic.
+   */
   public void onBurst() {
     burst = true;
   }
@@ -80,7 +92,7 @@ public final class Throttle {
   public void slowToProbes() {
     setPaced(true);
     callsPerSecond = PROBES_PER_SECOND;
-    tokens = Math.min(tokens, 1);
+    bucket.setTokens(Math.min(bucket.tokens(), 1));
   }
 
   public void onFirstAttempt() {
@@ -93,18 +105,18 @@ public final class Throttle {
 
   public void onFirstAttemptFailed(long retryAfterNanos, long nowNanos) {
     failures++;
-    // A service that says so of one effect after another means it of them all.
+    // When several effects fail and none succeeds, a Retry-After holds back the whole queue.
     if (failures > 1 && successes == 0 && nowNanos + retryAfterNanos - heldUntilNanos > 0) {
       heldUntilNanos = nowNanos + retryAfterNanos;
     }
   }
 
   public void tick(boolean drained, long nowNanos) {
-    // A loop that is behind ticks seldom, and must not lose calls by that.
-    long sinceNanos = Math.min(nowNanos - tickNanos, 10 * STEP_NANOS);
-    double kept = Math.clamp(tokens, 0, 1 + callsPerSecond * STEP_NANOS / 1e9);
-    tokens = kept + callsPerSecond * sinceNanos / 1e9;
-    tickNanos = nowNanos;
+    // At most a step's worth of unused tokens carries over. Calls made while unpaced leave no debt.
+    double kept = Math.clamp(bucket.tokens(), 0, 1 + callsPerSecond * STEP_NANOS / 1e9);
+    bucket.setTokens(kept);
+    bucket.setRate(callsPerSecond, kept + callsPerSecond * LONGEST_TICK_SECONDS);
+    bucket.refill(nowNanos);
     if (nowNanos - stepNanos >= STEP_NANOS) {
       step(drained, (nowNanos - stepNanos) / 1e9);
       stepNanos = nowNanos;
@@ -113,11 +125,11 @@ public final class Throttle {
 
   public void close() {
     setPaced(false);
-    share.addGroups(-1);
+    limiter.addGroups(-1);
   }
 
   private double ceiling() {
-    return 2 * emittedPerSecond + share.drainPerSecond();
+    return 2 * emittedPerSecond + limiter.drainPerSecond();
   }
 
   private void step(boolean drained, double seconds) {
@@ -129,10 +141,9 @@ public final class Throttle {
       firstAttempts = 0;
       setPaced(true);
       callsPerSecond = Math.max(PROBES_PER_SECOND, successes / seconds);
-      tokens = 0;
+      bucket.setTokens(0);
       failures = successes == 0 ? FAILURES_TO_SLOW - 1 : 0;
     } else if (successes > 0) {
-
       callsPerSecond =
           Math.min(ceiling(), callsPerSecond * GROWTH_PER_STEP + 4 * PROBES_PER_SECOND);
       failures = 0;
@@ -149,16 +160,16 @@ public final class Throttle {
   private void setPaced(boolean next) {
     if (paced != next) {
       paced = next;
-      share.addDraining(next ? 1 : -1);
+      limiter.addDraining(next ? 1 : -1);
     }
   }
 
   private boolean withinRateLimit(int queued, long nowNanos) {
-    if (share.destination().callsPerSecond() == Destination.UNLIMITED) {
+    if (limiter.destination().callsPerSecond() == Destination.UNLIMITED) {
       return true;
     }
     if (grantedCalls == 0 || nowNanos - grantNanos > GRANT_LIFE_NANOS) {
-      RateLimiter.Grant grant = share.reserve(queued, groupCount, nowNanos);
+      RateLimiter.Grant grant = limiter.reserve(queued, groupCount, nowNanos);
       grantedCalls = grant.calls();
       grantNanos = grant.fromNanos();
     }
