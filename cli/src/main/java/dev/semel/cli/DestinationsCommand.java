@@ -1,6 +1,6 @@
 package dev.semel.cli;
 
-import static dev.semel.cli.PrimariesClient.escape;
+import static dev.semel.cli.GroupRequests.escape;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.terminal.Output;
@@ -50,11 +50,11 @@ final class DestinationsCommand {
     private List<Integer> chosen = new ArrayList<>();
 
     /** Returns the exit code. */
-    abstract int change(PrimariesClient primaries, List<Integer> groups) throws IOException;
+    abstract int change(GroupRequests primaries, List<Integer> groups) throws IOException;
 
     @Override
     public final Integer call() throws IOException {
-      try (PrimariesClient primaries = new PrimariesClient(config.read())) {
+      try (GroupRequests primaries = new GroupRequests(config.read())) {
         return change(primaries, primaries.groups(chosen));
       }
     }
@@ -89,12 +89,12 @@ final class DestinationsCommand {
         Map<Integer, String> failures,
         Map<Integer, String> alarms) {}
 
-    final int set(PrimariesClient primaries, List<Integer> groups, boolean paused)
+    final int set(GroupRequests primaries, List<Integer> groups, boolean paused)
         throws IOException {
-      PrimariesClient.Round<Integer> round =
+      GroupRequests.Round<Integer> round =
           primaries.askEach(groups, "POST", group -> path(group, paused ? "pause" : "resume"));
       round.throwIfAllRefused();
-      Map<Integer, String> alarms = alarms(primaries.surveyAgain(), groups);
+      Map<Integer, String> alarms = alarms(primaries.latestStatus(), groups);
       output.result(
           new Switched(name, paused, round.answers().keySet(), round.failures(), alarms),
           "%s %s in %d of %d groups.%s%s"
@@ -103,7 +103,7 @@ final class DestinationsCommand {
                   name,
                   round.answers().size(),
                   groups.size(),
-                  round.complaint("in groups"),
+                  round.describeFailures("in groups"),
                   remainingAlarms(alarms)));
       return round.exitCode();
     }
@@ -116,7 +116,7 @@ final class DestinationsCommand {
               + " backlog quota is full.")
   static final class Pause extends Switch {
     @Override
-    int change(PrimariesClient primaries, List<Integer> groups) throws IOException {
+    int change(GroupRequests primaries, List<Integer> groups) throws IOException {
       return set(primaries, groups, true);
     }
   }
@@ -124,7 +124,7 @@ final class DestinationsCommand {
   @Command(name = "resume", description = "Ends a pause. An alarm stays, and is shown.")
   static final class Resume extends Switch {
     @Override
-    int change(PrimariesClient primaries, List<Integer> groups) throws IOException {
+    int change(GroupRequests primaries, List<Integer> groups) throws IOException {
       return set(primaries, groups, false);
     }
   }
@@ -150,7 +150,7 @@ final class DestinationsCommand {
         Map<Integer, String> alarms) {}
 
     @Override
-    int change(PrimariesClient primaries, List<Integer> groups) {
+    int change(GroupRequests primaries, List<Integer> groups) {
       if (seen.isBlank()) {
         throw new IllegalArgumentException("--alarm must have the first words of the alarm");
       }
@@ -163,7 +163,7 @@ final class DestinationsCommand {
       matching.values().removeIf(alarm -> !alarm.startsWith(seen));
       alarms.keySet().removeAll(matching.keySet());
       // Each group is sent its alarm's whole text, so the report names exactly what was cleared.
-      PrimariesClient.Round<Integer> round =
+      GroupRequests.Round<Integer> round =
           primaries.askEach(
               matching.keySet(),
               "POST",
@@ -180,7 +180,7 @@ final class DestinationsCommand {
           (matching.isEmpty()
                   ? "Cleared no alarm of " + name + "."
                   : "Cleared the alarm of " + name + " in groups " + matching.keySet() + ".")
-              + round.complaint("in groups")
+              + round.describeFailures("in groups")
               + remainingAlarms(alarms));
       return round.failures().isEmpty() && !alarms.isEmpty() ? ExitCode.USAGE : round.exitCode();
     }
@@ -201,13 +201,13 @@ final class DestinationsCommand {
         Map<String, String> failedEffects) {}
 
     @Override
-    int change(PrimariesClient primaries, List<Integer> groups) {
+    int change(GroupRequests primaries, List<Integer> groups) {
       Discarded result = new Discarded(name, new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
       String query = "/effects?stuck=true&limit=" + PAGE + "&destination=" + escape(name);
       Map<Integer, String> cursors = new TreeMap<>();
       groups.forEach(group -> cursors.put(group, ""));
       while (!cursors.isEmpty()) {
-        PrimariesClient.Round<Integer> pages =
+        GroupRequests.Round<Integer> pages =
             primaries.askEach(
                 cursors.keySet(),
                 "GET",
@@ -231,17 +231,16 @@ final class DestinationsCommand {
                   EffectText.table(result.discarded),
                   result.discarded.size(),
                   name,
-                  PrimariesClient.complaint("in groups", result.failures),
-                  PrimariesClient.complaint("for effects", result.failedEffects));
+                  GroupRequests.describeFailures("in groups", result.failures),
+                  GroupRequests.describeFailures("for effects", result.failedEffects));
       output.result(result, text.strip());
       return result.failures.isEmpty() && result.failedEffects.isEmpty() ? 0 : 1;
     }
 
-    private static void discardAmong(
-        PrimariesClient primaries, JsonNode effects, Discarded result) {
+    private static void discardAmong(GroupRequests primaries, JsonNode effects, Discarded result) {
       List<JsonNode> refusals =
           effects.valueStream().filter(it -> it.path("state").asText().equals("refused")).toList();
-      PrimariesClient.Round<String> round =
+      GroupRequests.Round<String> round =
           primaries.askEach(
               refusals.stream().map(it -> it.path("id").asText()).toList(),
               "POST",

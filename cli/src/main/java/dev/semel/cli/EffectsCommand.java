@@ -1,6 +1,6 @@
 package dev.semel.cli;
 
-import static dev.semel.cli.PrimariesClient.escape;
+import static dev.semel.cli.GroupRequests.escape;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -83,12 +83,12 @@ final class EffectsCommand {
         query += "&after=" + escape(after);
         groups = List.of(EffectId.parse(after).group());
       }
-      try (PrimariesClient primaries = new PrimariesClient(config.read())) {
+      try (GroupRequests primaries = new GroupRequests(config.read())) {
         String suffix = query;
-        PrimariesClient.Round<Integer> asked =
+        GroupRequests.Round<Integer> asked =
             primaries.askEach(primaries.groups(groups), "GET", it -> "/v1/groups/" + it + suffix);
         asked.throwIfAllRefused();
-        PrimariesClient.Round<Integer> round = asked.withoutAbsent();
+        GroupRequests.Round<Integer> round = asked.withoutAbsent();
         var found =
             round.answers().values().stream().flatMap(it -> it.path("effects").valueStream());
         // One group's list keeps its order, so that its last ID can start the next page.
@@ -97,7 +97,7 @@ final class EffectsCommand {
         }
         List<JsonNode> effects = found.limit(limit).toList();
         Result result = new Result(effects, effects.size() == limit, round.failures());
-        output.result(result, text(result) + round.complaint("in groups"));
+        output.result(result, text(result) + round.describeFailures("in groups"));
         return round.exitCode();
       }
     }
@@ -119,7 +119,7 @@ final class EffectsCommand {
     @Parameters(paramLabel = "ID", description = "The effect's ID.")
     private String id;
 
-    abstract JsonNode ask(PrimariesClient primaries, String path) throws IOException;
+    abstract JsonNode ask(GroupRequests primaries, String path) throws IOException;
 
     /** The text for an effect that the request has been applied to. */
     abstract String text(JsonNode effect);
@@ -127,12 +127,12 @@ final class EffectsCommand {
     @Override
     public final Integer call() throws IOException {
       String path = "/v1/effects/" + EffectId.parse(id.strip());
-      try (PrimariesClient primaries = new PrimariesClient(config.read())) {
+      try (GroupRequests primaries = new GroupRequests(config.read())) {
         try {
           JsonNode effect = ask(primaries, path).path("effects").path(0);
           output.result(effect, text(effect));
           return 0;
-        } catch (PrimariesClient.Refused refusal) {
+        } catch (GroupRequests.Refused refusal) {
           throw refusal.isConflict() ? explained(refusal, primaries, path) : refusal;
         }
       }
@@ -140,7 +140,7 @@ final class EffectsCommand {
 
     /** Adds how the effect stands now, and the commands that would fit. */
     private static IllegalArgumentException explained(
-        PrimariesClient.Refused conflict, PrimariesClient primaries, String path) {
+        GroupRequests.Refused conflict, GroupRequests primaries, String path) {
       try {
         JsonNode effect = primaries.ask("GET", path, new byte[0]).path("effects").path(0);
         return new IllegalArgumentException(
@@ -150,7 +150,7 @@ final class EffectsCommand {
                     EffectText.describe(effect),
                     EffectText.nextCommands(effect)),
             conflict);
-      } catch (IOException | PrimariesClient.Refused _) {
+      } catch (IOException | GroupRequests.Refused _) {
         return conflict;
       }
     }
@@ -162,7 +162,7 @@ final class EffectsCommand {
           "Shows one effect: why it waits, whether it may have acted, and what you can do.")
   static final class Show extends OneEffect {
     @Override
-    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+    JsonNode ask(GroupRequests primaries, String path) throws IOException {
       return primaries.ask("GET", path, new byte[0]);
     }
 
@@ -179,7 +179,7 @@ final class EffectsCommand {
               + " unknown effect, so it cannot make an action happen twice.")
   static final class Retry extends OneEffect {
     @Override
-    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+    JsonNode ask(GroupRequests primaries, String path) throws IOException {
       return primaries.ask("POST", path + "/retry", new byte[0]);
     }
 
@@ -201,7 +201,7 @@ final class EffectsCommand {
     private int repeats;
 
     @Override
-    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+    JsonNode ask(GroupRequests primaries, String path) throws IOException {
       return primaries.ask("POST", path + "/repeat?repeats=" + repeats, new byte[0]);
     }
 
@@ -225,7 +225,7 @@ final class EffectsCommand {
     private String expected;
 
     @Override
-    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+    JsonNode ask(GroupRequests primaries, String path) throws IOException {
       return primaries.ask("POST", path + "/discard?expect=" + escape(expected), new byte[0]);
     }
 
@@ -279,7 +279,7 @@ final class EffectsCommand {
     }
 
     @Override
-    JsonNode ask(PrimariesClient primaries, String path) throws IOException {
+    JsonNode ask(GroupRequests primaries, String path) throws IOException {
       String query =
           "?outcome="
               + outcome()

@@ -31,27 +31,41 @@ public record Tls(@Nullable Path authority, @Nullable Path certificate, @Nullabl
   }
 
   public SslContext serverContext() {
+    return build(
+        serverBuilder(), ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
+  }
+
+  public SslContext clientContext(String protocol) {
+    return build(clientBuilder(), protocol);
+  }
+
+  /**
+   * The server's end, for any protocol. It requires a client certificate if there is an authority.
+   */
+  public SslContextBuilder serverBuilder() {
     if (certificate == null || key == null) {
       throw new IllegalArgumentException("a TLS server needs a certificate and its key");
     }
     SslContextBuilder builder = SslContextBuilder.forServer(certificate.toFile(), key.toFile());
     builder.clientAuth(authority == null ? ClientAuth.NONE : ClientAuth.REQUIRE);
-    return build(builder, ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
+    return withAuthority(builder);
   }
 
-  public SslContext clientContext(String protocol) {
+  /** The client's end, for any protocol. It checks the server's host name. */
+  public SslContextBuilder clientBuilder() {
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
     if (certificate != null && key != null) {
       builder.keyManager(certificate.toFile(), key.toFile());
     }
-    return build(builder, protocol);
+    return withAuthority(builder);
+  }
+
+  private SslContextBuilder withAuthority(SslContextBuilder builder) {
+    return authority == null ? builder : builder.trustManager(authority.toFile());
   }
 
   private SslContext build(SslContextBuilder builder, String... protocols) {
-    if (authority != null) {
-      builder.trustManager(authority.toFile());
-    }
     builder.applicationProtocolConfig(
         new ApplicationProtocolConfig(
             ApplicationProtocolConfig.Protocol.ALPN,

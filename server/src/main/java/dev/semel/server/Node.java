@@ -8,8 +8,8 @@ import dev.semel.http.server.HttpServer;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.admin.MapKeeper;
-import dev.semel.server.admin.NodeCalls;
 import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.admin.RecoveryRoutes;
 import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
@@ -74,7 +74,7 @@ public final class Node {
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self.id(), threads.channels(), tls, hostAccess);
-    NodeCalls calls = new NodeCalls(threads.bulk(), credentials);
+    OperatorClient calls = new OperatorClient(threads.bulk(), credentials);
     maps = new MapKeeper(self, options.file().nodes(), calls, threads.maintenance(), hostAccess);
     supervisor =
         new HostSupervisor(

@@ -2,7 +2,7 @@ package dev.semel.cli.local;
 
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
-import dev.semel.server.admin.NodeCalls;
+import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.config.FreePorts;
 import dev.semel.server.map.NodeEntry;
@@ -132,7 +132,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Where clients reach the nodes, in the file's order. */
   public List<URI> urls() throws IOException {
     ClusterFile file = file();
-    return file.nodes().stream().map(node -> NodeCalls.origin(node, file.credentials())).toList();
+    return file.nodes().stream()
+        .map(node -> OperatorClient.origin(node, file.credentials()))
+        .toList();
   }
 
   @Override

@@ -12,12 +12,6 @@ public interface Network {
   /** The channel for snapshots. */
   int SNAPSHOT_CHANNEL = -2;
 
-  /** The former name of {@link #HEARTBEAT_CHANNEL}. */
-  int HEARTBEAT_TRACK = HEARTBEAT_CHANNEL;
-
-  /** The former name of {@link #SNAPSHOT_CHANNEL}. */
-  int SNAPSHOT_TRACK = SNAPSHOT_CHANNEL;
-
   /** No frame is longer. */
   int MAX_FRAME_BYTES = 32 << 20;
 

@@ -19,8 +19,6 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What all of a host's threads share. Each part is immutable or thread-safe. */
 public final class HostContext {
-  public static final long TICK_NANOS = RunClock.TICK_NANOS;
-
   public final long cluster;
   public final Identity identity;
   public final Member self;

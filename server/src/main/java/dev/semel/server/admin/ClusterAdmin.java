@@ -35,7 +35,7 @@ public final class ClusterAdmin implements AutoCloseable {
 
   private final ClusterFile file;
   private final EventLoopGroup loops = Transport.loops("operator", 1);
-  private final NodeCalls calls;
+  private final OperatorClient client;
 
   /** The statuses of the nodes that answered, and why each other node did not. */
   private record Responses(Map<Integer, NodeStatus> answers, Map<Integer, String> unreachable) {
@@ -62,7 +62,7 @@ public final class ClusterAdmin implements AutoCloseable {
 
   public ClusterAdmin(ClusterFile file) throws IOException {
     this.file = file;
-    this.calls = new NodeCalls(loops.next(), file.credentials());
+    this.client = new OperatorClient(loops.next(), file.credentials());
   }
 
   /**
@@ -102,7 +102,7 @@ public final class ClusterAdmin implements AutoCloseable {
                         seeds.unreachable().isEmpty()
                             ? "the cluster has not been founded; run `semel init`"
                             : "found no cluster map: " + seeds.firstUnreachable()));
-    ClusterMap map = result(calls.mapAfter(file.node(source.node()), 0)).orElseThrow();
+    ClusterMap map = result(client.mapAfter(file.node(source.node()), 0)).orElseThrow();
     List<NodeEntry> unasked = new ArrayList<>(map.nodes());
     unasked.removeIf(node -> file.nodes().stream().anyMatch(it -> it.id() == node.id()));
     Responses rest = askStatus(unasked);
@@ -187,11 +187,11 @@ public final class ClusterAdmin implements AutoCloseable {
           "the map cannot change now: group %d holds it, and %s"
               .formatted(authority.group(), authority.trouble()));
     }
-    result(calls.propose(clusterStatus.map().node(primary).orElseThrow(), next));
+    result(client.propose(clusterStatus.map().node(primary).orElseThrow(), next));
     // Nodes would find the map by themselves within seconds, so failures here do not matter.
     next.nodes().stream()
         .filter(node -> clusterStatus.answers().containsKey(node.id()))
-        .map(node -> calls.refresh(node, primary).exceptionally(_ -> null))
+        .map(node -> client.refresh(node, primary).exceptionally(_ -> null))
         .toList()
         .forEach(CompletableFuture::join);
     return next;
@@ -209,13 +209,18 @@ public final class ClusterAdmin implements AutoCloseable {
               .findAny()
               .or(() -> map.node(node))
               .orElseThrow();
-      result(calls.recover(address, decision));
+      result(client.recover(address, decision));
     }
+  }
+
+  /** The client, for requests that this class has no method for. {@link #close} closes it. */
+  public OperatorClient client() {
+    return client;
   }
 
   @Override
   public void close() {
-    calls.close();
+    client.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
@@ -233,14 +238,14 @@ public final class ClusterAdmin implements AutoCloseable {
             file.groups(),
             nodes.values().stream().collect(Collectors.toMap(NodeStatus::node, NodeStatus::disk)));
     // If this process dies half-way, the other nodes fetch the map from those that have it.
-    for (var sent : file.nodes().stream().map(node -> calls.propose(node, map)).toList()) {
+    for (var sent : file.nodes().stream().map(node -> client.propose(node, map)).toList()) {
       result(sent);
     }
   }
 
   private Responses askStatus(List<NodeEntry> nodes) {
     Map<NodeEntry, CompletableFuture<NodeStatus>> asked = new LinkedHashMap<>();
-    nodes.forEach(node -> asked.put(node, calls.status(node)));
+    nodes.forEach(node -> asked.put(node, client.status(node)));
     Responses responses = new Responses(new TreeMap<>(), new TreeMap<>());
     asked.forEach(
         (node, answer) -> {
@@ -262,7 +267,7 @@ public final class ClusterAdmin implements AutoCloseable {
     try {
       return call.join();
     } catch (CompletionException e) {
-      throw new IOException(NodeCalls.reason(e), e);
+      throw new IOException(OperatorClient.reason(e), e);
     }
   }
 }

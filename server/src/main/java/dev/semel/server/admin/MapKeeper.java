@@ -32,10 +32,10 @@ public final class MapKeeper {
 
   /** What the keeper needs from the node that runs it. */
   public interface Owner {
-    /** Makes the map durable. Called on the keeper's loop. */
+    /** Makes the map durable. Called on the maintenance loop. */
     void store(ClusterMap map);
 
-    /** Acts on a stored map. Called on the keeper's loop. */
+    /** Acts on a stored map. Called on the maintenance loop. */
     void follow(ClusterMap map);
 
     /** Gives a request to this node's replica of a group, even one that clients may not make. */
@@ -44,7 +44,7 @@ public final class MapKeeper {
 
   private final NodeEntry self;
   private final List<NodeEntry> seeds;
-  private final NodeCalls calls;
+  private final OperatorClient client;
   private final Loop loop;
   private final Owner owner;
   private volatile @Nullable ClusterMap map;
@@ -59,10 +59,11 @@ public final class MapKeeper {
    * @param seeds the nodes of the cluster file
    * @param loop a loop that may block on disk writes
    */
-  public MapKeeper(NodeEntry self, List<NodeEntry> seeds, NodeCalls calls, Loop loop, Owner owner) {
+  public MapKeeper(
+      NodeEntry self, List<NodeEntry> seeds, OperatorClient client, Loop loop, Owner owner) {
     this.self = self;
     this.seeds = seeds;
-    this.calls = calls;
+    this.client = client;
     this.loop = loop;
     this.owner = owner;
   }
@@ -156,7 +157,7 @@ public final class MapKeeper {
   private void fetch(NodeEntry from) {
     ClusterMap current = map;
     fetches++;
-    calls
+    client
         .mapAfter(from, current == null ? 0 : current.version())
         // A node that is down is not logged here, since the cluster status shows it.
         .exceptionally(_ -> Optional.empty())
@@ -166,7 +167,7 @@ public final class MapKeeper {
   private void onFetched(Optional<ClusterMap> newer) {
     if (--fetches == 0) {
       // Random polling would otherwise leave this node with a connection to every other.
-      calls.hangUp();
+      client.closeConnections();
     }
     newer.ifPresent(this::consider);
   }

@@ -143,7 +143,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     public void channelInactive(ChannelHandlerContext context) {
       if (sender != null
           && admitted.remove(sender, channel)
-          && sender.channelId() == Network.HEARTBEAT_TRACK) {
+          && sender.channelId() == Network.HEARTBEAT_CHANNEL) {
         inbox.onDisconnected(sender.from());
       }
     }

@@ -14,8 +14,8 @@ import java.util.List;
 public record PeerChannels(List<EventLoop> loops, EventLoop control, EventLoop bulk) {
   EventLoop loopOf(int channelId) {
     return switch (channelId) {
-      case Network.HEARTBEAT_TRACK -> control;
-      case Network.SNAPSHOT_TRACK -> bulk;
+      case Network.HEARTBEAT_CHANNEL -> control;
+      case Network.SNAPSHOT_CHANNEL -> bulk;
       default -> loops.get(Math.floorMod(channelId, loops.size()));
     };
   }

@@ -1,10 +1,7 @@
 package dev.semel.server.peer;
 
 import dev.semel.http.Tls;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 
@@ -13,20 +10,10 @@ public record PeerTls(SslContext accepting, SslContext dialling) {
   private static final String PROTOCOL = "TLSv1.3";
 
   public static PeerTls of(Tls files) throws SSLException {
-    File authority = Objects.requireNonNull(files.authority()).toFile();
-    File certificate = Objects.requireNonNull(files.certificate()).toFile();
-    File key = Objects.requireNonNull(files.key()).toFile();
+    // Without an authority, the accepting end would admit callers that show no certificate.
+    Objects.requireNonNull(files.authority());
     return new PeerTls(
-        SslContextBuilder.forServer(certificate, key)
-            .trustManager(authority)
-            .clientAuth(ClientAuth.REQUIRE)
-            .protocols(PROTOCOL)
-            .build(),
-        SslContextBuilder.forClient()
-            .keyManager(certificate, key)
-            .trustManager(authority)
-            .endpointIdentificationAlgorithm("HTTPS")
-            .protocols(PROTOCOL)
-            .build());
+        files.serverBuilder().protocols(PROTOCOL).build(),
+        files.clientBuilder().protocols(PROTOCOL).build());
   }
 }

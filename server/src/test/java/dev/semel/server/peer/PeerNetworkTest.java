@@ -91,22 +91,22 @@ class PeerNetworkTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void framesArriveWholeInOrderOnTheLoopOfTheirTrack(boolean secure) throws Exception {
+  void framesArriveWholeInOrderOnTheLoopOfTheirChannel(boolean secure) throws Exception {
     End one = new End(1, secure ? tls("ours", 1) : null);
     End two = new End(2, secure ? tls("ours", 2) : null);
     Random random = new Random(1);
 
-    for (int track : new int[] {0, 1, Network.HEARTBEAT_TRACK, Network.SNAPSHOT_TRACK}) {
+    for (int channelId : new int[] {0, 1, Network.HEARTBEAT_CHANNEL, Network.SNAPSHOT_CHANNEL}) {
       List<byte[]> frames = new ArrayList<>();
       for (int length : new int[] {0, 1, 5000, 700_000, 9, Network.MAX_FRAME_BYTES}) {
         frames.add(new byte[length]);
         random.nextBytes(frames.getLast());
-        one.network.send(2, track, frames.getLast());
+        one.network.send(2, channelId, frames.getLast());
       }
       for (byte[] frame : frames) {
         Arrival arrival = two.arrivals.take();
         assertThat(arrival.frame()).isEqualTo(frame);
-        assertThat(two.channels.loopOf(track).inEventLoop(arrival.thread())).isTrue();
+        assertThat(two.channels.loopOf(channelId).inEventLoop(arrival.thread())).isTrue();
       }
     }
   }
@@ -185,7 +185,7 @@ class PeerNetworkTest {
     for (PeerTls tls : new PeerTls[] {trustingUs, null}) {
       End stranger = new End(1, tls);
       for (int i = 0; i < 20; i++) {
-        stranger.network.send(2, Network.HEARTBEAT_TRACK, new byte[] {7});
+        stranger.network.send(2, Network.HEARTBEAT_CHANNEL, new byte[] {7});
         assertThat(two.arrivals.poll(50, MILLISECONDS)).isNull();
       }
       stranger.network.close();
@@ -195,7 +195,7 @@ class PeerNetworkTest {
 
   private static byte[] sendUntilHeard(End from, int id, End to) throws InterruptedException {
     while (true) {
-      from.network.send(id, Network.HEARTBEAT_TRACK, new byte[] {1});
+      from.network.send(id, Network.HEARTBEAT_CHANNEL, new byte[] {1});
       Arrival arrival = to.arrivals.poll(20, MILLISECONDS);
       if (arrival != null) {
         return arrival.frame();

@@ -5,22 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.cli.terminal.Columns;
 import dev.semel.client.routing.ApiNames;
-import dev.semel.http.Headers;
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
-import dev.semel.http.Transport;
-import dev.semel.http.client.ClientOptions;
-import dev.semel.http.client.HttpClient;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
-import dev.semel.server.admin.NodeCalls;
 import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
-import dev.semel.server.security.Credentials;
-import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -32,18 +25,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Puts an operator's requests to groups' primaries, by way of one node that forwards them. */
-final class PrimariesClient implements AutoCloseable {
-  private static final long TIMEOUT_MILLIS = 30_000;
+/**
+ * One command's requests to groups' primaries. It picks a node to forward them, and tells the
+ * answered from the refused and from those that may have been applied.
+ */
+final class GroupRequests implements AutoCloseable {
+
   private static final String MAYBE = "; it may have been applied all the same";
   private static final Set<Integer> REFUSALS = Set.of(400, 404, 409, 413);
 
-  /** The cluster's word that a request is wrong, and changed nothing. */
+  /** A node has answered that the request is wrong and changed nothing. */
   static final class Refused extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
@@ -89,8 +84,8 @@ final class PrimariesClient implements AutoCloseable {
       return round;
     }
 
-    String complaint(String where) {
-      return PrimariesClient.complaint(where, failures);
+    String describeFailures(String where) {
+      return GroupRequests.describeFailures(where, failures);
     }
 
     int exitCode() {
@@ -98,31 +93,19 @@ final class PrimariesClient implements AutoCloseable {
     }
   }
 
-  private final ClusterFile file;
+  private final ClusterAdmin admin;
   private final ClusterStatus clusterStatus;
-  private final Headers headers = new Headers();
-  private final EventLoopGroup loops;
-  private final HttpClient node;
+  private final NodeEntry forwarder;
 
-  PrimariesClient(ClusterFile file) throws IOException {
-    this.file = file;
-    this.clusterStatus = clusterStatus(file);
-    NodeEntry entry =
-        clusterStatus.map().nodes().stream()
-            .filter(it -> serves(clusterStatus, it))
-            .max(Comparator.comparingLong(it -> clusterStatus.ledBy(it.id())))
-            .orElseThrow(() -> new IOException("no node is serving"));
-    int id = entry.id();
-    // The survey asked the file's address. After a move, the map's may lead to another machine.
-    entry = file.nodes().stream().filter(it -> it.id() == id).findFirst().orElse(entry);
-    ClientOptions options = new ClientOptions();
-    Credentials credentials = file.credentials();
-    if (credentials != null) {
-      options.tls(credentials.clientTls());
-      headers.add("authorization", "Bearer " + credentials.operatorToken());
+  GroupRequests(ClusterFile file) throws IOException {
+    admin = new ClusterAdmin(file);
+    try {
+      clusterStatus = admin.clusterStatus();
+      forwarder = chooseForwarder(clusterStatus, file);
+    } catch (IOException | RuntimeException e) {
+      admin.close();
+      throw e;
     }
-    loops = Transport.loops("operator", 1);
-    node = new HttpClient(loops.next(), NodeCalls.origin(entry, credentials), options);
   }
 
   static String escape(String text) {
@@ -130,7 +113,7 @@ final class PrimariesClient implements AutoCloseable {
   }
 
   /** A line for each different reason, since only some failures may have been applied. */
-  static <K> String complaint(String where, Map<K, String> failures) {
+  static <K> String describeFailures(String where, Map<K, String> failures) {
     Map<String, List<K>> byReason = new TreeMap<>();
     failures.forEach((key, why) -> byReason.computeIfAbsent(why, _ -> new ArrayList<>()).add(key));
     return byReason.entrySet().stream()
@@ -143,10 +126,13 @@ final class PrimariesClient implements AutoCloseable {
     return clusterStatus;
   }
 
-  /** A fresh survey, or else the first: its failure must not hide what a change has done. */
-  ClusterStatus surveyAgain() {
+  /**
+   * The current status, or the first one if it cannot be read, since that failure must not hide
+   * what a change has done.
+   */
+  ClusterStatus latestStatus() {
     try {
-      return clusterStatus(file);
+      return admin.clusterStatus();
     } catch (IOException e) {
       return clusterStatus;
     }
@@ -182,9 +168,9 @@ final class PrimariesClient implements AutoCloseable {
       try {
         round.answers.put(each.getKey(), read(each.getValue(), !method.equals("GET")));
       } catch (IOException e) {
-        round.failures.put(each.getKey(), NodeCalls.reason(e));
+        round.failures.put(each.getKey(), OperatorClient.reason(e));
       } catch (Refused e) {
-        round.failures.put(each.getKey(), NodeCalls.reason(e));
+        round.failures.put(each.getKey(), OperatorClient.reason(e));
         round.refusals.put(each.getKey(), e);
       }
     }
@@ -193,11 +179,11 @@ final class PrimariesClient implements AutoCloseable {
 
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    admin.close();
   }
 
   private CompletableFuture<HttpResponse> send(String method, String target, byte[] body) {
-    return node.send(new HttpRequest(method, target, headers, body), TIMEOUT_MILLIS);
+    return admin.client().send(forwarder, method, target, body);
   }
 
   private static JsonNode read(CompletableFuture<HttpResponse> sent, boolean changes)
@@ -207,9 +193,9 @@ final class PrimariesClient implements AutoCloseable {
       response = sent.join();
     } catch (CompletionException e) {
       boolean maybe = changes && e.getCause() instanceof HttpFailure cause && cause.maybeSent();
-      throw new IOException(NodeCalls.reason(e) + (maybe ? MAYBE : ""), e);
+      throw new IOException(OperatorClient.reason(e) + (maybe ? MAYBE : ""), e);
     }
-    // Only a node's own word shows that a change was not applied; a proxy's error page does not.
+    // Only a node's header shows that a change was not applied. A proxy's error page does not.
     boolean maybe = changes && !ApiNames.NO.equals(response.headers().get(ApiNames.APPLIED));
     JsonNode document;
     try {
@@ -228,10 +214,17 @@ final class PrimariesClient implements AutoCloseable {
     throw new IOException(detail + (maybe ? MAYBE : ""));
   }
 
-  private static ClusterStatus clusterStatus(ClusterFile file) throws IOException {
-    try (ClusterAdmin operator = new ClusterAdmin(file)) {
-      return operator.clusterStatus();
-    }
+  /** The serving node that leads the most groups, and so has the fewest requests to forward. */
+  private static NodeEntry chooseForwarder(ClusterStatus status, ClusterFile file)
+      throws IOException {
+    NodeEntry mapped =
+        status.map().nodes().stream()
+            .filter(it -> serves(status, it))
+            .max(Comparator.comparingLong(it -> status.ledBy(it.id())))
+            .orElseThrow(() -> new IOException("no node is serving"));
+    // The status came from the file's address. After a move, the map's address may lead to another
+    // machine.
+    return file.nodes().stream().filter(it -> it.id() == mapped.id()).findFirst().orElse(mapped);
   }
 
   private static boolean serves(ClusterStatus clusterStatus, NodeEntry node) {

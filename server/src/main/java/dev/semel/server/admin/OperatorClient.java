@@ -21,26 +21,32 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The calling side of {@link AdminRoutes}, with the operator's token. Thread-safe. */
-public final class NodeCalls implements AutoCloseable {
+/**
+ * Calls nodes with the operator's token, for the command line and for a node that fetches the map
+ * from its peers. It has a method for each of the {@link AdminRoutes}, and {@link #send} for the
+ * rest of the operator's API. Thread-safe.
+ */
+public final class OperatorClient implements AutoCloseable {
   private static final long READ_MILLIS = 3_000;
   private static final long CHANGE_MILLIS = 30_000;
 
   private final EventLoop loop;
   private final @Nullable Credentials credentials;
   private final ClientOptions options = new ClientOptions();
-  private final Headers headers = Headers.of("content-type", "application/json");
+  private final Headers authorization = new Headers();
+  private final Headers headers;
   private final Map<Address, HttpClient> clients = new ConcurrentHashMap<>();
 
   private record ProblemDocument(@Nullable String detail) {}
 
-  public NodeCalls(EventLoop loop, @Nullable Credentials credentials) throws IOException {
+  public OperatorClient(EventLoop loop, @Nullable Credentials credentials) throws IOException {
     this.loop = loop;
     this.credentials = credentials;
     if (credentials != null) {
       options.tls(credentials.clientTls());
-      headers.add("authorization", "Bearer " + credentials.operatorToken());
+      authorization.add("authorization", "Bearer " + credentials.operatorToken());
     }
+    headers = Headers.of("content-type", "application/json").addAll(authorization);
   }
 
   /** Where a node's HTTP server is. */
@@ -90,8 +96,14 @@ public final class NodeCalls implements AutoCloseable {
         CHANGE_MILLIS);
   }
 
+  /** Sends a request once, and completes with the response whatever its status. */
+  public CompletableFuture<HttpResponse> send(
+      NodeEntry node, String method, String target, byte[] body) {
+    return exchange(node, new HttpRequest(method, target, authorization, body), CHANGE_MILLIS);
+  }
+
   /** Closes every connection. A later call makes a new one. */
-  public void hangUp() {
+  public void closeConnections() {
     for (Address address : List.copyOf(clients.keySet())) {
       Optional.ofNullable(clients.remove(address)).ifPresent(HttpClient::close);
     }
@@ -99,17 +111,21 @@ public final class NodeCalls implements AutoCloseable {
 
   @Override
   public void close() {
-    hangUp();
+    closeConnections();
   }
 
   private CompletableFuture<HttpResponse> call(NodeEntry node, HttpRequest request, long millis) {
+    return exchange(node, request, millis).thenApply(OperatorClient::succeeded);
+  }
+
+  private CompletableFuture<HttpResponse> exchange(
+      NodeEntry node, HttpRequest request, long millis) {
     // Making a client reads the authority's file, which may be in the middle of being replaced.
     return CompletableFuture.completedFuture(origin(node, credentials))
         .thenApply(
             origin ->
                 clients.computeIfAbsent(node.http(), _ -> new HttpClient(loop, origin, options)))
-        .thenCompose(client -> client.send(request, millis))
-        .thenApply(NodeCalls::succeeded);
+        .thenCompose(client -> client.send(request, millis));
   }
 
   private static HttpResponse succeeded(HttpResponse response) {
