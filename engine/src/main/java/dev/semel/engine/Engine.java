@@ -70,7 +70,7 @@ public final class Engine {
    *
    * @param entries without gaps, of every kind, from the one after the checkpoint of {@code rows}
    */
-  public static StoreChanges fold(Rows rows, List<Entry> entries) {
+  public static StoreChanges apply(Rows rows, List<Entry> entries) {
     Applier applier = new Applier(rows, entries.size()).add(entries);
     return new StoreChanges(applier.changes(), applier.metadata().watermarkSeconds());
   }
@@ -96,7 +96,7 @@ public final class Engine {
    *
    * @param nowNanos by the clock of the primaries' ports
    */
-  public List<QuotaGrant> exchangeRateNotes(
+  public List<QuotaGrant> exchangeQuotaGrants(
       int self, Map<Integer, List<QuotaGrant>> peers, long nowNanos) {
     List<QuotaGrant> own = new ArrayList<>();
     destinations.forEach(

@@ -41,7 +41,7 @@ public final class RecoveredState {
   }
 
   /** Whether the bulk of the work, which is the first entries that it was given, is done. */
-  public boolean isNearlyFolded() {
+  public boolean isNearlyApplied() {
     return applier != null || !applying;
   }
 

@@ -41,7 +41,7 @@ class ApplierTest {
 
   private static MemoryRows store(List<List<Entry>> spans) {
     MemoryRows rows = new MemoryRows();
-    spans.forEach(span -> rows.write(Engine.fold(rows, span)));
+    spans.forEach(span -> rows.write(Engine.apply(rows, span)));
     return rows;
   }
 
@@ -64,7 +64,7 @@ class ApplierTest {
     TestGroup group = new TestGroup(1).newView();
     group.ask(group.command("flood", "50"));
     assertThat(group.services.get("ship").actions).hasSize(50);
-    assertThat(Engine.fold(group.rows, group.log).changes())
+    assertThat(Engine.apply(group.rows, group.log).changes())
         .as("the group metadata and an idempotency record")
         .hasSize(2);
   }
@@ -100,7 +100,7 @@ class ApplierTest {
 
     MemoryRows rows = store(List.of(log));
     rows.rows.firstEntry().getValue().value()[0] = 3;
-    assertThatThrownBy(() -> Engine.fold(rows, List.of()))
+    assertThatThrownBy(() -> Engine.apply(rows, List.of()))
         .hasMessageContaining("the stored state has format 3");
   }
 
@@ -113,7 +113,7 @@ class ApplierTest {
           Entry e = log.get(index);
           entries.set(
               index, new Entry(e.op(), e.view(), e.previousView(), e.kind(), damage(e.body())));
-          Engine.fold(new MemoryRows(), entries);
+          Engine.apply(new MemoryRows(), entries);
         });
   }
 
@@ -128,7 +128,7 @@ class ApplierTest {
         () -> {
           rows.rows.put(
               metadata.key(), new Row(metadata.key(), damage(metadata.value()), metadata.bucket()));
-          Engine.fold(rows, List.of());
+          Engine.apply(rows, List.of());
         });
   }
 

@@ -124,7 +124,7 @@ class EntrySizeTest {
     }
     Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, body.toArray());
 
-    group.rows.write(Engine.fold(group.rows, List.of(entry)));
+    group.rows.write(Engine.apply(group.rows, List.of(entry)));
     assertThat(group.rows.get(ANN.record("p79").bytes()).value()).hasSize(PAGE_BYTES);
   }
 

@@ -150,17 +150,17 @@ public final class HealthMonitor {
             load,
             transferTargets,
             unreachable,
-            exchangeRateNotes(up));
+            exchangeQuotaGrants(up));
     up.put(context.self.node(), new ClusterHealth.Node(context.self, own));
     boolean hasRoom =
         backlogBytes < 4 * settings.checkpointBytes() && freeBytes > settings.reserveBytes() / 4;
     return new ClusterHealth(context.self, up, Math.max(1, groups.size()), hasRoom, exit);
   }
 
-  private List<QuotaGrant> exchangeRateNotes(Map<Integer, ClusterHealth.Node> peers) {
+  private List<QuotaGrant> exchangeQuotaGrants(Map<Integer, ClusterHealth.Node> peers) {
     Map<Integer, List<QuotaGrant>> notes = new TreeMap<>();
     peers.forEach((node, peer) -> notes.put(node, peer.nodeHealth().rates()));
-    return context.engine.exchangeRateNotes(context.self.node(), notes, context.nanoTime());
+    return context.engine.exchangeQuotaGrants(context.self.node(), notes, context.nanoTime());
   }
 
   /** Whether every replica could lead. */

@@ -313,7 +313,7 @@ public final class Group {
     storeQueue.add(
         () -> {
           StateStore store = context.ports.store();
-          StoreChanges changes = Engine.fold(store.rows(number), entries);
+          StoreChanges changes = Engine.apply(store.rows(number), entries);
           store.write(number, reached, changes.changes(), changes.watermarkSeconds());
         },
         () -> written.complete(() -> onCheckpoint(replica, reached)));

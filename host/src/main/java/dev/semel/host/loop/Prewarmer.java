@@ -35,7 +35,7 @@ final class Prewarmer {
    */
   boolean expect(ReplicaLog log) {
     expectedUntilNanos = clock.nanos() + PATIENCE_NANOS;
-    return follow(log, log.commit()).isNearlyFolded();
+    return follow(log, log.commit()).isNearlyApplied();
   }
 
   void tick(ReplicaLog log) {

@@ -93,7 +93,7 @@ public final class CommittedLogs implements Checker {
           "an entry is committed by the members of its epoch",
           "group " + group + " op " + entry.op() + " under " + last.members());
     }
-    StoreChanges changes = Engine.fold(last.image(), List.of(entry));
+    StoreChanges changes = Engine.apply(last.image(), List.of(entry));
     GroupImage image = last.image().with(changes.changes(), changes.watermarkSeconds());
     Members members = last.members().after(entry);
     entries.get(group).add(entry);
