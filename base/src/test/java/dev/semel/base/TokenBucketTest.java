@@ -31,7 +31,7 @@ class TokenBucketTest {
     bucket.take(20);
     assertThat(bucket.debtNanos()).isEqualTo(2 * SECOND);
     assertThat(drainAt(2 * SECOND)).isZero();
-    bucket.refill(START + 3 * SECOND);
+    refillAt(3 * SECOND);
     assertThat(bucket.debtNanos()).isEqualTo(-SECOND);
   }
 
@@ -50,8 +50,12 @@ class TokenBucketTest {
     assertThat(drainAt(60 * SECOND)).isEqualTo(200);
   }
 
-  private int drainAt(long elapsedNanos) {
+  private void refillAt(long elapsedNanos) {
     bucket.refill(START + elapsedNanos);
+  }
+
+  private int drainAt(long elapsedNanos) {
+    refillAt(elapsedNanos);
     int taken = 0;
     while (bucket.tryTake()) {
       taken++;

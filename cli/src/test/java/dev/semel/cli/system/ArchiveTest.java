@@ -130,7 +130,7 @@ class ArchiveTest {
     String unpack = "tar -xf checkout/dist/semel-*.tar.gz -C \"$0\" --strip-components=1";
     Program.run(folder, "bash", "-c", unpack, home);
     Program.run(folder, "rm", "-r", copy);
-    for (String artifact : List.of("api", "testkit", "client", "receiver")) {
+    for (String artifact : List.of("api", "base", "http", "testkit", "client", "receiver")) {
       assertThat(home.resolve("maven/dev/semel/semel-" + artifact))
           .isDirectoryRecursivelyContaining("glob:**-sources.jar");
     }
