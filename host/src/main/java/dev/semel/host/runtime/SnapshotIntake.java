@@ -44,7 +44,8 @@ public final class SnapshotIntake {
 
     this.nanoTime = nanoTime;
     urgentUntilNanos = nanoTime.getAsLong();
-    bucket = new TokenBucket(bytesPerSecond, CREDIT_NANOS / 1e9 * bytesPerSecond, urgentUntilNanos);
+    double capacity = CREDIT_NANOS / 1e9 * bytesPerSecond;
+    bucket = new TokenBucket((double) bytesPerSecond, capacity, urgentUntilNanos);
   }
 
   /** Takes a slot if one is free, and no urgent snapshot is waiting for it. */

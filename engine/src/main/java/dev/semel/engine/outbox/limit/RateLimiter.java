@@ -127,7 +127,7 @@ public final class RateLimiter {
 
   private void recall() {
     borrower = NOBODY;
-    freeNanos.setTokens(-RECALL_NANOS);
+    freeNanos.setTokens((double) -RECALL_NANOS);
   }
 
   /** The pool starts empty at the first call, since the engine has no clock before that. */
