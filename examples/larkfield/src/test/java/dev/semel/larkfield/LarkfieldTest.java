@@ -58,7 +58,7 @@ class LarkfieldTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Zoë 😀", "Zo\\u00eb", "\\\"a\\\" \\\\ \\n \\/", "\\ud800", "visa"})
+  @ValueSource(strings = {"Zoë 😀", "Zo\\u00eb", "\\\"a\\\" \\\\ \\n \\/", "visa"})
   void everyCallCarriesAwkwardTextIntact(String text) {
     String order = ORDER.replace("1 Rue Zoë", text).replace("tea", text).replace("o1", text);
     String meant = ValueJson.read(('"' + text + '"').getBytes(UTF_8), String.class);
@@ -72,6 +72,32 @@ class LarkfieldTest {
         .hasSize(6)
         .containsOnly(new Common(meant, meant, 700, meant));
     assertThat(semel.query(meant, "order", Map.of("id", meant)).json()).endsWith(order + "}");
+  }
+
+  @Test
+  void halfASurrogatePairIsCarriedIntactInAnAddressOrAnItem() {
+    String order = ORDER.replace("1 Rue Zoë", "\\ud800").replace("tea", "\\ud800");
+
+    semel.command("ada", "place", order);
+
+    assertThat(semel.call("stock", "/reserve").body(Basket.class).items())
+        .containsExactly(new Order.Item("\ud800", 2, 350));
+    assertThat(semel.settle(Call::succeed))
+        .extracting(call -> call.body(Common.class))
+        .hasSize(6)
+        .containsOnly(new Common("o1", "ada", 700, "\ud800"));
+    assertThat(semel.query("ada", "order", Map.of("id", "o1")).json()).endsWith(order + "}");
+  }
+
+  @Test
+  void halfASurrogatePairIsRefusedInACustomerOrAnOrderId() {
+    assertThatThrownBy(() -> semel.command("\ud800", "place", ORDER))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("surrogate");
+    assertThatThrownBy(() -> semel.command("ada", "place", ORDER.replace("o1", "\\ud800")))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("surrogate");
+    assertThat(semel.calls()).isEmpty();
   }
 
   @Test
