@@ -29,8 +29,8 @@ class HandOverScriptsTest {
   @Test
   void theTransferTargetHasNoticeWhileThePrimaryStillServes() {
     requireNonNull(primary.process()).withHost(Host::handOverAll);
-    semel.await("notice", () -> !heirs().isEmpty());
-    int nextPrimary = heirs().getFirst().node();
+    semel.await("notice", () -> !transferTargets().isEmpty());
+    int nextPrimary = transferTargets().getFirst().node();
 
     semel.run(200 * MILLI);
     semel.store(0, 10);
@@ -112,7 +112,7 @@ class HandOverScriptsTest {
     return semel.cluster.assignment().groups().getFirst();
   }
 
-  private List<TransferTarget> heirs() {
+  private List<TransferTarget> transferTargets() {
     int backup = members().stream().filter(node -> node != primary.node()).findAny().orElseThrow();
     return requireNonNull(requireNonNull(primary.process()).lastHeartbeatTo(backup))
         .nodeHealth()

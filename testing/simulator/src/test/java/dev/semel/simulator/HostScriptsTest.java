@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Network;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.world.FakeNetwork.Harm;
@@ -159,7 +161,8 @@ class HostScriptsTest {
   void afterAPowerCutEveryGroupServesSoonAfterTheFourthBoot() {
     int groups = 16;
     ScriptedCluster semel = new ScriptedCluster(5, groups, SETTINGS);
-    for (long gapMillis = 0; gapMillis <= 1_500; gapMillis += 100) {
+    // The longest gaps exceed the bound below, so a group that waits for its fifth member fails.
+    for (long gapMillis = 0; gapMillis <= 3_000; gapMillis += 100) {
       IntStream.range(0, groups).forEach(group -> semel.store(group, RECORD_BYTES));
       List<Machine> machines = semel.cluster.machines();
       machines.forEach(Machine::cutPower);
@@ -174,6 +177,27 @@ class HostScriptsTest {
           .isLessThan(2 * SETTINGS.replica().graceNanos() + SECOND / 2);
       semel.run(5 * SECOND);
     }
+  }
+
+  @Test
+  void afterAPowerCutThreeNodesServeSoonAfterTheRestartWaitAndNotBefore() {
+    int groups = 16;
+    ScriptedCluster semel = new ScriptedCluster(5, groups, SETTINGS);
+    IntStream.range(0, groups).forEach(group -> semel.store(group, RECORD_BYTES));
+    List<Machine> machines = semel.cluster.machines();
+    machines.forEach(Machine::cutPower);
+    machines.subList(0, 3).forEach(Machine::start);
+    long waitEndNanos = semel.world.now() + SETTINGS.replica().restartWaitNanos();
+
+    semel.run(SETTINGS.replica().restartWaitNanos() - SECOND);
+    assertThat(machines)
+        .flatMap(Cluster::statusOf)
+        .isNotEmpty()
+        .noneMatch(group -> group.state() == GroupStatus.State.PRIMARY);
+
+    IntStream.range(0, groups).forEach(semel::primary);
+    assertThat(semel.world.now() - waitEndNanos)
+        .isLessThan(2 * SETTINGS.replica().graceNanos() + SECOND / 2);
   }
 
   @Test

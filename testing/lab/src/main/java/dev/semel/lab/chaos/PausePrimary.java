@@ -55,15 +55,19 @@ final class PausePrimary implements Scenario {
     claims.atLeast("their ledgers show it", report.audit().staleViewRejects(), 1, "calls");
   }
 
-  /** Gives the version after a command that a successor acknowledged. A busy one may answer 429. */
+  /**
+   * Gives the version after a command to a successor, or -1 if it fails. Only a 429 is retried,
+   * since a busy successor may send one.
+   */
   private static long write(ScenarioContext context, int group) throws Exception {
-    long[] version = {0};
+    long[] version = {-1};
     ScenarioContext.until(
         "a successor takes a command",
         () -> {
-          version[0] =
-              context.probe.write(context.nodes.running().getFirst(), group).join().version();
-          return version[0] > 0;
+          Probe.Attempt attempt =
+              context.probe.write(context.nodes.running().getFirst(), group).join();
+          version[0] = attempt.version();
+          return attempt.status() != 429;
         });
     return version[0];
   }

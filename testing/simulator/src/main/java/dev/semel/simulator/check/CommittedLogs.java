@@ -107,11 +107,14 @@ public final class CommittedLogs implements Checker {
     }
   }
 
-  /** View starts that directly follow a reconfiguration may stay in the next epoch's log. */
+  /**
+   * View starts that directly follow a reconfiguration, and belong to the epoch that it ended, may
+   * stay in the next epoch's log.
+   */
   private static boolean trailsReconfiguration(Entry entry, Point last) {
     return entry.kind() == Entry.Kind.VIEW_START
         && entry.view() > last.entryView()
-        && Members.epochOf(entry.view()) < last.members().epoch();
+        && Members.epochOf(entry.view()) == Members.epochOf(last.entryView());
   }
 
   /** One entry may hold several decisions of a key, of which only the last shows in its head. */

@@ -9,8 +9,10 @@ import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Violation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +22,19 @@ import org.jspecify.annotations.Nullable;
 public final class ExactlyOnce implements Checker {
   private final Map<Integer, EmittedEffect> owed = new LinkedHashMap<>();
   private final Map<Integer, ObservedCall> acted = new HashMap<>();
+
+  /**
+   * The intents that a third party has rejected as invalid. No other can be discarded without
+   * having acted or been resolved.
+   */
+  private final Set<Integer> rejected = new HashSet<>();
+
+  private final OperatorChanges resolved = new OperatorChanges(GroupRequest.ResolveEffect.class);
   private boolean clocksAreRight = true;
 
   @Override
   public void observe(Event event) {
+    resolved.observe(event);
     switch (event) {
       case Event.Committed(Decision decision) -> {
         decision.intents().forEach(intent -> owed.put(intent.number(), intent));
@@ -32,8 +43,10 @@ public final class ExactlyOnce implements Checker {
         }
       }
       case Event.Acted(ObservedCall call, int _, boolean _) -> onActed(call);
-      case Event.Deciding(int intent, GroupRequest.ResolveEffect _) -> owed.remove(intent);
-      case Event.Deciding(int intent, GroupRequest.DiscardEffect _) -> owed.remove(intent);
+      case Event.Deciding(int intent, GroupRequest.DiscardEffect _)
+          when rejected.contains(intent) ->
+          owed.remove(intent);
+      case Event.Rejected(ObservedCall call, int _) -> rejected.add(call.intent());
       case Event.Restored restored -> restored.lost().forEach(call -> acted.remove(call.intent()));
       case Event.ClockJumped _ -> clocksAreRight = false;
       default -> {}
@@ -42,7 +55,11 @@ public final class ExactlyOnce implements Checker {
 
   @Override
   public @Nullable String unfinished() {
-    return owed.isEmpty() ? null : "P3 nothing has acted on " + owed.values().iterator().next();
+    return owed.values().stream()
+        .filter(intent -> !resolved.mayHaveChanged(intent.number()))
+        .findFirst()
+        .map(intent -> "P3 nothing has acted on " + intent)
+        .orElse(null);
   }
 
   private void onActed(ObservedCall call) {

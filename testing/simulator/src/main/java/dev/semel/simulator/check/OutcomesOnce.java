@@ -9,7 +9,6 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutcomesOnce implements Checker {
   private final World world;
   private final Set<EmittedEffect> awaited = new LinkedHashSet<>();
-  private final Set<Integer> discarded = new HashSet<>();
+  private final OperatorChanges discarded = new OperatorChanges(GroupRequest.DiscardEffect.class);
 
   public OutcomesOnce(World world) {
     this.world = world;
@@ -30,8 +29,8 @@ public final class OutcomesOnce implements Checker {
 
   @Override
   public void observe(Event event) {
+    discarded.observe(event);
     switch (event) {
-      case Event.Deciding(int intent, GroupRequest.DiscardEffect _) -> discarded.add(intent);
       case Event.Committed(Decision decision) -> {
         if (decision.cause() instanceof Decision.Outcome outcome) {
           onOutcome(outcome);
@@ -58,7 +57,7 @@ public final class OutcomesOnce implements Checker {
   }
 
   private Stream<EmittedEffect> due() {
-    return awaited.stream().filter(intent -> !discarded.contains(intent.number()));
+    return awaited.stream().filter(intent -> !discarded.mayHaveChanged(intent.number()));
   }
 
   private void onOutcome(Decision.Outcome outcome) {

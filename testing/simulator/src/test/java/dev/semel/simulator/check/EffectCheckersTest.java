@@ -113,6 +113,19 @@ class EffectCheckersTest {
   }
 
   @Test
+  void aResolveThatWasRefusedDoesNotExcuseAnEffectThatNeverHappened() {
+    assertExcusedOnlyWhileItMayApply(
+        new ExactlyOnce(),
+        new GroupRequest.ResolveEffect(ID, Resolution.GIVEN_UP.answer(), null, 0));
+  }
+
+  @Test
+  void aDiscardThatWasRefusedDoesNotExcuseAnOutcomeThatWasNeverHandled() {
+    assertExcusedOnlyWhileItMayApply(
+        new OutcomesOnce(world), new GroupRequest.DiscardEffect(ID, State.OUTCOME_PENDING));
+  }
+
+  @Test
   void aLostEffectMustBeFollowedByAnAlarmInItsOwnGroup() {
     Checker checker = new RestoreNoticed();
     checker.observe(new Event.Restored(Provider.PAYMENT, List.of(FENCED)));
@@ -136,6 +149,21 @@ class EffectCheckersTest {
     late.observe(taken());
 
     rejects(fenceAfter(499, false), "old view", new Event.Arrived(FENCED), taken());
+  }
+
+  private static void assertExcusedOnlyWhileItMayApply(
+      Checker checker, GroupRequest.EffectChange change) {
+    checker.observe(committed(new Decision.Read(), List.of(CHARGE)));
+    checker.observe(new Event.Deciding(CHARGE.number(), change));
+    assertThat(checker.unfinished()).isNotNull();
+
+    Attempt attempt = new Attempt(1, 1, 0, change, null);
+    checker.observe(new Event.Asked(attempt));
+    assertThat(checker.unfinished()).isNull();
+
+    checker.observe(
+        new Event.Answered(attempt, new GroupReply.Failure(GroupReply.Problem.CONFLICT, ""), null));
+    assertThat(checker.unfinished()).isNotNull();
   }
 
   /** A checker that has seen view 6 start and show, so many milliseconds ago. */
