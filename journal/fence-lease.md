@@ -33,7 +33,8 @@ that cannot reach it: 1.1 s.
 Renewals are `fence` calls on the control connection, and only while a lane has calls queued or in flight. An idle lane
 costs nothing more than before. Its first call waits for one round trip to the receiver and one round, which run beside
 the commit of the effect. We did not put the time on each effect's reply, since that is a header on 500,000 replies a second
-to save about 1,300 control calls.
+to save about 500 control calls. At first a lease was renewed four times in its length. That was 1,300 control calls a
+second, a fifth as many as the effects at 1,000 orders a second, so it is now renewed twice.
 
 ## A restored receiver
 

@@ -19,10 +19,13 @@ final class Lease {
   private static final long LONGEST_MILLIS = 32_000;
 
   /**
-   * A lease is renewed this many times within its length. If a renewal takes too long for that, the
-   * length is doubled until it fits.
+   * A renewal begins when half of the lease has gone. The lease is doubled until it is this many
+   * times as long as a renewal takes, so that the renewal ends in time.
    */
-  private static final int RENEWALS = 4;
+  private static final int LENGTH_IN_RENEWALS = 4;
+
+  /** No call starts in the last such part of a lease, since it might arrive too late. */
+  private static final int MARGIN_PARTS = 8;
 
   /**
    * A reading of the receiver's clock, the local time at which it was requested, and the
@@ -62,12 +65,11 @@ final class Lease {
 
   /** Whether a call that starts now is likely to arrive in time. */
   boolean isUsable(long nowNanos) {
-    return until != null && nowNanos - askedNanos < grantedNanos - grantedNanos / RENEWALS;
+    return until != null && nowNanos - askedNanos < grantedNanos - grantedNanos / MARGIN_PARTS;
   }
 
   boolean needsReading(long nowNanos) {
-    return unconfirmed == null
-        && (until == null || nowNanos - askedNanos >= grantedNanos / RENEWALS);
+    return unconfirmed == null && (until == null || nowNanos - askedNanos >= grantedNanos / 2);
   }
 
   void onReading(ReceiverTime time, long askedAtNanos) {
@@ -99,7 +101,7 @@ final class Lease {
   private void grant(Reading reading, long nowNanos) {
     long tookMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - reading.askedNanos());
     wantedMillis = SHORTEST_MILLIS;
-    while (wantedMillis < RENEWALS * tookMillis && wantedMillis < LONGEST_MILLIS) {
+    while (wantedMillis < LENGTH_IN_RENEWALS * tookMillis && wantedMillis < LONGEST_MILLIS) {
       wantedMillis *= 2;
     }
     long millis = Math.min(wantedMillis, destinationState.record().leaseMillis());
