@@ -28,7 +28,10 @@ public final class ChangeTable {
     cells = new long[HashCommon.arraySize(expectedKeys, 0.5f)];
   }
 
-  /** Notes a change. One that follows another to the same key still replaces what the first did. */
+  /**
+   * Records a change. If the key already has one, the result keeps the earlier change's {@link
+   * Change#replaces}, since the store has seen neither.
+   */
   public void put(Change change) {
     byte[] value = change.value();
     if (value == null) {
@@ -71,7 +74,10 @@ public final class ChangeTable {
     return pages.bytes() + (long) Long.BYTES * cells.length;
   }
 
-  /** What a store must do: a row that came and went is left out. Put nothing afterwards. */
+  /**
+   * The changes in key order, without the rows that were both created and deleted here. Nothing may
+   * be put afterwards.
+   */
   public SortedChanges sorted() {
     long[] live = new long[size];
     int count = 0;
@@ -114,7 +120,7 @@ public final class ChangeTable {
     }
   }
 
-  /** Never 0, so that no cell in use is. */
+  /** The hash is never 0, because a cell of 0 means that it is free. */
   private int hash(byte[] key) {
     return (int) KeyHash.of(key, 0, key.length, salt) | Integer.MIN_VALUE;
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * whose bucket has passed may still be returned.
  */
 public interface Rows {
-  /** What {@link #peek} returns, by identity, when only the disk knows. */
+  /** What {@link #peek} returns when it would have to read the disk. Compare it by identity. */
   Row NOT_IN_MEMORY = new Row(new byte[0], new byte[0], Row.PERMANENT);
 
   /** Like {@link #get}, but never waits for a disk, so an event loop may call it. */

@@ -36,7 +36,7 @@ public final class SortedChanges extends AbstractList<Change> implements RandomA
     return table.sorted();
   }
 
-  /** The change to a key. A row that came and went shows here as a delete. */
+  /** The change to a key. A row that was both created and deleted shows here as a delete. */
   public @Nullable Change find(byte[] key) {
     return table.find(key);
   }

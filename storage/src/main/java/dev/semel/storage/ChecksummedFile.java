@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The frame of a small file that is replaced whole: a version byte, the contents, and a CRC-32C of
- * both. Every version keeps this frame, so rot is never mistaken for a newer format.
+ * both. Every version keeps this frame, so corruption is never mistaken for a newer format.
  */
 public final class ChecksummedFile {
   private ChecksummedFile() {}

@@ -44,7 +44,7 @@ public final class FileDisk implements Disk, Closeable {
     byte[] zeros = new byte[(int) Math.min(size, FILL_BYTES)];
     for (long offset = 0; offset < size; offset += zeros.length) {
       write(name, offset, zeros, (int) Math.min(zeros.length, size - offset));
-      // A piece at a time, or the log's own syncs would queue behind the whole file.
+      // Sync each piece as it is written, or the log's own syncs would queue behind the whole file.
       file.force(false);
     }
   }

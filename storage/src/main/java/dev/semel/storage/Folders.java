@@ -14,7 +14,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
-/** A new name, of a file or a folder, is durable only once the folder that holds it is synced. */
+/**
+ * Changes files and folders durably. A new name is durable only once the folder that holds it has
+ * been synced.
+ */
 public final class Folders {
   private Folders() {}
 

@@ -2,7 +2,7 @@ package dev.semel.storage;
 
 import java.io.IOException;
 
-/** The data is sound, but a later release wrote it. The node stops and leaves it as it is. */
+/** The data is intact, but a later release wrote it. The node stops and leaves it as it is. */
 public final class NewerFormat extends IOException {
   private static final long serialVersionUID = 1;
 

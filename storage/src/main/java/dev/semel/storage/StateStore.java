@@ -27,9 +27,9 @@ public interface StateStore extends AutoCloseable {
    * Moves a group to a later checkpoint, atomically. It is durable after the next {@link #flush}.
    *
    * @param changes at most one for each key, sorted by key
-   * @param horizonSeconds the group's rows in buckets up to this one have expired
+   * @param watermarkSeconds the group's rows in buckets up to this one have expired
    */
-  void write(int group, Checkpoint checkpoint, List<Change> changes, long horizonSeconds);
+  void write(int group, Checkpoint checkpoint, List<Change> changes, long watermarkSeconds);
 
   /** Makes every finished write durable, then frees the space of expired buckets. */
   void flush();
@@ -65,7 +65,7 @@ public interface StateStore extends AutoCloseable {
     /** Each bucket's rows must come in key order, as a snapshot gives them. */
     void add(List<Row> rows);
 
-    /** Swaps the added rows in for all of the group's rows, atomically and durably. */
+    /** Replaces all of the group's rows with the added ones, atomically and durably. */
     void commit(Checkpoint checkpoint);
 
     void abort();

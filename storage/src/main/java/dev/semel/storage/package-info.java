@@ -1,6 +1,6 @@
 /**
  * What a node keeps on disk: the ports for files and for state, and the ways in which they fail.
- * Depends on {@code vsr} and {@code engine.store}.
+ * The write-ahead log is in {@code wal}, and the state store in {@code rocks}.
  */
 @NullMarked
 package dev.semel.storage;

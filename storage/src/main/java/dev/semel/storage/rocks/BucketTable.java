@@ -93,7 +93,10 @@ final class BucketTable {
     deletes += deleted;
   }
 
-  /** Returns whether it is idle. A look-up that races with this is soon followed by another. */
+  /**
+   * Counts a flush, and returns whether the table is idle. This may overwrite a concurrent {@link
+   * #noteUse}, which is harmless because a table in use is soon looked up again.
+   */
   boolean countIdleFlush() {
     int flushes = Math.min(flushesUnused + 1, IDLE_FLUSHES);
     flushesUnused = flushes;

@@ -27,7 +27,10 @@ final class ColumnFamily {
   private final ColumnFamilyHandle handle;
   private final long bucket;
 
-  /** Readers only ever try this lock. Its write side is taken once and never given back. */
+  /**
+   * Keeps the native handle alive while it is read. Readers use {@code tryLock} and never wait. The
+   * write lock is taken once, to drop or close the family, and is never released.
+   */
   private final StampedLock life = new StampedLock();
 
   private final Lock inUse = life.asReadLock();
@@ -75,7 +78,7 @@ final class ColumnFamily {
       byte[] value = db.get(handle, storedKey);
       return value == null ? null : new Row(key, value, bucket);
     } catch (RocksDBException failure) {
-      throw Database.translate(failure);
+      throw RocksFailures.translate(failure);
     } finally {
       inUse.unlock();
     }
@@ -198,7 +201,10 @@ final class ColumnFamily {
       inUse.unlock();
     }
 
-    /** An iterator that meets damage just ends, so its status must be asked for. */
+    /**
+     * Whether there is another row. An iterator also ends when it meets corruption, so this checks
+     * its status.
+     */
     private boolean hasNext() {
       if (rows.isValid()) {
         return true;
@@ -207,7 +213,7 @@ final class ColumnFamily {
         rows.status();
         return false;
       } catch (RocksDBException failure) {
-        throw Database.translate(failure);
+        throw RocksFailures.translate(failure);
       }
     }
   }

@@ -3,9 +3,6 @@ package dev.semel.storage.rocks;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.semel.rows.Row;
-import dev.semel.storage.CorruptStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +17,6 @@ import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 
 /** RocksDB with a column family for each bucket. One thread at a time makes and drops them. */
 final class Database implements AutoCloseable {
@@ -60,27 +56,6 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** What a failure of RocksDB is thrown as. */
-  static RuntimeException translate(RocksDBException failure) {
-    String what = "the state store failed: " + failure.getMessage();
-    return isDamage(failure)
-        ? new CorruptStore(what, failure)
-        : new UncheckedIOException(what, new IOException(failure));
-  }
-
-  /**
-   * RocksDB reports a missing file as an I/O error with the subcode PathNotFound, which its Java
-   * binding calls Undefined. The other subcodes that it cannot name need options that are not set
-   * here. The error's text is no help, since it is in the machine's language.
-   */
-  static boolean isDamage(RocksDBException failure) {
-    Status status = failure.getStatus();
-    return status != null
-        && (status.getCode() == Status.Code.Corruption
-            || (status.getCode() == Status.Code.IOError
-                && status.getSubCode() == Status.SubCode.Undefined));
-  }
-
   RocksTuning tuning() {
     return tuning;
   }
@@ -112,7 +87,7 @@ final class Database implements AutoCloseable {
     return family.tryToDrop() && families.remove(family.bucket(), family);
   }
 
-  /** Cuts compactions short, for good. */
+  /** Cancels running compactions and prevents new ones. */
   void stopBackgroundWork() {
     db.cancelAllBackgroundWork(false);
   }

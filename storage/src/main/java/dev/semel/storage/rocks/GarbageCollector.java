@@ -19,7 +19,10 @@ import org.rocksdb.RocksDBException;
  * thread of its own.
  */
 final class GarbageCollector implements AutoCloseable {
-  /** Groups pass a bucket within a few flushes of each other, unless one is held back. */
+  /**
+   * How many flushes to wait before deleting dead rows from a bucket. All groups usually expire a
+   * bucket within a few flushes of each other, and it is then dropped whole at no cost.
+   */
   static final int PATIENCE_FLUSHES = 20;
 
   private static final long FILTER_BYTES = 512 << 20;
@@ -48,7 +51,10 @@ final class GarbageCollector implements AutoCloseable {
     }
   }
 
-  /** Tidies up around these states, which are durable and have nothing unflushed. */
+  /**
+   * Frees what these states no longer use, and reviews their filters. The states must be durable,
+   * with nothing unflushed.
+   */
   void tidy(Collection<GroupState> flushed) throws RocksDBException {
     List<BucketTable> tables = flushed.stream().flatMap(state -> state.tables().stream()).toList();
     Map<Long, Set<Integer>> live = new HashMap<>();
@@ -100,13 +106,13 @@ final class GarbageCollector implements AutoCloseable {
     try {
       family.compact();
     } catch (RocksDBException failure) {
-      throw Database.translate(failure);
+      throw RocksFailures.translate(failure);
     }
   }
 
   /**
-   * Each filter begins here, between flushes, so a key is either in the scan or noted by a later
-   * flush.
+   * Starts to rebuild filters. Each new filter is created here, between flushes, so every key is
+   * either found by the scan or added by a later flush.
    */
   private void rebuildFilters(FilterBudget budget) {
     long[] left = {budget.spareBytes()};

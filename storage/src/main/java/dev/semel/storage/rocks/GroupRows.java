@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one group without a lock. RocksDB changes only beneath a run that hides the change, so an
- * answer is right if the group's state was the same object before and after it was worked out.
+ * Reads one group without a lock. A row changes in RocksDB only while a memtable hides that row, so
+ * a result is correct if the group's state was the same object before and after the read.
  */
 final class GroupRows implements Rows {
   private interface Read {
@@ -45,7 +45,8 @@ final class GroupRows implements Rows {
   public @Nullable Row peek(byte[] key) {
     GroupState seen = state;
     if (seen != null) {
-      // Only a primary peeks. Every replica gets a row at each checkpoint.
+      // Only a peek counts as use, because only a primary peeks. Every replica calls get at each
+      // checkpoint.
       seen.tables().forEach(BucketTable::noteUse);
     }
     return find(key, ColumnFamily::peek);
@@ -73,7 +74,7 @@ final class GroupRows implements Rows {
       GroupState seen = state;
       TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
       if (seen != null) {
-        seen.runs().stream()
+        seen.memtables().stream()
             .flatMap(memtable -> memtable.between(from, until).stream())
             .filter(change -> Row.expiresBy(change.bucket(), throughSeconds))
             .forEach(change -> keys.add(change.key()));
@@ -117,9 +118,9 @@ final class GroupRows implements Rows {
   }
 
   private @Nullable Row find(GroupState seen, byte[] key, long hash, Read read) {
-    List<Memtable> runs = seen.runs();
-    for (int i = runs.size() - 1; i >= 0; i--) {
-      Change change = runs.get(i).find(key);
+    List<Memtable> memtables = seen.memtables();
+    for (int i = memtables.size() - 1; i >= 0; i--) {
+      Change change = memtables.get(i).find(key);
       if (change != null) {
         return change.value() == null ? null : new Row(key, change.value(), change.bucket());
       }
@@ -147,7 +148,7 @@ final class GroupRows implements Rows {
         return List.of();
       }
       List<List<Change>> newer =
-          seen.runs().stream().map(memtable -> memtable.between(from, until)).toList();
+          seen.memtables().stream().map(memtable -> memtable.between(from, until)).toList();
       return overlay(Memtable.merge(newer), stored, limit);
     }
   }

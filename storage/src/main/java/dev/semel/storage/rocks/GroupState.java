@@ -15,22 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param generation starts the group's keys in RocksDB; an install takes a new one, never reused
  * @param checkpoint null only before a new group's first write
  * @param tables those that have not expired, latest bucket first, so the permanent one is last
- * @param runs the writes that RocksDB does not have yet, oldest first; they hide the tables
+ * @param memtables the writes that RocksDB does not have yet, oldest first; they take precedence
+ *     over the tables
  */
 record GroupState(
     int generation,
     @Nullable Checkpoint checkpoint,
-    long horizonSeconds,
+    long watermarkSeconds,
     List<BucketTable> tables,
-    List<Memtable> runs) {
+    List<Memtable> memtables) {
 
   static GroupState empty(int generation) {
     return new GroupState(
         generation, null, 0, List.of(BucketTable.empty(generation, Row.PERMANENT, 0)), List.of());
   }
 
-  GroupState plus(Memtable memtable, long newHorizonSeconds) {
-    long horizon = Math.max(horizonSeconds, newHorizonSeconds);
+  GroupState plus(Memtable memtable, long newWatermarkSeconds) {
+    long watermark = Math.max(watermarkSeconds, newWatermarkSeconds);
     TreeMap<Long, BucketTable> live = new TreeMap<>();
     tables.forEach(table -> live.put(table.bucket(), table));
     for (long bucket : memtable.buckets()) {
@@ -40,20 +41,21 @@ record GroupState(
         live.put(bucket, BucketTable.empty(generation, bucket, likeBefore));
       }
     }
-    live.subMap(Row.PERMANENT, false, horizon, true).clear();
-    List<Memtable> longer = new ArrayList<>(runs);
+    live.subMap(Row.PERMANENT, false, watermark, true).clear();
+    List<Memtable> longer = new ArrayList<>(memtables);
     longer.add(memtable);
     return new GroupState(
-        generation, checkpoint, horizon, List.copyOf(live.reversed().values()), longer);
+        generation, checkpoint, watermark, List.copyOf(live.reversed().values()), longer);
   }
 
   GroupState at(Checkpoint reached) {
-    return new GroupState(generation, reached, horizonSeconds, tables, runs);
+    return new GroupState(generation, reached, watermarkSeconds, tables, memtables);
   }
 
   GroupState without(Set<Memtable> flushed) {
-    List<Memtable> rest = runs.stream().filter(memtable -> !flushed.contains(memtable)).toList();
-    return new GroupState(generation, checkpoint, horizonSeconds, tables, rest);
+    List<Memtable> rest =
+        memtables.stream().filter(memtable -> !flushed.contains(memtable)).toList();
+    return new GroupState(generation, checkpoint, watermarkSeconds, tables, rest);
   }
 
   BucketTable permanent() {
@@ -61,6 +63,6 @@ record GroupState(
   }
 
   long heapBytes() {
-    return runs.stream().mapToLong(Memtable::heapBytes).sum();
+    return memtables.stream().mapToLong(Memtable::heapBytes).sum();
   }
 }

@@ -48,10 +48,10 @@ final class Groups {
   }
 
   synchronized void write(
-      int group, Checkpoint checkpoint, Memtable memtable, long horizonSeconds) {
+      int group, Checkpoint checkpoint, Memtable memtable, long watermarkSeconds) {
     GroupState before = rows(group).state();
     GroupState state = before == null ? GroupState.empty(nextGeneration++) : before;
-    rows(group).publish(state.plus(memtable, horizonSeconds).at(checkpoint));
+    rows(group).publish(state.plus(memtable, watermarkSeconds).at(checkpoint));
     changed = true;
   }
 
@@ -81,10 +81,12 @@ final class Groups {
     return cut;
   }
 
-  /** Lets go of the cut's runs, now that RocksDB has them. */
+  /** Lets go of the cut's memtables, now that RocksDB has them. */
   synchronized void onFlushed(Cut cut) {
     Set<Memtable> flushed =
-        cut.states().stream().flatMap(state -> state.runs().stream()).collect(Collectors.toSet());
+        cut.states().stream()
+            .flatMap(state -> state.memtables().stream())
+            .collect(Collectors.toSet());
     states().forEach((group, state) -> rows(group).publish(state.without(flushed)));
     flushedNextGeneration = cut.manifest().nextGeneration();
   }

@@ -8,8 +8,8 @@ import java.util.Arrays;
  * A Bloom filter that grows by adding larger layers. A key sets bits in one word of one layer, so a
  * probe costs one load a layer, where a call into RocksDB costs microseconds.
  *
- * <p>Any thread may probe. It sees the keys that were added before something that it has since read
- * was published.
+ * <p>Any thread may probe, without a lock. It is sure to see a key only if it has read a volatile
+ * value, such as the group's state, that was written after the key was added.
  */
 final class KeyFilter {
   /** Sixteen bits a key: a full layer wrongly says "perhaps" about once in 200 times. */
@@ -31,7 +31,10 @@ final class KeyFilter {
     return Math.toIntExact(bytes / Long.BYTES * KEYS_PER_WORD);
   }
 
-  /** Keys chosen to collide only send their own look-ups on to RocksDB. */
+  /**
+   * The hash needs no salt, because keys chosen to collide only send their own look-ups on to
+   * RocksDB.
+   */
   static long hash(byte[] key) {
     return KeyHash.of(key, 0, key.length, 0);
   }

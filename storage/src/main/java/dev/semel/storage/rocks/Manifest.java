@@ -21,7 +21,9 @@ import java.util.TreeMap;
  * @param flush counts the flushes; 0 in a new store
  */
 record Manifest(long flush, int nextGeneration, Map<Integer, GroupState> groups) {
+  /** The name is part of the stored format. */
   static final String NAME = "catalog";
+
   static final int VERSION = 2;
 
   /** Generation 0 holds the store's own row. */
@@ -60,16 +62,17 @@ record Manifest(long flush, int nextGeneration, Map<Integer, GroupState> groups)
     GroupState state = group.getValue();
     out.varint(group.getKey()).varint(state.generation());
     Objects.requireNonNull(state.checkpoint()).writeTo(out);
-    out.varint(state.horizonSeconds()).list(state.tables(), (each, to) -> to.varint(each.bucket()));
+    out.varint(state.watermarkSeconds())
+        .list(state.tables(), (each, to) -> to.varint(each.bucket()));
   }
 
   private static Map.Entry<Integer, GroupState> readGroup(ByteReader in) {
     int group = in.varint32();
     int generation = in.varint32();
     Checkpoint checkpoint = Checkpoint.readFrom(in);
-    long horizonSeconds = in.varint();
+    long watermarkSeconds = in.varint();
     List<BucketTable> tables = in.list(item -> BucketTable.found(generation, item.varint()));
     return Map.entry(
-        group, new GroupState(generation, checkpoint, horizonSeconds, tables, List.of()));
+        group, new GroupState(generation, checkpoint, watermarkSeconds, tables, List.of()));
   }
 }

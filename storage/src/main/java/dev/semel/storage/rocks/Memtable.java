@@ -29,9 +29,9 @@ final class Memtable {
     }
   }
 
-  /** The effect of several runs, which are given oldest first. */
-  static SortedChanges merged(List<Memtable> runs) {
-    return sorted(merge(runs.stream().<List<Change>>map(Memtable::changes).toList()));
+  /** The effect of several memtables, which are given oldest first. */
+  static SortedChanges merged(List<Memtable> memtables) {
+    return sorted(merge(memtables.stream().<List<Change>>map(Memtable::changes).toList()));
   }
 
   private static SortedChanges sorted(List<Change> changes) {

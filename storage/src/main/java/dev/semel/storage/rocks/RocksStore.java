@@ -25,7 +25,7 @@ import org.rocksdb.RocksDBException;
 /**
  * The state store of a real node. A write only publishes its changes in memory; a flush turns all
  * of them into one sorted file for each bucket. This object's monitor is the flush lock: while it
- * is free, RocksDB holds exactly what the catalog describes.
+ * is free, RocksDB holds exactly what the manifest describes.
  */
 public final class RocksStore implements StateStore {
   /** A write that takes the unflushed changes past this much heap flushes them itself. */
@@ -67,8 +67,8 @@ public final class RocksStore implements StateStore {
   /**
    * Opens the store in a folder, or makes an empty one there.
    *
-   * @throws DamagedDisk if a file is missing or altered; in a store too large to check at once, rot
-   *     may show later, as {@link CorruptStore}
+   * @throws DamagedDisk if a file is missing or altered; in a store too large to check at once,
+   *     corruption may show later, as {@link CorruptStore}
    * @throws dev.semel.storage.NewerFormat if a later release wrote the store
    */
   public static RocksStore open(Path folder) throws DamagedDisk, IOException {
@@ -76,7 +76,7 @@ public final class RocksStore implements StateStore {
   }
 
   static RocksStore open(Path folder, Scrubber.Pace pace) throws DamagedDisk, IOException {
-    Manifest manifest = readCatalog(folder);
+    Manifest manifest = readManifest(folder);
     Path rocks = folder.resolve("rocksdb");
     if (manifest.flush() > 0 && !Files.exists(rocks.resolve("CURRENT"))) {
       throw new DamagedDisk("the state store has a catalog but no rocksdb/CURRENT");
@@ -95,7 +95,7 @@ public final class RocksStore implements StateStore {
       return store;
     } catch (RocksDBException failure) {
       String what = "the state store does not open: " + failure.getMessage();
-      if (Database.isDamage(failure)) {
+      if (RocksFailures.isDamage(failure)) {
         throw new DamagedDisk(what, failure);
       }
       throw new IOException(what, failure);
@@ -118,7 +118,7 @@ public final class RocksStore implements StateStore {
     return checkpoints;
   }
 
-  private static Manifest readCatalog(Path folder) throws DamagedDisk, IOException {
+  private static Manifest readManifest(Path folder) throws DamagedDisk, IOException {
     Folders.create(folder);
     if (!Files.exists(folder.resolve(Manifest.NAME))) {
       if (Files.exists(folder.resolve("rocksdb"))) {
@@ -126,10 +126,11 @@ public final class RocksStore implements StateStore {
       }
       Manifest.BLANK.write(folder);
     }
-    // The last process may have died between renaming the catalog and syncing that.
+    // The last process may have died between renaming the manifest and syncing that.
     Folders.sync(folder);
     Manifest manifest = Manifest.read(folder);
-    // An older release opens the store first, so only the catalog's version stops it in time.
+    // Rewrite a manifest of an older version now. An older release opens the store before the log,
+    // so only the manifest's version stops it before it changes anything.
     if (!Arrays.equals(manifest.encode(), Files.readAllBytes(folder.resolve(Manifest.NAME)))) {
       manifest.write(folder);
     }
@@ -151,9 +152,9 @@ public final class RocksStore implements StateStore {
   }
 
   @Override
-  public void write(int group, Checkpoint checkpoint, List<Change> changes, long horizonSeconds) {
+  public void write(int group, Checkpoint checkpoint, List<Change> changes, long watermarkSeconds) {
     checkUsable();
-    groups.write(group, checkpoint, new Memtable(changes), horizonSeconds);
+    groups.write(group, checkpoint, new Memtable(changes), watermarkSeconds);
     flushIfFull();
   }
 
@@ -236,10 +237,15 @@ public final class RocksStore implements StateStore {
     }
   }
 
-  /** The files are garbage in RocksDB until the last flush names their generation. */
+  /**
+   * Ingests a snapshot's files. RocksDB holds them as garbage until the final flush here records
+   * their generation in the manifest.
+   */
   private synchronized void install(int group, Incoming incoming, Checkpoint checkpoint) {
     if (!groups.isTakenDurably(incoming.generation())) {
-      flush(); // Or a crash could give the generation, with that garbage, to another group.
+      // First record durably that the generation is taken. Otherwise another group could get it
+      // after a crash, along with these rows.
+      flush();
     }
     change(() -> groups.replace(group, incoming.ingest(checkpoint)));
     flush();
@@ -265,7 +271,7 @@ public final class RocksStore implements StateStore {
     try {
       work.run();
     } catch (RocksDBException cause) {
-      throw fail(Database.translate(cause));
+      throw fail(RocksFailures.translate(cause));
     } catch (IOException cause) {
       throw fail(new UncheckedIOException("the state store failed: " + cause, cause));
     }

@@ -45,7 +45,7 @@ final class RocksTuning implements AutoCloseable {
   final DBOptions database =
       own(new DBOptions())
           .setMaxBackgroundJobs(4)
-          // A peek cannot open a file.
+          // Keep every file open, because a peek must not block to open one.
           .setMaxOpenFiles(-1)
           // A large file is written back as it grows, so that no sync of the log waits behind it.
           .setBytesPerSync(MIB)
@@ -60,7 +60,9 @@ final class RocksTuning implements AutoCloseable {
           .setMaxLogFileSize(MIB)
           .setKeepLogFileNum(3);
 
-  /** Small rows that are rewritten and read all the time: few runs, and nothing to inflate. */
+  /**
+   * For small rows that are rewritten and read all the time: few sorted runs, and no compression.
+   */
   private final ColumnFamilyOptions permanent =
       family(4 << 10, 8, 200).setCompressionType(CompressionType.NO_COMPRESSION);
 
@@ -117,7 +119,7 @@ final class RocksTuning implements AutoCloseable {
     try {
       return new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 1.0, 4 * MIB);
     } catch (RocksDBException failure) {
-      throw Database.translate(failure);
+      throw RocksFailures.translate(failure);
     }
   }
 

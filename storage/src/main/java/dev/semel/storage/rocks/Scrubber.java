@@ -50,7 +50,7 @@ final class Scrubber implements AutoCloseable {
           try {
             checkForEver(betweenPasses);
           } catch (RocksDBException failure) {
-            onFailure.accept(Database.translate(failure));
+            onFailure.accept(RocksFailures.translate(failure));
           } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
           }

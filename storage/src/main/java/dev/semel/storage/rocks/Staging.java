@@ -25,7 +25,7 @@ import org.rocksdb.SstFileWriter;
 /**
  * A flush's files on their way into RocksDB, one for each bucket. RocksDB's Java API ingests into
  * one column family at a time, so atomicity comes from here: the files are made durable, the
- * catalog commits them, and then they are ingested, by the next process if this one dies.
+ * manifest commits them, and then they are ingested, by the next process if this one dies.
  */
 final class Staging {
   /** Holds the number of the last flush that RocksDB has whole. */
@@ -40,7 +40,7 @@ final class Staging {
     this.database = database;
   }
 
-  /** Writes the states' runs as durable files. */
+  /** Writes the states' memtables as durable files. */
   void stage(long flush, Collection<GroupState> states) throws IOException, RocksDBException {
     Map<Long, SstFileWriter> files = new TreeMap<>();
     try {
@@ -79,7 +79,10 @@ final class Staging {
     }
   }
 
-  /** RocksDB takes a manifest that has lost its end for a crash, and opens as it once was. */
+  /**
+   * Checks that RocksDB holds the last flush. If the end of RocksDB's own MANIFEST is lost, it
+   * assumes a crash and silently opens in an earlier state.
+   */
   void checkIngested(long flush) throws DamagedDisk, RocksDBException {
     Row row = database.findOrCreate(Row.PERMANENT).get(FLUSH_KEY, FLUSH_KEY);
     if (!Arrays.equals(row == null ? flushValue(0) : row.value(), flushValue(flush))) {
@@ -91,7 +94,7 @@ final class Staging {
       throws RocksDBException {
     Long2ObjectMap<Output> outputs = new Long2ObjectOpenHashMap<>();
     state.tables().forEach(table -> outputs.put(table.bucket(), new Output(flush, table, files)));
-    SortedChanges changes = Memtable.merged(state.runs());
+    SortedChanges changes = Memtable.merged(state.memtables());
     for (int i = 0; i < changes.size(); i++) {
       // A bucket with no table has expired, and needs neither rows nor deletes.
       Output replaced = outputs.get(changes.replaces(i));

@@ -1,7 +1,7 @@
 /**
- * The state store on RocksDB. Checkpoints wait in memory as sorted runs and are ingested as whole
- * files, so RocksDB's own log and memtables carry no rows. Each expiry bucket is a column family,
- * dropped whole. Depends on the {@code StateStore} port and RocksDB.
+ * The state store on RocksDB. Checkpoints wait in this package's own sorted memtables and are
+ * ingested as whole files, so RocksDB's log and memtables carry no rows. Each expiry bucket is a
+ * column family, which is dropped whole.
  */
 @NullMarked
 package dev.semel.storage.rocks;

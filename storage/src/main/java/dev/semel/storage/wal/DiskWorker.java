@@ -32,7 +32,10 @@ final class DiskWorker {
     }
   }
 
-  /** A sync's callback. It goes through the executor, or a busy log's stack would never unwind. */
+  /**
+   * Returns a sync's callback that runs {@code step}. It goes through the executor, because a real
+   * disk calls back on the same thread, and a busy log would overflow the stack.
+   */
   Runnable then(Executor executor, Step step) {
     return () -> run(executor, step);
   }

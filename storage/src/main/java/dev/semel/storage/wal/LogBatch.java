@@ -22,15 +22,15 @@ final class LogBatch {
    * A batch is written only once the one before it is synced, so a header proves that the log was
    * durable up to its {@code start}.
    *
-   * @param salt the segment's, which is new each time that it is recycled; it tells a header from
-   *     stale bytes, and from a user's data that imitates one
+   * @param salt the segment's salt, which changes each time that the segment is recycled; it
+   *     distinguishes a header from stale bytes, and from a user's data that imitates one
    */
   record Header(long salt, long start, int length, int checksum) {
     static final int BYTES = 29;
     private static final int VERSION = 1;
     private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
-    /** The header at this offset, or null if there is no sound one with this salt. */
+    /** The header at this offset, or null if there is no valid one with this salt. */
     static @Nullable Header readFrom(byte[] array, int offset, long salt) {
       ByteReader in = new ByteReader(array, offset, BYTES);
       if (in.int8() != VERSION || in.int64() != salt) {

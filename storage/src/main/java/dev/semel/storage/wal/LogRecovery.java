@@ -12,8 +12,9 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a log at boot, and changes nothing. The log ends at the first batch that is not sound. That
- * is a tear, unless some later header proves that the log had been synced past it.
+ * Reads a log at boot, and changes nothing. The log ends at the first invalid batch. That batch is
+ * taken for a write torn by a crash, unless a later header proves that the log had been synced past
+ * it, in which case the disk is damaged.
  */
 final class LogRecovery {
   private static final int SCAN_BLOCKS = 256;
@@ -123,8 +124,9 @@ final class LogRecovery {
   }
 
   /**
-   * The next batch would be in the last segment in use or the one after, so every block of those is
-   * searched. If one beyond them has been written to, its first header says so.
+   * Looks for a header beyond the end of the log, which would prove damage. The next batch would be
+   * in the last segment in use or the one after, so every block of those is searched. For later
+   * segments, the first block is enough.
    */
   private void checkThatNothingFollows() throws DamagedDisk, IOException {
     int last = starts.size() - 1;

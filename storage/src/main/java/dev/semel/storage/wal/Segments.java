@@ -7,19 +7,25 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * The log's files. The writer fills them in order. The keeper, beside it, makes spare ones and
- * recycles released ones, so that a sync only overwrites blocks and has no metadata to commit. The
- * writer never waits for the keeper: with no spare, it lets its segment grow.
+ * The log's segment files. The writer fills them in order. A maintenance thread creates spare ones
+ * and recycles released ones, so that a sync only overwrites blocks and has no metadata to commit.
+ * The writer never waits for that thread: with no spare, it lets its segment grow.
  */
 final class Segments {
   private static final int MIN_SPARES = 2;
 
-  /** Spares are kept for as much log as there has been within this time. */
+  /** Spare segments are kept up to the largest size that the log has had within this time. */
   private static final long PEAK_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** The size of a block, and the bounds on the size of a new segment. */
+  record Geometry(int blockBytes, int minSegmentBytes, int maxSegmentBytes) {}
 
   private static final class Segment {
     final Slot slot;
@@ -38,10 +44,12 @@ final class Segments {
     }
   }
 
-  private final SharedLog.Ports ports;
+  private final Executor maintenance;
+  private final LongSupplier nanoTime;
+  private final RandomGenerator random;
   private final Disk disk;
-  private final SharedLog.Sizes sizes;
-  private final DiskWorker steps;
+  private final Geometry sizes;
+  private final DiskWorker worker;
   private final boolean blank;
 
   // Guarded by this. The durable index lists at least the used segments and then the spares.
@@ -51,18 +59,26 @@ final class Segments {
   private long nextNumber;
   private long peakBytes;
   private long peakNanos;
-  private boolean keeperBusy = true;
+  private boolean maintaining = true;
 
-  // The writer's own.
+  // Only the writer uses these.
   private final LogBatch seal = new LogBatch();
   private long offset;
 
   Segments(
-      SharedLog.Ports ports, SharedLog.Sizes sizes, DiskWorker steps, LogRecovery.Result found) {
-    this.ports = ports;
-    this.disk = ports.disk();
+      Disk disk,
+      Executor maintenance,
+      LongSupplier nanoTime,
+      RandomGenerator random,
+      Geometry sizes,
+      DiskWorker worker,
+      LogRecovery.Result found) {
+    this.maintenance = maintenance;
+    this.nanoTime = nanoTime;
+    this.random = random;
+    this.disk = disk;
     this.sizes = sizes;
-    this.steps = steps;
+    this.worker = worker;
     this.blank = found.index() == null;
     this.offset = found.offset();
     List<Slot> slots = found.index() == null ? List.of() : found.index().slots();
@@ -77,7 +93,7 @@ final class Segments {
       }
     }
     peakBytes = bytesOnDisk();
-    peakNanos = ports.nanoTime().getAsLong();
+    peakNanos = nanoTime.getAsLong();
   }
 
   /** Calls back once the index that recovery read is durable and there is a segment to write to. */
@@ -85,13 +101,12 @@ final class Segments {
     DiskWorker.Step tidy =
         () -> {
           deleteStrays();
-          keep(whenReady);
+          maintain(whenReady);
         };
     // An empty index goes first, so that segments without an index always mean damage.
     DiskWorker.Step found =
         () -> writeIndex(new SegmentIndex(sizes.blockBytes(), 0, List.of()), tidy);
-    steps.run(
-        ports.keeper(), () -> disk.syncFolder(steps.then(ports.keeper(), blank ? found : tidy)));
+    worker.run(maintenance, () -> disk.syncFolder(worker.then(maintenance, blank ? found : tidy)));
   }
 
   /** Writes a batch after the last one, and returns the name of the file to sync. */
@@ -130,7 +145,7 @@ final class Segments {
     synchronized (this) {
       released = Math.max(released, position);
     }
-    wakeKeeper();
+    maintainIfDue();
   }
 
   synchronized long bytesOnDisk() {
@@ -157,22 +172,22 @@ final class Segments {
       }
       segment.size = Math.max(segment.size, offset + withSeal);
     }
-    wakeKeeper();
+    maintainIfDue();
     return segment;
   }
 
-  private void wakeKeeper() {
+  private void maintainIfDue() {
     synchronized (this) {
-      if (keeperBusy || !hasChores()) {
+      if (maintaining || !needsMaintenance()) {
         return;
       }
-      keeperBusy = true;
+      maintaining = true;
     }
-    steps.run(ports.keeper(), () -> keep(() -> {}));
+    worker.run(maintenance, () -> maintain(() -> {}));
   }
 
-  private synchronized boolean hasChores() {
-    long nowNanos = ports.nanoTime().getAsLong();
+  private synchronized boolean needsMaintenance() {
+    long nowNanos = nanoTime.getAsLong();
     long usedBytes = bytesOf(used);
     if (usedBytes >= peakBytes || nowNanos - peakNanos > PEAK_MEMORY_NANOS) {
       peakBytes = usedBytes;
@@ -195,8 +210,8 @@ final class Segments {
     return Math.clamp(wanted, sizes.minSegmentBytes(), sizes.maxSegmentBytes());
   }
 
-  /** One round of the keeper's work, which ends in a new index. */
-  private void keep(Runnable whenListed) throws IOException {
+  /** One round of maintenance, which ends by writing a new index. */
+  private void maintain(Runnable whenListed) throws IOException {
     List<Segment> added = new ArrayList<>();
     List<Segment> made = new ArrayList<>();
     List<Segment> retired = new ArrayList<>();
@@ -209,9 +224,9 @@ final class Segments {
             disk.delete(segment.name);
           }
           synchronized (this) {
-            keeperBusy = false;
+            maintaining = false;
           }
-          wakeKeeper();
+          maintainIfDue();
         };
     create(made, () -> writeIndex(index, finish));
   }
@@ -241,7 +256,7 @@ final class Segments {
   }
 
   private Segment withNewSalt(long number, long madeSize, long size) {
-    return new Segment(new Slot(number, madeSize, ports.random().nextLong()), size);
+    return new Segment(new Slot(number, madeSize, random.nextLong()), size);
   }
 
   private synchronized void adopt(List<Segment> added) {
@@ -262,7 +277,7 @@ final class Segments {
     disk.create(first.name, first.size);
     disk.sync(
         first.name,
-        steps.then(ports.keeper(), () -> disk.syncFolder(steps.then(ports.keeper(), rest))));
+        worker.then(maintenance, () -> disk.syncFolder(worker.then(maintenance, rest))));
   }
 
   private void writeIndex(SegmentIndex index, DiskWorker.Step whenDurable) throws IOException {
@@ -275,9 +290,9 @@ final class Segments {
     DiskWorker.Step publish =
         () -> {
           disk.rename(SegmentIndex.NEXT_NAME, SegmentIndex.NAME);
-          disk.syncFolder(steps.then(ports.keeper(), whenDurable));
+          disk.syncFolder(worker.then(maintenance, whenDurable));
         };
-    disk.sync(SegmentIndex.NEXT_NAME, steps.then(ports.keeper(), publish));
+    disk.sync(SegmentIndex.NEXT_NAME, worker.then(maintenance, publish));
   }
 
   /**

@@ -24,11 +24,15 @@ public final class SharedLog implements AutoCloseable {
    * What the log runs on.
    *
    * @param writer writes and syncs batches; one task at a time is given to it
-   * @param keeper prepares and frees segments, which is slow, so it is not the writer's thread
+   * @param maintenance prepares and frees segments, which is slow, so it is not the writer's thread
    * @param random used only by one task at a time; users must not be able to predict it
    */
   public record Ports(
-      Disk disk, Executor writer, Executor keeper, LongSupplier nanoTime, RandomGenerator random) {}
+      Disk disk,
+      Executor writer,
+      Executor maintenance,
+      LongSupplier nanoTime,
+      RandomGenerator random) {}
 
   /**
    * How the log is cut up.
@@ -40,7 +44,7 @@ public final class SharedLog implements AutoCloseable {
     public static final Sizes DEFAULT = new Sizes(4096, 1 << 20, 32 << 20, 4 << 20);
   }
 
-  /** Called on the writer or the keeper, with no lock held. */
+  /** Called on the writer or the maintenance thread, with no lock held. */
   public interface Listener {
     /** {@link #durable} has risen. */
     void onDurable(long position);
@@ -52,7 +56,7 @@ public final class SharedLog implements AutoCloseable {
   private final Ports ports;
   private final Sizes sizes;
   private final Listener listener;
-  private final DiskWorker steps;
+  private final DiskWorker worker;
   private final Segments segments;
 
   // Guarded by this. The first of the unsynced batches may be with the writer; the last may be
@@ -69,8 +73,17 @@ public final class SharedLog implements AutoCloseable {
     this.ports = ports;
     this.sizes = sizes;
     this.listener = listener;
-    this.steps = new DiskWorker(listener::onFailure);
-    this.segments = new Segments(ports, sizes, steps, found);
+    this.worker = new DiskWorker(listener::onFailure);
+    this.segments =
+        new Segments(
+            ports.disk(),
+            ports.maintenance(),
+            ports.nanoTime(),
+            ports.random(),
+            new Segments.Geometry(
+                sizes.blockBytes(), sizes.minSegmentBytes(), sizes.maxSegmentBytes()),
+            worker,
+            found);
     this.appended = found.end();
     this.durable = found.synced();
   }
@@ -91,7 +104,7 @@ public final class SharedLog implements AutoCloseable {
       throws DamagedDisk, IOException {
     LogRecovery.Result found = LogRecovery.read(ports.disk(), sizes.blockBytes(), replay);
     SharedLog log = new SharedLog(ports, sizes, listener, found);
-    log.segments.start(() -> log.steps.run(ports.writer(), () -> log.syncReplayed(found)));
+    log.segments.start(() -> log.worker.run(ports.writer(), () -> log.syncReplayed(found)));
     return log;
   }
 
@@ -119,7 +132,7 @@ public final class SharedLog implements AutoCloseable {
       writerBusy = true;
     }
     if (wake) {
-      steps.run(ports.writer(), this::writeNext);
+      worker.run(ports.writer(), this::writeNext);
     }
     return end;
   }
@@ -154,12 +167,12 @@ public final class SharedLog implements AutoCloseable {
   /** Waits for disk calls under way and makes no more. What is not durable may be lost. */
   @Override
   public void close() {
-    steps.stop();
+    worker.stop();
   }
 
   private void syncReplayed(LogRecovery.Result found) throws IOException {
     String segment = segments.rewriteFrom(found.unsyncedOffset());
-    ports.disk().sync(segment, steps.then(ports.writer(), () -> onSynced(found.end())));
+    ports.disk().sync(segment, worker.then(ports.writer(), () -> onSynced(found.end())));
   }
 
   private void writeNext() throws IOException {
@@ -171,7 +184,7 @@ public final class SharedLog implements AutoCloseable {
       }
     }
     String segment = segments.write(batch);
-    ports.disk().sync(segment, steps.then(ports.writer(), () -> onWritten(batch)));
+    ports.disk().sync(segment, worker.then(ports.writer(), () -> onWritten(batch)));
   }
 
   private void onWritten(LogBatch batch) throws IOException {
@@ -189,7 +202,8 @@ public final class SharedLog implements AutoCloseable {
       listener.onDurable(end);
     }
     if (isDrained()) {
-      // No next batch will say soon that this one was synced, so rot in it would look like a tear.
+      // No later batch is about to show that this one was synced. Without a seal, corruption in it
+      // would be taken for a torn write.
       segments.seal(end);
     }
     synchronized (this) {

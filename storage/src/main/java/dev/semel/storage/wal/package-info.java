@@ -1,6 +1,6 @@
 /**
- * The write-ahead log that a node's groups share. It owns no thread, clock or file, so that it also
- * runs in the simulator. Depends on the {@code Disk} port and on {@code vsr}'s byte formats.
+ * The write-ahead log that a node's groups share. It reaches files only through {@link
+ * dev.semel.storage.Disk} and owns no thread or clock, so it also runs in the simulator.
  */
 @NullMarked
 package dev.semel.storage.wal;

@@ -115,7 +115,7 @@ final class Model {
                 .toList());
   }
 
-  /** The horizon is the op, so that buckets come and go. */
+  /** The watermark is the op, so that buckets come and go. */
   List<Change> advance() {
     Random random = new Random(seed * 1_000_003 + ++op);
     TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);

@@ -86,10 +86,11 @@ class RocksStoreDamageTest {
 
   @Test
   void damageIsToldByAnErrorsCodeAndNotByItsWords() {
-    assertThat(Database.isDamage(ioError(Status.SubCode.Undefined, "Datei nicht gefunden")))
+    assertThat(RocksFailures.isDamage(ioError(Status.SubCode.Undefined, "Datei nicht gefunden")))
         .isTrue();
     assertThat(
-            Database.isDamage(ioError(Status.SubCode.NoSpace, "/No such file or directory/1.sst")))
+            RocksFailures.isDamage(
+                ioError(Status.SubCode.NoSpace, "/No such file or directory/1.sst")))
         .isFalse();
   }
 
@@ -157,7 +158,7 @@ class RocksStoreDamageTest {
   }
 
   @Test
-  void decodesAnyCatalogWithASoundChecksumOrCallsItDamaged() throws Exception {
+  void decodesAnyManifestWithAValidChecksumOrCallsItDamaged() throws Exception {
     byte[] file = Files.readAllBytes(sound.resolve(Manifest.NAME));
     Random random = new Random(1);
     int refused = 0;

@@ -87,7 +87,7 @@ class RocksStoreTest {
   }
 
   @Test
-  void aGroupWithAHeldHorizonKeepsOnlyItsOwnRows() throws Exception {
+  void aGroupWithAHeldWatermarkKeepsOnlyItsOwnRows() throws Exception {
     IntStream.range(0, 4).forEach(group -> fill(group, 64));
     store.flush();
     IntStream.of(0, 1, 3).forEach(group -> write(group, List.of(), 64));
@@ -191,8 +191,8 @@ class RocksStoreTest {
     write(group, changes(ROWS, incompressible), 0);
   }
 
-  private void write(int group, List<Change> changes, long horizonSeconds) {
-    store.write(group, Model.checkpoint(++op), changes, horizonSeconds);
+  private void write(int group, List<Change> changes, long watermarkSeconds) {
+    store.write(group, Model.checkpoint(++op), changes, watermarkSeconds);
   }
 
   private static List<Change> changes(int count, IntFunction<Change> change) {

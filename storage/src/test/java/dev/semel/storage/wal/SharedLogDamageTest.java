@@ -101,7 +101,7 @@ class SharedLogDamageTest {
   }
 
   @Test
-  void decodesAnyIndexWithASoundChecksumOrCallsItDamaged() throws Exception {
+  void decodesAnyIndexWithAValidChecksumOrCallsItDamaged() throws Exception {
     byte[] sound = recycledLog().disk.contents(SegmentIndex.NAME);
     Random random = new Random(1);
     int refused = 0;
