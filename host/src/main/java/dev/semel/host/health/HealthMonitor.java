@@ -98,6 +98,8 @@ public final class HealthMonitor {
   }
 
   /**
+   * Samples the latency of the disk, and at intervals its free space.
+   *
    * @param lagging whether this node is short of processor time. Every task is late then, so a late
    *     read says little about the disk, and handing over would only overload the peers.
    */
@@ -117,6 +119,8 @@ public final class HealthMonitor {
   }
 
   /**
+   * Judges this node, and combines the result with the reports of its peers.
+   *
    * @param up the peers that are up; this node is added
    * @param backlogBytes the log that no checkpoint covers yet
    */

@@ -31,8 +31,7 @@ final class GarbageCollector implements AutoCloseable {
   private final Database database;
   private final Consumer<RuntimeException> onFailure;
   private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("store-janitor").daemon().factory());
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-gc").daemon().factory());
   private final AtomicInteger queued = new AtomicInteger();
   private volatile boolean closed;
 

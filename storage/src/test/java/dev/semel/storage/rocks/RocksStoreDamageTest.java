@@ -33,13 +33,13 @@ import org.rocksdb.Status;
 class RocksStoreDamageTest {
   @TempDir Path folder;
   private final Model model = new Model(5);
-  private Path sound;
+  private Path intact;
   private int copies;
 
   @BeforeEach
   void fill() throws Exception {
-    sound = folder.resolve("sound");
-    try (RocksStore store = RocksStore.open(sound)) {
+    intact = folder.resolve("intact");
+    try (RocksStore store = RocksStore.open(intact)) {
       for (int i = 0; i < 3; i++) {
         model.writeNext(store, 0);
         store.flush();
@@ -137,7 +137,7 @@ class RocksStoreDamageTest {
   @Test
   void filesThatGoWhileAPassRunsAreNotDamage() throws Exception {
     Scrubber.Pace restless = new Scrubber.Pace(Duration.ZERO, Duration.ZERO);
-    try (RocksStore store = RocksStore.open(sound, restless)) {
+    try (RocksStore store = RocksStore.open(intact, restless)) {
       for (int i = 0; i < 100; i++) {
         model.writeNext(store, 0);
         store.flush();
@@ -149,9 +149,9 @@ class RocksStoreDamageTest {
   @Test
   void refusesANewerFormatAndLeavesItAlone() throws Exception {
     byte[] newer = ChecksummedFile.wrap(Manifest.VERSION + 1, out -> out.text("anything"));
-    Files.write(sound.resolve(Manifest.NAME), newer);
+    Files.write(intact.resolve(Manifest.NAME), newer);
     List<Path> files = vitalFiles();
-    assertThatThrownBy(() -> RocksStore.open(sound))
+    assertThatThrownBy(() -> RocksStore.open(intact))
         .isInstanceOf(NewerFormat.class)
         .hasMessageContaining("catalog has format version " + (Manifest.VERSION + 1));
     assertThat(vitalFiles()).isEqualTo(files);
@@ -159,7 +159,7 @@ class RocksStoreDamageTest {
 
   @Test
   void decodesAnyManifestWithAValidChecksumOrCallsItDamaged() throws Exception {
-    byte[] file = Files.readAllBytes(sound.resolve(Manifest.NAME));
+    byte[] file = Files.readAllBytes(intact.resolve(Manifest.NAME));
     Random random = new Random(1);
     int refused = 0;
     for (int i = 0; i < 20_000; i++) {
@@ -205,11 +205,11 @@ class RocksStoreDamageTest {
   }
 
   private List<Path> vitalFiles() throws IOException {
-    try (Stream<Path> files = Files.walk(sound)) {
+    try (Stream<Path> files = Files.walk(intact)) {
       return files
           .filter(
               file -> isTable(file) || file.toString().matches(".*(catalog|CURRENT|MANIFEST-\\d+)"))
-          .map(sound::relativize)
+          .map(intact::relativize)
           .sorted()
           .toList();
     }
@@ -221,9 +221,9 @@ class RocksStoreDamageTest {
 
   private Path copy() throws IOException {
     Path copy = folder.resolve("copy" + copies++);
-    try (Stream<Path> files = Files.walk(sound)) {
+    try (Stream<Path> files = Files.walk(intact)) {
       for (Path file : files.toList()) {
-        Files.copy(file, copy.resolve(sound.relativize(file)));
+        Files.copy(file, copy.resolve(intact.relativize(file)));
       }
     }
     return copy;

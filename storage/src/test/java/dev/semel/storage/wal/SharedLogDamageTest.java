@@ -102,11 +102,11 @@ class SharedLogDamageTest {
 
   @Test
   void decodesAnyIndexWithAValidChecksumOrCallsItDamaged() throws Exception {
-    byte[] sound = recycledLog().disk.contents(SegmentIndex.NAME);
+    byte[] intact = recycledLog().disk.contents(SegmentIndex.NAME);
     Random random = new Random(1);
     int refused = 0;
     for (int i = 0; i < 20_000; i++) {
-      byte[] body = Arrays.copyOfRange(sound, 1, 2 + random.nextInt(sound.length));
+      byte[] body = Arrays.copyOfRange(intact, 1, 2 + random.nextInt(intact.length));
       body[random.nextInt(body.length)] = (byte) random.nextInt();
       try {
         SegmentIndex index =
