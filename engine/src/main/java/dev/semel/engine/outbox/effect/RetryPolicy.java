@@ -5,20 +5,22 @@ import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /** The jittered, exponential waits before each kind of retry in the outbox. */
-public enum RetryPolicy {
+public final class RetryPolicy {
   /** A call that delivers an effect. */
-  CALL(50, 5_000),
+  public static final RetryPolicy CALL = new RetryPolicy(50, 5_000);
+
   /**
    * The fence and the questions about inherited effects are retried soonest: all calls wait for
    * them.
    */
-  CONTROL(20, 500),
+  public static final RetryPolicy CONTROL = new RetryPolicy(20, 500);
+
   /** An outcome handler that threw. */
-  HANDLER(1_000, 30_000);
+  public static final RetryPolicy HANDLER = new RetryPolicy(1_000, 30_000);
 
   private final Backoff backoff;
 
-  RetryPolicy(long firstMillis, long longestMillis) {
+  private RetryPolicy(long firstMillis, long longestMillis) {
     backoff = Backoff.exponential(Duration.ofMillis(firstMillis), Duration.ofMillis(longestMillis));
   }
 
