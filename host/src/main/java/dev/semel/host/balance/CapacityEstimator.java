@@ -39,6 +39,8 @@ public final class CapacityEstimator {
   private long laggedNanos;
 
   /**
+   * Updates the estimate from the present load and lag, and returns it.
+   *
    * @param lagNanos how late all loops have been running
    */
   public NodeLoad judge(long now, long load, long lagNanos) {
