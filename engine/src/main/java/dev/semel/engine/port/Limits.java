@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param window the open effects of a destination kept in memory; the others spill to the store
  * @param cachedBytes the memory for stored rows that were used lately
  * @param rowCacheBytes the memory for small permanent rows; unlike the rest, for the whole node
+ * @param effectBytes the memory for open effects, also for the whole node
  */
 public record Limits(
     Duration idempotencyRetention,
@@ -25,10 +26,20 @@ public record Limits(
     long uncommittedBytes,
     int window,
     long cachedBytes,
-    long rowCacheBytes) {
+    long rowCacheBytes,
+    long effectBytes) {
   public static final Limits DEFAULT =
       new Limits(
-          Duration.ofDays(7), 256 << 10, 1 << 20, 64, 8192, 8 << 20, 16_384, 4 << 20, 384 << 20);
+          Duration.ofDays(7),
+          256 << 10,
+          1 << 20,
+          64,
+          8192,
+          8 << 20,
+          16_384,
+          4 << 20,
+          384 << 20,
+          512 << 20);
 
   public Limits withIdempotencyRetention(Duration retention) {
     return new Limits(
@@ -40,7 +51,23 @@ public record Limits(
         uncommittedBytes,
         window,
         cachedBytes,
-        rowCacheBytes);
+        rowCacheBytes,
+        effectBytes);
+  }
+
+  /** With these sizes in bytes, which a node derives from its heap. */
+  public Limits withMemory(long uncommitted, long cached, long rowCache, long effects) {
+    return new Limits(
+        idempotencyRetention,
+        bodyBytes,
+        decisionBytes,
+        effectsPerHandler,
+        waitingRequests,
+        uncommitted,
+        window,
+        cached,
+        rowCache,
+        effects);
   }
 
   /** With this window and no caches, so that a small run already leans on the store. */
@@ -54,6 +81,7 @@ public record Limits(
         uncommittedBytes,
         newWindow,
         0,
-        0);
+        0,
+        effectBytes);
   }
 }

@@ -87,7 +87,8 @@ public record ClusterShape(
         uncommittedBytes,
         window,
         cachedBytes,
-        96 * cachedBytes);
+        96 * cachedBytes,
+        usual.effectBytes());
   }
 
   private static Destination drawDestination(Provider provider, Prng prng) {
