@@ -6,18 +6,27 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsid
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaConstructorCall;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.lang.CompositeArchRule;
 import java.io.File;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +39,40 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.semel");
+
+  /**
+   * Each of these is a debt. The test fails if one grows, and also if one is paid and stays here.
+   */
+  private static final List<String> KNOWN_CYCLES =
+      List.of(
+          "Acceptor ConnectionWarnings PeerLink PeerNetwork",
+          "ChainedCall Transact",
+          "ChangeTable SortedChanges",
+          "ClientConnection Connector Http1ClientConnection Http2ClientConnection HttpClient PendingRequest TimingWheel",
+          "DevCommand NodeCommand Semel",
+          "EngineFactory Halt HostSupervisor Node OpenDisk StatusReporter Threads",
+          "EnginePorts Group GroupLoop HostedReplica SnapshotReceiver SnapshotSource",
+          "FencedMessages TakenPage",
+          "Http1ServerConnection Http2ServerConnection HttpServer ProtocolDetector",
+          "LeaseChecks ReceiverChecks",
+          "LoopClient PendingCall SemelClient",
+          "PendingState PinnedRows RowRef",
+          "Problem ReplyJson",
+          "Receiver Reservation",
+          "RequestRouter Route");
+
+  private static final List<String> KNOWN_UPWARD_CALLS =
+      List.of(
+          "PrimaryPorts.requestFlush",
+          "ReplicaHost.onCommit",
+          "ReplicaHost.onDiverged",
+          "ReplicaHost.onLeadEnd",
+          "ReplicaHost.onLeadProgress",
+          "ReplicaHost.onLeadStart",
+          "ReplicaHost.onRetired",
+          "ReplicaHost.onSnapshotNeeded",
+          "ReplicaHost.onViewChange",
+          "ReplicaHost.requestFlush");
 
   private static final Pattern IMPURE_TYPE =
       Pattern.compile(
@@ -52,15 +95,18 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "api, ''",
-    "http, ''",
-    "vsr, ''",
+    "base, ''",
     "receiver, ''",
-    "client, http",
     "larkfield, api",
-    "engine, api vsr",
-    "storage, vsr engine",
-    "host, vsr engine storage",
-    "node, api http client vsr engine storage host",
+    "http, base",
+    "rows, base",
+    "vsr, base",
+    "client, base http",
+    "storage, base rows vsr",
+    "engine, api base rows vsr",
+    "host, base rows vsr engine storage",
+    "server, api base rows http client vsr engine storage host",
+    "cli, api base http client vsr engine storage host server",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     String[] allowed =
@@ -78,7 +124,13 @@ class ArchitectureTest {
 
   @Test
   void whatTheSimulatorRunsOwnsNoThreadSocketFileClockOrChance() {
-    pure("dev.semel.vsr..", "dev.semel.engine..", "dev.semel.host..", "dev.semel.storage.log..")
+    pure(
+            "dev.semel.vsr..",
+            "dev.semel.engine..",
+            "dev.semel.host..",
+            "dev.semel.storage.wal..",
+            "dev.semel.base..",
+            "dev.semel.rows..")
         .check(SEMEL);
   }
 
@@ -100,13 +152,67 @@ class ArchitectureTest {
             "dev.semel.receiver..",
             "dev.semel.larkfield..",
             "dev.semel.engine..",
-            "dev.semel.node..")
+            "dev.semel.server..")
         .check(SEMEL);
   }
 
   @Test
   void packagesFormNoCycle() {
     slices().matching("dev.semel.(**)").should().beFreeOfCycles().check(SEMEL);
+  }
+
+  @Test
+  void classesFormNoCycleButTheKnownOnes() {
+    JavaClasses product = SEMEL.that(resideOutsideOfPackage("dev.semel.lab.."));
+    assertThat(new ClassGraph(product).cycles()).containsExactlyInAnyOrderElementsOf(KNOWN_CYCLES);
+  }
+
+  /**
+   * A lower layer should return what is to be done. If it calls the layer above through a port
+   * instead, that layer runs in the middle of the lower one's step.
+   */
+  @Test
+  void noLayerCallsUpwardButTheKnownOnes() {
+    Set<String> calls =
+        SEMEL.stream()
+            .flatMap(type -> type.getMethodCallsFromSelf().stream())
+            .filter(ArchitectureTest::isUpward)
+            .map(call -> call.getTargetOwner().getSimpleName() + "." + call.getName())
+            .collect(toSet());
+    assertThat(calls).containsExactlyInAnyOrderElementsOf(KNOWN_UPWARD_CALLS);
+  }
+
+  /** Published types keep their names, each in a library that users take on its own. */
+  @Test
+  void noTwoInternalClassesShareAName() {
+    List<String> published = List.of("api", "testkit", "client", "receiver");
+    Map<String, List<String>> modulesByName =
+        SEMEL.stream()
+            .filter(type -> type.isTopLevelClass() && !type.getSimpleName().equals("package-info"))
+            // The engine and the receiver library each have a class for the same ID.
+            .filter(type -> !type.getSimpleName().equals("EffectId"))
+            .collect(
+                groupingBy(
+                    JavaClass::getSimpleName, mapping(ArchitectureTest::moduleOf, toList())));
+    assertThat(modulesByName)
+        .allSatisfy(
+            (name, modules) ->
+                assertThat(modules.size() == 1 || published.containsAll(modules))
+                    .as("%s is in %s", name, modules)
+                    .isTrue());
+  }
+
+  /** Whether a module of the core tells a layer above it of an event, through one of its ports. */
+  private static boolean isUpward(JavaMethodCall call) {
+    JavaClass port = call.getTargetOwner();
+    return port.isInterface()
+        && port.getPackageName().matches("dev\\.semel\\.(vsr|engine)\\.port")
+        && moduleOf(port).equals(moduleOf(call.getOriginOwner()))
+        && call.getName().matches("on[A-Z].*|requestFlush");
+  }
+
+  private static String moduleOf(JavaClass type) {
+    return type.getPackageName().split("\\.", -1)[2];
   }
 
   private static ArchRule pure(String... packages) {
