@@ -29,6 +29,7 @@
     <module>cli</module>
     <module>testing/simulator</module>
     <module>examples/larkfield</module>
+    <module>examples/larkfield-plain</module>
     <module>testing/lab</module>
   </modules>
 

@@ -49,7 +49,7 @@ project_version() {
 }
 
 is_built() {
-  [[ -f $1 && -z $(find "$root"/pom.xml "$root"/{*,testing/*,examples/larkfield}/pom.xml "$root"/{*,testing/*,examples/larkfield}/src/main -newer "$1" -print -quit) ]]
+  [[ -f $1 && -z $(find "$root"/pom.xml "$root"/{*,testing/*,examples/larkfield*}/pom.xml "$root"/{*,testing/*,examples/larkfield*}/src/main -newer "$1" -print -quit) ]]
 }
 
 # Builds a module and what it depends on, unless no source has changed since the last time.

@@ -14,7 +14,10 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A child JVM with this one's class path. It can be started again after it has ended. */
+/**
+ * A child JVM, with this one's class path unless its options give another. It can be started again
+ * after it has ended.
+ */
 public final class JavaProcess implements AutoCloseable {
   /** What {@code bin/semel node} uses, followed by {@code SEMEL_JAVA_OPTS}. */
   public static final List<String> NODE_OPTIONS = thenTheUsers(shippedOptions());
@@ -42,8 +45,9 @@ public final class JavaProcess implements AutoCloseable {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.add(main.getName());
     command.addAll(arguments);
     this.log = log;
     builder =

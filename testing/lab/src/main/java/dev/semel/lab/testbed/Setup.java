@@ -20,6 +20,12 @@ public final class Setup {
   public int nodes = 5;
 
   @Option(
+      names = "--app",
+      paramLabel = "WHICH",
+      description = "Which Larkfield: tuned, or plain, a jar as a user would write it (tuned).")
+  public App app = App.TUNED;
+
+  @Option(
       names = "--sync-delay",
       paramLabel = "TIME",
       converter = Workload.Time.class,

@@ -54,6 +54,7 @@ public final class Testbed implements AutoCloseable {
     folder = setup.folder == null ? Files.createTempDirectory("larkfield-") : fresh(setup.folder);
     List<String> nodeOptions = new ArrayList<>(jvmOptions(JavaProcess.NODE_OPTIONS));
     nodeOptions.add("-D" + LabNode.SYNC_DELAY_PROPERTY + "=" + setup.syncDelay.toMillis() + "ms");
+    nodeOptions.addAll(setup.app.nodeOptions());
     cluster = new LocalCluster(folder, setup.nodeMain, nodeOptions);
     services = new ServiceProcesses(folder, jvmOptions(ServiceProcesses.JVM_OPTIONS));
     Runtime.getRuntime().addShutdownHook(onExit);
@@ -174,6 +175,7 @@ public final class Testbed implements AutoCloseable {
       Workload workload, Map<Service, ServiceProcesses.Addresses> addresses) {
     String retention = '"' + Long.toString(workload.retention.toSeconds()) + "s\"";
     List<String> lines = new ArrayList<>(setup.settings);
+    lines.addAll(setup.app.clusterSettings());
     lines.add("groups = " + workload.groups);
     lines.add("idempotency-retention = " + retention);
     lines.add("\n[settings.larkfield]\nretention = " + retention);

@@ -1,0 +1,97 @@
+package com.example.larkfield;
+
+import dev.semel.api.Outcome;
+import dev.semel.api.Records;
+import dev.semel.api.Refusal;
+import dev.semel.api.Transaction;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+
+/** An order's life, in two records: the {@link Order} and its {@link Progress}. */
+final class Orders {
+  /** The input of {@code cancel}. */
+  record Cancellation(String id) {
+    Cancellation {
+      Order.checkId(id);
+    }
+  }
+
+  /** The reply of the query {@code order}. */
+  record View(Status status, long version, Order order) {}
+
+  private final Calls calls;
+  private final Duration retention;
+
+  Orders(Calls calls, Duration retention) {
+    this.calls = calls;
+    this.retention = retention;
+  }
+
+  Customer.Receipt place(Transaction tx, Order order) {
+    // Progress is written later than its order, so it can outlive it.
+    if (tx.get("order/" + order.id(), Order.class).isPresent()
+        || tx.get("progress/" + order.id(), Progress.class).isPresent()) {
+      throw Refusal.conflict("this customer already has an order " + order.id());
+    }
+    tx.put("order/" + order.id(), order, retention);
+    calls.askForApproval(tx, order);
+    return Customer.countCommand(tx, 1);
+  }
+
+  Customer.Receipt cancel(Transaction tx, Cancellation cancellation) {
+    Progress progress = progress(tx, cancellation.id());
+    if (!progress.status().abandoned()) {
+      abandon(tx, order(tx, cancellation.id()), progress, Status.CANCELLED);
+    }
+    return Customer.countCommand(tx, 0);
+  }
+
+  void answered(Transaction tx, Step step, Outcome outcome) {
+    String id = outcome.context();
+    Progress before = progress(tx, id);
+    if (before.status().abandoned()) {
+      // The order ended while this call was in flight.
+      if (outcome.succeeded()) {
+        calls.undo(tx, order(tx, id), step);
+      }
+    } else if (outcome.succeeded()) {
+      Progress after = before.with(step);
+      tx.put("progress/" + id, after, retention);
+      if (before.status() == Status.PLACED && after.status() == Status.CONFIRMED) {
+        calls.fulfil(tx, order(tx, id));
+      }
+    } else {
+      abandon(tx, order(tx, id), before, step.refused);
+    }
+  }
+
+  View read(Records records, Map<String, String> parameters) {
+    String id = parameters.get("id");
+    if (id == null) {
+      throw Refusal.invalid("the parameter id is required");
+    }
+    return new View(
+        progress(records, id).status(), Customer.of(records).version(), order(records, id));
+  }
+
+  private void abandon(Transaction tx, Order order, Progress progress, Status reason) {
+    for (Step step : Step.values()) {
+      if (progress.held().contains(step)) {
+        calls.undo(tx, order, step);
+      }
+    }
+    calls.apologise(tx, order);
+    tx.put("progress/" + order.id(), new Progress(reason, Set.of()), retention);
+  }
+
+  private static Order order(Records records, String id) {
+    return records
+        .get("order/" + id, Order.class)
+        .orElseThrow(() -> Refusal.notFound("this customer has no order " + id));
+  }
+
+  private static Progress progress(Records records, String id) {
+    return records.get("progress/" + id, Progress.class).orElse(Progress.START);
+  }
+}

@@ -1,0 +1,87 @@
+package com.example.larkfield;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.api.Application;
+import dev.semel.api.Refusal;
+import dev.semel.testkit.Call;
+import dev.semel.testkit.Reply;
+import dev.semel.testkit.Sandbox;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LarkfieldTest {
+  private static final String ORDER =
+      """
+      {"id":"o1","card":"tok_1","address":"1 Rue Zoë",\
+      "items":[{"sku":"tea","quantity":2,"cents":350}],"channels":["push","sms"]}""";
+
+  @Test
+  void makesTheSameCallsAndRepliesAsTheTunedLarkfieldWhateverRaces() {
+    StringBuilder everything = new StringBuilder();
+    for (int seed = 0; seed < 500; seed++) {
+      List<String> plain = race(new Larkfield(), new Random(seed));
+      assertThat(plain)
+          .as("seed %d", seed)
+          .isEqualTo(race(new dev.semel.larkfield.Larkfield(), new Random(seed)));
+      everything.append(plain);
+    }
+    assertThat(everything)
+        .contains("\"cancelled", "declined", "settled", "sold-out", "undeliverable", "/void");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'2,', '0,', quantity", "350, -1, cents", "tok_1, a b, card", "sms, fax, channels"})
+  void aSenselessOrderIsRefused(String good, String bad, String field) {
+    Sandbox semel = sandbox(new Larkfield());
+    assertThatThrownBy(() -> semel.command("ada", "place", ORDER.replace(good, bad)))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining(field);
+  }
+
+  /** Answers calls in any order, with refusals and cancels among them. Returns all that it saw. */
+  private static List<String> race(Application application, Random random) {
+    Sandbox semel = sandbox(application);
+    List<String> seen = new ArrayList<>();
+    seen.add(reply(() -> semel.command("ada", "register", "{}")));
+    seen.add(reply(() -> semel.command("ada", "cancel", "{\"id\":\"o1\"}")));
+    seen.add(reply(() -> semel.command("ada", "place", ORDER)));
+    seen.add(reply(() -> semel.command("ada", "place", ORDER)));
+    while (true) {
+      if (random.nextInt(10) == 0) {
+        seen.add(reply(() -> semel.command("ada", "cancel", "{\"id\":\"o1\"}")));
+      }
+      seen.add(reply(() -> semel.query("ada", "order", Map.of("id", "o1"))));
+      seen.add(reply(() -> semel.query("ada", "customer")));
+      if (semel.calls().isEmpty()) {
+        return seen;
+      }
+      Call call = semel.calls().get(random.nextInt(semel.calls().size()));
+      seen.add(call + " " + call.text());
+      if (call.path().matches("/(charge|reserve|book|ticket)") && random.nextInt(8) == 0) {
+        call.refuse(409);
+      } else {
+        call.succeed();
+      }
+    }
+  }
+
+  private static String reply(Supplier<Reply> request) {
+    try {
+      return request.get().json();
+    } catch (Refusal refusal) {
+      return refusal.toString();
+    }
+  }
+
+  private static Sandbox sandbox(Application application) {
+    return new Sandbox(application, "payment", "stock", "courier", "store", "notification");
+  }
+}
