@@ -21,7 +21,7 @@ class EffectsTest extends OnHarness {
   @Test
   void anUnknownEffectIsListedShownAndResolvedOnce(@TempDir Path folder) throws Exception {
     String id = nodes.emit("resolved%1B", "it", "/lost-once");
-    awaitState(id, "unknown");
+    awaitDecidable(id);
 
     assertThat(semel("effects", "list", "--stuck").succeeded().out())
         .contains(id, "/lost-once", "unknown", "500")
@@ -43,7 +43,7 @@ class EffectsTest extends OnHarness {
   @Test
   void onlyRepeatSendsAnUnknownEffectAgainAndOnlyOnceForEachLook() throws Exception {
     String id = nodes.emit("retried", "it", "/lost-twice");
-    awaitState(id, "unknown");
+    awaitDecidable(id);
 
     assertThat(semel("effects", "retry", id).exitedWith(2).err())
         .contains("is unknown", "MAY HAVE ACTED", "semel effects repeat " + id);
@@ -51,7 +51,7 @@ class EffectsTest extends OnHarness {
     assertThat(json("effects", "repeat", id).get("mayHaveActed").asBoolean()).isTrue();
 
     eventually(() -> assertThat(Collections.frequency(nodes.calls, "/lost-twice")).isEqualTo(2));
-    awaitState(id, "unknown");
+    awaitDecidable(id);
     assertThat(semel("effects", "repeat", id).exitedWith(2).err())
         .contains("semel effects repeat " + id + " --repeats 1");
     semel("effects", "resolve", id, "--refused").exitedWith(2);
@@ -146,5 +146,14 @@ class EffectsTest extends OnHarness {
 
   private static JsonNode json(Run run) {
     return StatusJson.read(run.out().getBytes(UTF_8), JsonNode.class);
+  }
+
+  /** Waits until the effect is unknown, and the service can no longer be working on its call. */
+  private void awaitDecidable(String id) throws Exception {
+    awaitState(id, "unknown");
+    eventually(
+        () ->
+            assertThat(json("effects", "show", id).get("detail").asText())
+                .doesNotContain("may still be working"));
   }
 }

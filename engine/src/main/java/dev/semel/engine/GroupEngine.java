@@ -23,6 +23,12 @@ public interface GroupEngine {
   void onCheckpoint(long op);
 
   /**
+   * Starts no at-most-once call for the next half second, and returns whether none is open. A call
+   * that is open at a hand-over leaves its effect unknown, so ask until this returns true.
+   */
+  boolean finishCalls();
+
+  /**
    * Prepares a hand-over: appends what is decided and then nothing more, sends no more effects, and
    * answers new requests "not primary". Waiting replies still go out as they commit.
    */

@@ -101,6 +101,10 @@ final class LoadedPrimary {
     outbox.onCheckpoint(op);
   }
 
+  boolean finishCalls() {
+    return outbox.finishCalls();
+  }
+
   void quiesce() {
     if (!log.isStopped()) {
       outbox.beforeHandOver();

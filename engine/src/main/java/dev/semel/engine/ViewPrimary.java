@@ -127,6 +127,11 @@ final class ViewPrimary implements GroupEngine {
   }
 
   @Override
+  public boolean finishCalls() {
+    return loaded == null || stopped || loaded.finishCalls();
+  }
+
+  @Override
   public void quiesce() {
     stopped = true;
     if (loaded != null) {

@@ -53,6 +53,7 @@ class OperatorTest {
     assertConflict(new GroupRequest.RetryEffect(CHARGE));
     assertThat(pay.calls).hasSize(1);
 
+    group.runSeconds(30);
     ask(new GroupRequest.RepeatEffect(CHARGE, 0));
     group.checkpoint();
     group.newView().runSeconds(40);

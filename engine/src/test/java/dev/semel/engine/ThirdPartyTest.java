@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThirdPartyTest {
   private static final EffectId CHARGE = EffectId.parse("000000c0ffee-0-1-1");
@@ -77,6 +79,37 @@ class ThirdPartyTest {
     group.replicate(group.log.size());
     group.newView();
     assertThat(pay.calls).containsExactly("o");
+  }
+
+  @Test
+  void beforeAHandOverCallsInFlightEndAndNoOtherStarts() {
+    start(Kind.AT_MOST_ONCE);
+    List<Boolean> finished = new ArrayList<>();
+    pay.instead =
+        _ -> {
+          finished.add(group.primary.finishCalls());
+          return null;
+        };
+    group.order("a");
+    group.order("b");
+    assertThat(finished).as("asked during the first call").containsExactly(false);
+    assertThat(group.primary.finishCalls()).isTrue();
+
+    pay.instead = _ -> null;
+    group.primary.quiesce();
+    group.replicate(group.log.size());
+    group.newView();
+    assertThat(pay.calls).containsExactly("a", "b");
+    assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  void callsGoOnWhenAHandOverIsGivenUp() {
+    start(Kind.AT_MOST_ONCE);
+    group.primary.finishCalls();
+    group.order("o");
+    group.runSeconds(1);
+    assertThat(pay.actions).containsExactly("o");
   }
 
   @Test
@@ -152,7 +185,7 @@ class ThirdPartyTest {
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.order("o");
     assertThat(CommandsTest.problem(group.ask(resolve))).isEqualTo(Problem.CONFLICT);
-    group.runSeconds(100);
+    group.runSeconds(120);
 
     assertThat(((GroupReply.Effects) group.ask(resolve)).effects())
         .extracting(EffectReport::state)
@@ -173,6 +206,42 @@ class ThirdPartyTest {
     group.ask(new GroupRequest.RepeatEffect(CHARGE, 0));
     assertThat(pay.actions).containsExactly("o");
     assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUnknownEffectIsHeldWhileItsCallMayStillBeRunning(boolean gatewayAnswers) {
+    start(Kind.AT_MOST_ONCE);
+    pay.instead = _ -> gatewayAnswers ? FakeServices.response(504, "<p>") : FakeServices.TIMED_OUT;
+    group.order("o");
+    pay.instead = _ -> null;
+    assertThat(state()).isEqualTo(State.UNKNOWN);
+    GroupRequest repeat = new GroupRequest.RepeatEffect(CHARGE, 0);
+    GroupRequest resolve = new GroupRequest.ResolveEffect(CHARGE, FakeServices.OK, null, 0);
+    GroupRequest show = new GroupRequest.ShowEffect(CHARGE);
+
+    group.runSeconds(29);
+    for (GroupRequest request : List.of(repeat, resolve, show)) {
+      assertThat(group.ask(request).toString()).contains("may still be working");
+    }
+    assertThat(pay.calls).hasSize(1);
+
+    group.runSeconds(1);
+    assertThat(group.ask(show).toString()).doesNotContain("may still be working");
+    group.ask(repeat);
+    group.runSeconds(1);
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
+  void anUnknownEffectThatWasOnlyRejectedIsNotHeld() {
+    start(Kind.AT_MOST_ONCE);
+    pay.instead = _ -> FakeServices.response(403, "{}");
+    group.order("o");
+    assertThat(state()).isEqualTo(State.UNKNOWN);
+    pay.instead = _ -> null;
+    group.ask(new GroupRequest.RepeatEffect(CHARGE, 0));
+    assertThat(pay.actions).containsExactly("o");
   }
 
   @Test

@@ -116,12 +116,14 @@ final class ControlLoop {
               : balancer.evacuate(groups, clusterHealth, exit, context.assignment);
       transfers.plan(moves.isEmpty() && move != null ? List.of(move) : moves, now);
     }
-    transfers.takeDue(now, healthMonitor.readsAreStuck()).forEach(this::handOver);
+    boolean urgent = healthMonitor.readsAreStuck();
+    transfers.takeDue(now, urgent).forEach(move -> handOver(move, urgent));
   }
 
-  private void handOver(Balancer.Move move) {
+  private void handOver(Balancer.Move move, boolean urgent) {
     groupLoops.on(
-        move.group(), group -> group.ifHeld(held -> held.handOver(move.to(), move.reason())));
+        move.group(),
+        group -> group.ifHeld(held -> held.handOver(move.to(), move.reason(), urgent)));
   }
 
   private void publishHealth() {

@@ -14,10 +14,12 @@ import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
 import dev.semel.engine.state.GroupClock;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,9 +39,16 @@ final class EffectReports {
   private record Status(
       State state, int attempts, boolean mayHaveActed, boolean underWay, String detail) {}
 
-  private final GroupClock clock;
+  /** Why an unknown effect cannot be repeated or resolved yet. */
+  static final String MAY_BE_RUNNING =
+      "the service may still be working on its last call; look at the service's records only after"
+          + " the destination's timeout has passed since that call began";
 
-  EffectReports(GroupClock clock) {
+  private final GroupClock clock;
+  private final PrimaryPorts ports;
+
+  EffectReports(GroupClock clock, PrimaryPorts ports) {
+    this.ports = ports;
     this.clock = clock;
   }
 
@@ -103,14 +112,23 @@ final class EffectReports {
     boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
     Status status =
         new Status(state, effect.attempts, mayHaveActed, queue.mayHaveEarlierCall(effect), detail);
+    EffectRow row =
+        withCaution(effect.row, queue.unanswered().mayBeRunning(effect.sequence, ports.nanos()));
     return report(
-        queue.destinationState().channel(), effect.sequence, effect.row, status, clock.seconds());
+        queue.destinationState().channel(), effect.sequence, row, status, clock.seconds());
   }
 
   EffectReport describeRefusal(DestinationQueue queue, long sequence, State state) {
     EffectRow row = requireNonNull(queue.refusals().get(sequence));
     Status status = new Status(state, 0, false, false, "");
     return report(queue.destinationState().channel(), sequence, row, status, clock.seconds());
+  }
+
+  /** Adds to an unknown effect's reason that its call may be running, if so. */
+  private static EffectRow withCaution(EffectRow row, boolean mayBeRunning) {
+    return mayBeRunning && row.progress() instanceof EffectProgress.Unknown(String why)
+        ? row.with(new EffectProgress.Unknown(why + "; " + MAY_BE_RUNNING))
+        : row;
   }
 
   private static boolean isStuck(OpenEffect effect) {
@@ -123,6 +141,7 @@ final class EffectReports {
     long restoredThrough = queue.destinationState().record().restoredThrough();
     long earlierCallsThrough = queue.earlierCallsThrough();
     long nowSeconds = clock.seconds();
+    LongSet running = queue.unanswered().running(ports.nanos());
     return () ->
         read.get().stream()
             .map(
@@ -132,7 +151,8 @@ final class EffectReports {
                           || stored.sequence() <= restoredThrough;
                   boolean underWay = stored.sequence() <= earlierCallsThrough;
                   Status status = new Status(state, 0, mayHaveActed, underWay, why);
-                  return report(channel, stored.sequence(), stored.row(), status, nowSeconds);
+                  EffectRow row = withCaution(stored.row(), running.contains(stored.sequence()));
+                  return report(channel, stored.sequence(), row, status, nowSeconds);
                 })
             .toList();
   }

@@ -42,7 +42,7 @@ public final class Operations {
     this.view = view;
     this.log = log;
     this.outbox = outbox;
-    this.reports = new EffectReports(clock);
+    this.reports = new EffectReports(clock, view.ports());
   }
 
   public void serve(GroupRequest.Operation operation, Consumer<GroupReply> then) {
@@ -196,7 +196,12 @@ public final class Operations {
     if (effect.row.repeats() != repeats) {
       return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
     }
-    return outbox.queueOf(effect).mayHaveEarlierCall(effect)
+    DestinationQueue queue = outbox.queueOf(effect);
+    if (effect.stage == Stage.PARKED
+        && queue.unanswered().mayBeRunning(effect.sequence, view.ports().nanos())) {
+      return EffectReports.MAY_BE_RUNNING;
+    }
+    return queue.mayHaveEarlierCall(effect)
         ? "an earlier primary's call may still be under way; when the destination's timeout has"
             + " passed, look at the service's records again"
         : null;

@@ -28,6 +28,7 @@ import dev.semel.engine.outbox.send.Dispatcher;
 import dev.semel.engine.outbox.send.FencedProtocol;
 import dev.semel.engine.outbox.send.TakeOver;
 import dev.semel.engine.outbox.send.ThirdPartyProtocol;
+import dev.semel.engine.outbox.send.UnansweredCalls;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
@@ -70,6 +71,7 @@ public final class DestinationQueue {
   private final @Nullable FencedProtocol fence;
   private final Breaker breaker;
   private final KeptRefusals refusals;
+  private final UnansweredCalls unanswered;
 
   /** Whether this node lacks the destination, so that its effects only wait. */
   private final boolean undeclared;
@@ -120,7 +122,11 @@ public final class DestinationQueue {
                 () -> backlog.closedRanges(sequences.issued(), progress.pendingOutcomes() > 0))
             : null;
     breaker = limiter.breaker();
-    protocol = fence != null ? fence : new ThirdPartyProtocol(context, destinationState, breaker);
+    unanswered = new UnansweredCalls(declared.timeout());
+    protocol =
+        fence != null
+            ? fence
+            : new ThirdPartyProtocol(context, destinationState, breaker, unanswered);
     dispatcher =
         new Dispatcher(
             context,
@@ -205,6 +211,10 @@ public final class DestinationQueue {
     return refusals;
   }
 
+  public UnansweredCalls unanswered() {
+    return unanswered;
+  }
+
   /** Whether no receiver here can still take a call of an earlier view. */
   boolean letsViewOpen(long nowNanos) {
     return fence == null || fence.hasFencedEarlierViews(nowNanos);
@@ -237,6 +247,18 @@ public final class DestinationQueue {
       return "calls to the destination fail: " + destinationState.lastError();
     }
     return "it waits its turn";
+  }
+
+  /**
+   * Whether a commit or a flush can let anything start. If not, the queue is left to its next tick.
+   * A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
+   */
+  boolean hasWaitingWork() {
+    return ready.size() > 0
+        || dispatcher.isMarking()
+        || takeOver.size() > 0
+        || !backlog.onDisk().isEmpty()
+        || (fence != null && !fence.isConfirmed());
   }
 
   /** Starts whatever loads, questions and calls are possible now. */
@@ -334,6 +356,15 @@ public final class DestinationQueue {
     if (fence != null) {
       fence.fenceAgain();
     }
+  }
+
+  boolean finishCalls() {
+    if (declared.kind() != Kind.AT_MOST_ONCE) {
+      return true;
+    }
+    dispatcher.holdBack();
+    // An answer that waits for its handler is not in the log yet, so it would be lost too.
+    return dispatcher.inFlight() == 0 && acknowledgements.isIdle();
   }
 
   void liftUnusedMarks() {

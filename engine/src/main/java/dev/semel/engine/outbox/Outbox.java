@@ -183,9 +183,10 @@ public final class Outbox {
   }
 
   public void onProgress() {
-    long nowNanos = view.ports().nanos();
     for (DestinationQueue queue : queues) {
-      queue.advance(nowNanos);
+      if (queue.hasWaitingWork()) {
+        queue.advance(view.ports().nanos());
+      }
     }
   }
 
@@ -213,6 +214,15 @@ public final class Outbox {
   public void onCheckpoint(long op) {
     queues.forEach(queue -> queue.onCheckpoint(op));
     watermark.onCheckpoint(op);
+  }
+
+  /** Holds back at-most-once calls for a moment, and returns whether none is open. */
+  public boolean finishCalls() {
+    boolean finished = true;
+    for (DestinationQueue queue : queues) {
+      finished &= queue.finishCalls();
+    }
+    return finished;
   }
 
   /**

@@ -49,6 +49,11 @@ public final class HostedReplica implements ReplicaHost {
   private final PendingRequests pendingRequests;
   private final ReconfigurationCooldown cooldown;
 
+  private final CallDrain callDrain = new CallDrain();
+
+  /** Tries again the hand-over that waits for {@link #callDrain}, if there is one. */
+  private @Nullable Runnable waitingHandOver;
+
   private @Nullable GroupEngine engine;
   private boolean awaitingSeal;
   private boolean engineWantsFlush;
@@ -146,6 +151,9 @@ public final class HostedReplica implements ReplicaHost {
     if (searches.take(nowNanos())) {
       searchIfStranded();
     }
+    if (waitingHandOver != null) {
+      waitingHandOver.run();
+    }
     Primary primaryRole = replica.primaryRole();
     if (engine != null && primaryRole != null) {
       engine.tick();
@@ -158,15 +166,20 @@ public final class HostedReplica implements ReplicaHost {
 
   /**
    * Hands the group over, if this replica still serves it and {@code to} is still a member that has
-   * caught up.
+   * caught up. It first lets at-most-once calls end, unless it is {@code urgent}.
    */
-  public void handOver(Member to, String reason) {
+  public void handOver(Member to, String reason, boolean urgent) {
+    waitingHandOver = null;
     Primary primaryRole = replica.primaryRole();
     if (engine != null
         && primaryRole != null
         && primaryRole.isServing()
         && replica.members().contains(to)
         && primaryRole.isCaughtUp(to)) {
+      if (!urgent && !callDrain.isOver(engine, nowNanos())) {
+        waitingHandOver = () -> handOver(to, reason, false);
+        return;
+      }
       LOG.info("group {}: handing over to node {}: {}", group.number, to.node(), reason);
       context.handOvers.increment();
       pendingRequests.open();
@@ -371,7 +384,7 @@ public final class HostedReplica implements ReplicaHost {
   }
 
   private void carryOut(ReconfigurationPlanner.Reconfiguration change, Primary primaryRole) {
-    if (engine != null) {
+    if (engine != null && callDrain.isOver(engine, nowNanos())) {
       LOG.info("group {}: swapping {} in for {}", group.number, change.learner(), change.leaver());
       engine.quiesce();
       primaryRole.replaceMember(change.leaver(), change.learner());

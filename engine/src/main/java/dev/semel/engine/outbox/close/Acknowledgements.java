@@ -49,6 +49,10 @@ public final class Acknowledgements {
     return handling < mostHandling;
   }
 
+  public boolean isIdle() {
+    return handling == 0;
+  }
+
   /** Gives an answer to the effect's handler. The effect is then closed or postponed. */
   public void acknowledge(OpenEffect effect, ServiceAnswer answer) {
     begin(effect);

@@ -60,6 +60,10 @@ public final class OpenEffect {
   public Stage stage = Stage.QUEUED;
   public int attempts;
   public long dueNanos;
+
+  /** When its last call to a third party began. */
+  public long calledNanos;
+
   public String detail = "";
 
   public Doubt doubt = Doubt.NONE;

@@ -31,6 +31,9 @@ public final class Dispatcher {
    */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A hand-over that is given up says nothing, so its hold on calls ends by itself. */
+  private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int CALLS_A_CLOCK_READING = 16;
 
   private final ProgressLog progress;
@@ -49,6 +52,7 @@ public final class Dispatcher {
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
 
   private int inFlight;
+  private long heldUntilNanos;
 
   public Dispatcher(
       OutboxContext context,
@@ -70,18 +74,31 @@ public final class Dispatcher {
     this.destinationState = destinationState;
     this.throttle = throttle;
     this.protocol = protocol;
+    this.heldUntilNanos = ports.nanos();
   }
 
   public int inFlight() {
     return inFlight;
   }
 
+  public boolean isMarking() {
+    return !marking.isEmpty();
+  }
+
   public boolean isIdle() {
     return inFlight == 0 && marking.isEmpty();
   }
 
+  /** Starts no call for a moment, because the group is about to be handed over. */
+  public void holdBack() {
+    heldUntilNanos = ports.nanos() + HOLD_NANOS;
+  }
+
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
   public void dispatch(ReadyQueues ready, long nowNanos) {
+    if (nowNanos - heldUntilNanos < 0) {
+      return;
+    }
     while (!marking.isEmpty() && log.isCommitted(marking.getFirst().op)) {
       send(marking.remove());
     }

@@ -14,6 +14,7 @@ import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.port.ReplyRules.Meaning;
 import dev.semel.engine.port.ReplyRules.Reading;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
@@ -48,6 +49,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private final DestinationState destinationState;
   private final Destination destination;
   private final Breaker breaker;
+  private final UnansweredCalls unanswered;
   private final long earlierCallsEndNanos;
 
   /** A confirmation round, and the times at which it was asked for. */
@@ -57,7 +59,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private @Nullable Round confirmed;
 
   public ThirdPartyProtocol(
-      OutboxContext context, DestinationState destinationState, Breaker breaker) {
+      OutboxContext context,
+      DestinationState destinationState,
+      Breaker breaker,
+      UnansweredCalls unanswered) {
+    this.unanswered = unanswered;
     this.ports = context.view().ports();
     this.primaryLog = context.view().primaryLog();
     this.clock = context.clock();
@@ -70,6 +76,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public void advance(boolean busy, long nowNanos) {
+    unanswered.forgetEnded(nowNanos);
     long leaseMillis = SEND_WINDOW_MILLIS + destination.timeout().toMillis();
     long loggedMillis = destinationState.record().leaseMillis();
     if (leaseMillis > loggedMillis
@@ -123,6 +130,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public EffectCall call(OpenEffect effect) {
+    effect.calledNanos = ports.nanos();
     Round round = requireNonNull(confirmed);
     long windowMillis =
         Math.min(SEND_WINDOW_MILLIS, millisSince(round) + keyMillisLeft(markOf(effect)));
@@ -140,8 +148,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public Verdict judge(OpenEffect effect, Result.OfSend result) {
     return switch (result) {
       case Result.Response response -> judgeResponse(effect, response);
-      case Result.Failed failed when failed.maybeTaken() ->
-          doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
+      case Result.Failed failed when failed.maybeTaken() -> {
+        unanswered.add(effect.sequence, effect.calledNanos);
+        yield doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
+      }
       case Result.Failed failed -> new Again(destinationState.onFailure(failed), true, 0);
       default -> throw new IllegalStateException("a third party cannot cause " + result);
     };
@@ -149,6 +159,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
     Reading reading = destination.replies().read(response);
+    if (response.status() / 100 == 5
+        && (reading.meaning() == Meaning.DOUBT || reading.meaning() == Meaning.UNKNOWN)) {
+      // A gateway may have given up on a call that the service goes on with.
+      unanswered.add(effect.sequence, effect.calledNanos);
+    }
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);
       case DUPLICATE ->
