@@ -9,6 +9,7 @@ import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.port.Urgency;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
@@ -164,7 +165,7 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
   }
 
   @Override
-  public void requestFlush() {
+  public void requestFlush(Urgency urgency) {
     after(1, () -> primary().flush());
   }
 

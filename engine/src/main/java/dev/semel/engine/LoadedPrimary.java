@@ -117,6 +117,7 @@ final class LoadedPrimary {
     if (!log.isStopped()) {
       stop();
     }
+    log.release(); // The step that ended the view may also have committed its last entries.
     log.abandonWaiters();
   }
 

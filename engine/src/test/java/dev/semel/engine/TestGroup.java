@@ -8,6 +8,7 @@ import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Sender;
+import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
@@ -296,7 +297,7 @@ final class TestGroup {
     }
 
     @Override
-    public void requestFlush() {
+    public void requestFlush(Urgency urgency) {
       tasks.add(() -> holder.flush());
     }
 

@@ -27,6 +27,7 @@ import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.message.Message.StartViewChange;
+import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
@@ -56,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Any role ends in {@link Stopped} if a lost commit is proved.
+ *
+ * <p>After each call that may change the replica, its host takes every {@link #nextEvent}, and sees
+ * whether it {@link #needsFlush}.
  */
 public final class Replica {
   /**
@@ -222,6 +226,16 @@ public final class Replica {
     advance();
   }
 
+  /** Removes and returns the oldest event that the host has not acted on, if there is one. */
+  public @Nullable ReplicaEvent nextEvent() {
+    return state.events.poll();
+  }
+
+  /** Whether {@link #flush} has something to send. */
+  public boolean needsFlush() {
+    return role instanceof Primary primaryRole && primaryRole.needsFlush();
+  }
+
   /** Sends what a primary has gathered since the last flush. */
   public void flush() {
     if (role instanceof Primary primaryRole) {
@@ -310,7 +324,7 @@ public final class Replica {
   }
 
   private void onFetchSnapshot(Member from, FetchSnapshot advice) {
-    state.host.onSnapshotNeeded(from, advice.urgent());
+    state.events.add(new ReplicaEvent.SnapshotNeeded(from, advice.urgent()));
     NewPrimary newPrimary = newPrimary();
     if (newPrimary != null && advice.view() == state.view()) {
       newPrimary.onFetchSnapshot(from);
@@ -328,7 +342,7 @@ public final class Replica {
 
   private void onRecoveryResponse(Member from, RecoveryResponse response) {
     if (retirement.isGrantedBy(response)) {
-      state.host.onRetired(response.members());
+      state.events.add(new ReplicaEvent.Retired(response.members()));
     } else if (response.members().epoch() > state.members().epoch()) {
       fetchCommitted(from);
     } else if (role instanceof Recovery recovery) {
@@ -342,7 +356,7 @@ public final class Replica {
     if (proof != null) {
       state.setProvenance(state.provenance().stoppedBy(proof));
       become(new Stopped(state, proof));
-      state.host.onDiverged(proof);
+      state.events.add(new ReplicaEvent.DivergenceProved(proof));
       role.proceed();
     }
   }
@@ -441,7 +455,7 @@ public final class Replica {
 
   private void enterView(long view, String reason) {
     state.enter(view);
-    state.host.onViewChange(view, reason);
+    state.events.add(new ReplicaEvent.ViewEntered(state.primary(), reason));
     // If the log holds an entry of this view, the view has had a primary and must not get another.
     become(new ViewChange(state, log.lastView() < view, bootView, failedViews++));
   }

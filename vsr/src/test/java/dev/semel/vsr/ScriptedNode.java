@@ -3,13 +3,12 @@ package dev.semel.vsr;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.vsr.log.Checkpoint;
-import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
-import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
@@ -27,7 +26,6 @@ public final class ScriptedNode implements ReplicaHost {
   private final List<Write> writes = new ArrayList<>();
   private int synced;
   private long boots;
-  private boolean flushWanted;
 
   private Provenance provenance = Provenance.ORIGINAL;
 
@@ -103,8 +101,8 @@ public final class ScriptedNode implements ReplicaHost {
 
   /** Does what a host would do next, and says whether there was anything. */
   boolean work() {
-    if (up && flushWanted) {
-      flushWanted = false;
+    takeEvents();
+    if (up && replica.needsFlush()) {
       replica.flush();
       return true;
     }
@@ -114,6 +112,18 @@ public final class ScriptedNode implements ReplicaHost {
       return true;
     }
     return false;
+  }
+
+  void takeEvents() {
+    for (ReplicaEvent event = replica.nextEvent(); event != null; event = replica.nextEvent()) {
+      switch (event) {
+        case ReplicaEvent.LeadStarted(PrimaryLog started) -> primaryLog = started;
+        case ReplicaEvent.LeadEnded _ -> primaryLog = null;
+        case ReplicaEvent.SnapshotNeeded needed -> snapshotSource = needed.source();
+        case ReplicaEvent.Retired _ -> retired = true;
+        default -> {}
+      }
+    }
   }
 
   private List<String> decisionsThrough(long op) {
@@ -144,9 +154,6 @@ public final class ScriptedNode implements ReplicaHost {
   }
 
   @Override
-  public void onDiverged(Divergence proof) {}
-
-  @Override
   public void send(Member to, Message message) {
     script.post(self, to, message);
   }
@@ -166,40 +173,6 @@ public final class ScriptedNode implements ReplicaHost {
   @Override
   public boolean hasRoom() {
     return true;
-  }
-
-  @Override
-  public void requestFlush() {
-    flushWanted = true;
-  }
-
-  @Override
-  public void onCommit(Entry entry) {}
-
-  @Override
-  public void onViewChange(long view, String reason) {}
-
-  @Override
-  public void onLeadStart(PrimaryLog started) {
-    primaryLog = started;
-  }
-
-  @Override
-  public void onLeadProgress() {}
-
-  @Override
-  public void onLeadEnd() {
-    primaryLog = null;
-  }
-
-  @Override
-  public void onSnapshotNeeded(Member source, boolean urgent) {
-    snapshotSource = source;
-  }
-
-  @Override
-  public void onRetired(Members members) {
-    retired = true;
   }
 
   @Override

@@ -47,7 +47,7 @@ final class SettlementWaits {
         context.log().await(this);
       } else {
         byCommandId.computeIfAbsent(commandId, _ -> new ArrayList<>(1)).add(this);
-        count++;
+        addToCount(1);
       }
     }
 
@@ -97,7 +97,7 @@ final class SettlementWaits {
   void check(long commandId) {
     if (count > 0 && byCommandId.containsKey(commandId) && context.outbox().isSettled(commandId)) {
       List<Wait> waits = byCommandId.remove(commandId);
-      count -= waits.size();
+      addToCount(-waits.size());
       waits.forEach(context.log()::await);
     }
   }
@@ -122,6 +122,11 @@ final class SettlementWaits {
     giveUp(_ -> true);
   }
 
+  private void addToCount(int change) {
+    count += change;
+    context.log().setOutcomesAwaited(count > 0);
+  }
+
   private void giveUp(Predicate<Wait> isOver) {
     List<Wait> over = new ArrayList<>();
     byCommandId
@@ -131,7 +136,7 @@ final class SettlementWaits {
               waits.removeIf(wait -> isOver.test(wait) && over.add(wait));
               return waits.isEmpty();
             });
-    count -= over.size();
+    addToCount(-over.size());
     over.forEach(Wait::giveUp);
   }
 }

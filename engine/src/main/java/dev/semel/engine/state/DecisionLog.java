@@ -2,11 +2,13 @@ package dev.semel.engine.state;
 
 import dev.semel.base.Invariant;
 import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers decisions into entries, and holds each answer back until the decisions that it depends on
@@ -14,6 +16,10 @@ import java.util.List;
  */
 public final class DecisionLog {
   private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+  /** An entry this large gains little from more company, and a drain must not wait for ticks. */
+  private static final int PROMPT_ENTRY_BYTES = 8 << 10;
+
   private static final long NO_ROUND = Long.MIN_VALUE;
 
   /** Waiters for an entry of their own, or for the entry before them and a confirmation round. */
@@ -29,7 +35,11 @@ public final class DecisionLog {
   private List<Waiter> unsealed = new ArrayList<>();
   private int waiting;
   private boolean entryOpen;
-  private boolean flushRequested;
+
+  /** The most urgent request for a flush since the last one, or null if there was none. */
+  private @Nullable Urgency requested;
+
+  private boolean outcomesAwaited;
   private boolean stopped;
   private long lastEntryMillis;
 
@@ -50,11 +60,11 @@ public final class DecisionLog {
             });
   }
 
-  /** The open entry, to add to. */
+  /** The open entry, to add to. Unless somebody waits for it, it is sealed lazily. */
   public EntryWriter entry() {
     Invariant.check(!stopped, "nothing is decided after a primary has stopped");
     entryOpen = true;
-    requestFlush();
+    request(outcomesAwaited || writer.size() >= PROMPT_ENTRY_BYTES ? Urgency.PROMPT : Urgency.LAZY);
     return writer;
   }
 
@@ -92,16 +102,28 @@ public final class DecisionLog {
     return clock.millis() - lastEntryMillis;
   }
 
+  /** Says whether any client waits for effects to settle, and so for every entry. */
+  public void setOutcomesAwaited(boolean awaited) {
+    outcomesAwaited = awaited;
+    if (awaited && entryOpen) {
+      requestFlush();
+    }
+  }
+
   public void requestFlush() {
-    if (!flushRequested) {
-      flushRequested = true;
-      context.ports().requestFlush();
+    request(Urgency.PROMPT);
+  }
+
+  private void request(Urgency urgency) {
+    if (requested != urgency && requested != Urgency.PROMPT) {
+      requested = urgency;
+      context.ports().requestFlush(urgency);
     }
   }
 
   /** Seals the open entry. The host calls this in response to {@link #requestFlush}. */
   public void flush() {
-    flushRequested = false;
+    requested = null;
     seal();
   }
 

@@ -2,6 +2,7 @@ package dev.semel.host.loop;
 
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Sender;
+import dev.semel.engine.port.Urgency;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -38,8 +39,8 @@ record EnginePorts(Group group, HostedReplica replica) implements PrimaryPorts {
   }
 
   @Override
-  public void requestFlush() {
-    replica.requestEngineFlush();
+  public void requestFlush(Urgency urgency) {
+    replica.requestSeal(urgency);
   }
 
   @Override

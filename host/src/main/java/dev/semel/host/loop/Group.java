@@ -101,7 +101,7 @@ public final class Group {
     Provenance now = replica.provenance();
     if (now.copy() && now.divergence() == null && replica.primary() == null) {
       LOG.warn("group {}: going on from a copy at op {}", number, replica.log().lastOp());
-      replica.restore(RestoreViews.after(replica.view(), wallMillis));
+      held.restore(RestoreViews.after(replica.view(), wallMillis));
     }
   }
 
@@ -113,7 +113,7 @@ public final class Group {
     long restoreView = RestoreViews.after(replica.view(), wallMillis);
     if (keptNode == context.self.node()) {
       LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
-      replica.restore(restoreView);
+      held.restore(restoreView);
     } else {
       LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
       // Record epoch 0 as the one left, so that this disk accepts a snapshot of the kept log
@@ -173,7 +173,7 @@ public final class Group {
 
   public void onMessage(Member from, Message message) {
     if (held != null) {
-      held.replica.onMessage(from, message);
+      held.onMessage(from, message);
       return;
     }
     if (message instanceof Message.RecoveryResponse
@@ -237,7 +237,7 @@ public final class Group {
         () -> {
           if (before != null) {
             replacingStore = false;
-            before.replica.onSnapshotInstalled(checkpoint);
+            before.onSnapshotInstalled(checkpoint);
             return;
           }
           StoredReplica stored = StoredReplica.of(checkpoint);

@@ -3,6 +3,7 @@ package dev.semel.host.loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.base.Interval;
+import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
@@ -20,7 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** The groups of one event loop. Their state is touched on that loop alone, so it has no locks. */
+/**
+ * The groups of one event loop. Their state is touched on that loop alone, so it has no locks.
+ *
+ * <p>Messages, requests, outcomes and ticks only change that state and fill buffers. A turn follows
+ * them, and runs in one direction: it tells the replicas what has become durable, seals the
+ * primaries' batches if that is due, appends one chunk to the log, and sends each peer one frame.
+ */
 public final class GroupLoop {
 
   private static final long OVERLOADED_NANOS = MILLISECONDS.toNanos(200);
@@ -29,6 +36,12 @@ public final class GroupLoop {
   private static final GroupReply BUSY =
       new GroupReply.Failure(
           GroupReply.Problem.OVERLOADED, "this group has more requests than its node can serve");
+
+  private enum Seal {
+    NOT_WANTED,
+    PAUSING,
+    DUE
+  }
 
   final HostContext context;
   public final Loop loop;
@@ -45,7 +58,8 @@ public final class GroupLoop {
   private final Interval reports = new Interval(GroupStatus.PERIOD_NANOS);
   private final Admission admission;
   private long nextSealNanos;
-  private boolean sealQueued;
+  private Seal sealState = Seal.NOT_WANTED;
+  private boolean turnComing;
   private volatile long tickedNanos;
   private volatile List<GroupStatus> status = List.of();
 
@@ -56,7 +70,7 @@ public final class GroupLoop {
     loop = context.lifecycle.bindLoop(unboundLoop);
     calls = new OutsideCalls(context, index);
     clock = new RunClock(context::nanoTime);
-    output = new LoopOutput(context, loop, index);
+    output = new LoopOutput(context, this::requestTurn, index);
     admission = new Admission(context.assignment.groups().size(), context.nanoTime());
     nextSealNanos = context.nanoTime();
     tickedNanos = context.nanoTime();
@@ -110,8 +124,11 @@ public final class GroupLoop {
     };
   }
 
+  /** From the log's writer. A sync wakes only the loops that wait for it. */
   public void onLogDurable() {
-    loop.execute(output::onLogDurable);
+    if (output.hasDurable()) {
+      loop.execute(this::turn);
+    }
   }
 
   /**
@@ -148,26 +165,60 @@ public final class GroupLoop {
     unboundLoop.execute(() -> groups.values().forEach(Group::close));
   }
 
-  /**
-   * On the loop: has the replica seal and send its batch soon. Batches are paced, because an entry
-   * costs five nodes much the same work whether it holds one decision or twenty. The pause grows
-   * with the last batch, so a quiet loop hardly waits and a busy one waits the most allowed.
-   */
-  void sealSoon(HostedReplica replica) {
+  void addUnsealed(HostedReplica replica) {
     unsealed.add(replica);
-    if (!sealQueued) {
-      sealQueued = true;
-      long wait = nextSealNanos - context.nanoTime();
-      if (wait > 0) {
-        loop.schedule(wait, this::seal);
+  }
+
+  /**
+   * Has the unsealed replicas sealed as soon as the pace allows, or if lazily, by the next tick.
+   */
+  void requestSeal(Urgency urgency) {
+    if (urgency == Urgency.PROMPT && sealState == Seal.NOT_WANTED) {
+      long waitNanos = nextSealNanos - context.nanoTime();
+      if (waitNanos > 0) {
+        sealState = Seal.PAUSING;
+        loop.schedule(waitNanos, this::onSealDue);
       } else {
-        loop.execute(this::seal);
+        onSealDue();
       }
     }
   }
 
+  private void onSealDue() {
+    sealState = Seal.DUE;
+    requestTurn();
+  }
+
+  /** The turn runs after the tasks that are already queued, so it covers all that they lead to. */
+  private void requestTurn() {
+    if (!turnComing) {
+      turnComing = true;
+      loop.execute(this::turn);
+    }
+  }
+
+  private void turn() {
+    turnComing = true; // This turn also carries whatever its own steps write and send.
+    output.releaseDurable();
+    if (sealState == Seal.DUE) {
+      seal();
+    } else {
+      output.flush();
+    }
+    turnComing = false;
+    // A sync that ended before the output said what it awaits has not woken this loop.
+    if (sealState == Seal.DUE || output.hasDurable()) {
+      requestTurn();
+    }
+  }
+
+  /**
+   * Seals are paced, because an entry costs five nodes much the same work whether it holds one
+   * decision or twenty. The pause grows with the last seal's bytes, so a quiet loop hardly waits
+   * and a busy one waits the most allowed.
+   */
   private void seal() {
-    sealQueued = false;
+    sealState = Seal.NOT_WANTED;
     long sentBefore = output.bytesSent();
     long startNanos = context.nanoTime();
     for (int waiting = unsealed.size(); waiting > 0; waiting--) {
@@ -184,6 +235,9 @@ public final class GroupLoop {
     admission.onTick(tickedNanos);
     clock.tick();
     groups.values().forEach(Group::tick);
+    if (!unsealed.isEmpty()) {
+      requestSeal(Urgency.PROMPT);
+    }
     if (reports.take(clock.nanos())) {
       calls.review();
       status = groups.values().stream().map(Group::status).filter(Objects::nonNull).toList();

@@ -1,9 +1,12 @@
 package dev.semel.host.loop;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.base.Interval;
 import dev.semel.engine.GroupEngine;
 import dev.semel.engine.RecoveredState;
 import dev.semel.engine.port.GroupId;
+import dev.semel.engine.port.Urgency;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.disk.LogRecord.Appended;
@@ -24,6 +27,7 @@ import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.StoredReplica;
 import java.util.List;
@@ -56,7 +60,6 @@ public final class HostedReplica implements ReplicaHost {
 
   private @Nullable GroupEngine engine;
   private boolean awaitingSeal;
-  private boolean engineWantsFlush;
   private boolean shortOfRoom;
 
   /** Once the replica has left, events still on their way to it must write and send nothing. */
@@ -116,31 +119,46 @@ public final class HostedReplica implements ReplicaHost {
     return context.clusterHealth.hasMajorityUp(members) ? members.primaryOf(replica.view()) : null;
   }
 
-  /**
-   * Asks for a seal on the engine's behalf. The engine may ask during a seal, and then gets another
-   * one after it.
-   */
-  void requestEngineFlush() {
-    engineWantsFlush = true;
-    requestFlush();
+  void onMessage(Member from, Message message) {
+    replica.onMessage(from, message);
+    afterStep();
   }
 
+  void onSnapshotInstalled(Checkpoint checkpoint) {
+    replica.onSnapshotInstalled(checkpoint);
+    afterStep();
+  }
+
+  void restore(long restoreView) {
+    replica.restore(restoreView);
+    afterStep();
+  }
+
+  void requestSeal(Urgency urgency) {
+    if (!awaitingSeal) {
+      awaitingSeal = true;
+      groupLoop.addUnsealed(this);
+    }
+    groupLoop.requestSeal(urgency);
+  }
+
+  /**
+   * Appends the engine's open batch, and sends it. The engine may ask for the next seal meanwhile.
+   */
   void seal() {
-    engineWantsFlush = false;
+    awaitingSeal = false;
     if (engine != null) {
       engine.flush();
     }
-    awaitingSeal = false;
-    if (engineWantsFlush) {
-      requestFlush();
-    }
     if (!closed) {
       replica.flush();
+      afterStep();
     }
   }
 
   void tick() {
     replica.tick();
+    afterStep();
     if (engine == null && context.clusterHealth.isTransferTarget(group.number, replica.primary())) {
       prewarmer.expect(replica.log());
     }
@@ -161,6 +179,7 @@ public final class HostedReplica implements ReplicaHost {
         shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
         steer(primaryRole, engine);
       }
+      afterStep(); // The engine may have asked for a confirmation round.
     }
   }
 
@@ -201,7 +220,7 @@ public final class HostedReplica implements ReplicaHost {
     closed = true;
     prewarmer.dismiss();
     pendingRequests.close();
-    onLeadEnd();
+    closeEngine();
   }
 
   boolean isShortOfRoom() {
@@ -258,27 +277,32 @@ public final class HostedReplica implements ReplicaHost {
     return context.clusterHealth.hasRoom();
   }
 
-  @Override
-  public void requestFlush() {
-    if (!awaitingSeal) {
-      awaitingSeal = true;
-      if (engine != null) {
-        groupLoop.sealSoon(this);
-      } else {
-        groupLoop.loop.execute(this::seal); // A view's start has nothing to be batched with.
+  /** Acts on all that the replica's last step has left to do. */
+  private void afterStep() {
+    for (ReplicaEvent event = replica.nextEvent(); event != null; event = replica.nextEvent()) {
+      switch (event) {
+        case ReplicaEvent.EntryCommitted(Entry entry) ->
+            context.ports.listener().onCommit(group.number, entry);
+        case ReplicaEvent.ViewEntered(Member primary, String reason) ->
+            onViewEntered(primary, reason);
+        case ReplicaEvent.LeadStarted(PrimaryLog primaryLog) -> startEngine(primaryLog);
+        case ReplicaEvent.LeadProgressed _ -> requireNonNull(engine).onProgress();
+        case ReplicaEvent.LeadEnded _ -> closeEngine();
+        case ReplicaEvent.SnapshotNeeded(Member source, boolean urgent) ->
+            group.takeSnapshot(source, urgent);
+        // Leave in a later task, because the caller may still use this replica.
+        case ReplicaEvent.Retired(Members members) ->
+            groupLoop.loop.execute(() -> group.leave(this, members));
+        case ReplicaEvent.DivergenceProved(Divergence proof) -> onDiverged(proof);
       }
+    }
+    if (replica.needsFlush()) {
+      requestSeal(Urgency.PROMPT);
     }
   }
 
-  @Override
-  public void onCommit(Entry entry) {
-    context.ports.listener().onCommit(group.number, entry);
-  }
-
-  @Override
-  public void onViewChange(long view, String reason) {
+  private void onViewEntered(Member primary, String reason) {
     context.viewChanges.increment();
-    Member primary = replica.members().primaryOf(view);
     LOG.info(
         "group {}: changing view, for node {} to lead: {}", group.number, primary.node(), reason);
     pendingRequests.open();
@@ -287,8 +311,7 @@ public final class HostedReplica implements ReplicaHost {
     }
   }
 
-  @Override
-  public void onLeadStart(PrimaryLog primaryLog) {
+  private void startEngine(PrimaryLog primaryLog) {
     engine =
         context.engine.lead(
             new GroupId(context.cluster, group.number, context.assignment.groups().size()),
@@ -301,15 +324,7 @@ public final class HostedReplica implements ReplicaHost {
     pendingRequests.release(this::submit);
   }
 
-  @Override
-  public void onLeadProgress() {
-    if (engine != null) {
-      engine.onProgress();
-    }
-  }
-
-  @Override
-  public void onLeadEnd() {
+  private void closeEngine() {
     GroupEngine ending = engine;
     engine = null;
     if (ending != null) {
@@ -318,19 +333,7 @@ public final class HostedReplica implements ReplicaHost {
     pendingRequests.release(this::submit);
   }
 
-  @Override
-  public void onSnapshotNeeded(Member source, boolean urgent) {
-    group.takeSnapshot(source, urgent);
-  }
-
-  @Override
-  public void onRetired(Members members) {
-    // Leave in a later task, because the replica is still handling an event and may write more.
-    groupLoop.loop.execute(() -> group.leave(this, members));
-  }
-
-  @Override
-  public void onDiverged(Divergence proof) {
+  private void onDiverged(Divergence proof) {
     LOG.error(
         "group {}: stopping, because a commit was lost: by op {}, node {} has committed entries that"
             + " node {} has replaced; see `semel status`",
@@ -361,6 +364,7 @@ public final class HostedReplica implements ReplicaHost {
   private void onDurable(long ticket) {
     if (!closed) {
       replica.onDurable(ticket);
+      afterStep();
     }
   }
 

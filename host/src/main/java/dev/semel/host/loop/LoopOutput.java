@@ -2,7 +2,6 @@ package dev.semel.host.loop;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.host.disk.LogRecord;
-import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.wire.Envelope;
 import dev.semel.vsr.log.Member;
@@ -23,10 +22,12 @@ final class LoopOutput {
   /** A chunk or frame this large goes out at once. */
   private static final int FULL_BYTES = 512 << 10;
 
+  private static final long NOTHING_AWAITED = Long.MAX_VALUE;
+
   private record Written(long ticket, long position, List<LongConsumer> waiters) {}
 
   private final HostContext context;
-  private final Loop loop;
+  private final Runnable requestTurn;
   private final int channel;
   private final Map<Member, ByteWriter> frames = new LinkedHashMap<>();
   private final ArrayDeque<Written> unsynced = new ArrayDeque<>();
@@ -37,11 +38,13 @@ final class LoopOutput {
   private long ticket;
 
   private long bytesSent;
-  private boolean flushQueued;
 
-  LoopOutput(HostContext context, Loop loop, int channel) {
+  /** The position of the oldest unsynced chunk, which the log's writer reads. */
+  private volatile long awaitedPosition = NOTHING_AWAITED;
+
+  LoopOutput(HostContext context, Runnable requestTurn, int channel) {
     this.context = context;
-    this.loop = loop;
+    this.requestTurn = requestTurn;
     this.channel = channel;
   }
 
@@ -62,7 +65,7 @@ final class LoopOutput {
     if (waiters.isEmpty() || waiters.getLast() != whenDurable) {
       waiters.add(whenDurable);
     }
-    queueFlush();
+    requestTurn.run();
   }
 
   void send(Member to, int group, Message message) {
@@ -71,7 +74,7 @@ final class LoopOutput {
     if (frame.size() >= FULL_BYTES) {
       flushFrame(to, frame);
     }
-    queueFlush();
+    requestTurn.run();
   }
 
   void flush() {
@@ -83,7 +86,12 @@ final class LoopOutput {
     return bytesSent;
   }
 
-  void onLogDurable() {
+  /** From any thread: whether {@link #releaseDurable} has anybody to call back. */
+  boolean hasDurable() {
+    return awaitedPosition <= context.log.durable();
+  }
+
+  void releaseDurable() {
     long durable = context.log.durable();
     while (!unsynced.isEmpty() && unsynced.element().position() <= durable) {
       Written written = unsynced.remove();
@@ -91,6 +99,7 @@ final class LoopOutput {
         waiter.accept(written.ticket());
       }
     }
+    awaitedPosition = unsynced.isEmpty() ? NOTHING_AWAITED : unsynced.element().position();
   }
 
   /** Frees the frame buffers, so that none is kept for a peer that has gone. */
@@ -99,27 +108,14 @@ final class LoopOutput {
     frames.clear();
   }
 
-  private void queueFlush() {
-    if (!flushQueued) {
-      flushQueued = true;
-      loop.execute(
-          () -> {
-            flushQueued = false;
-            flush();
-          });
-    }
-  }
-
   private void flushChunk() {
     if (waiters.isEmpty()) {
       return;
     }
     long position =
         chunk.size() > 0 ? context.log.append(chunk.array(), chunk.size()) : context.log.appended();
-    if (chunk.size() == 0) {
-      loop.execute(this::onLogDurable); // It may be durable already, and then no sync will say so.
-    }
     unsynced.add(new Written(ticket++, position, waiters));
+    awaitedPosition = unsynced.element().position();
     waiters = new ArrayList<>();
     chunk.truncate(0);
   }

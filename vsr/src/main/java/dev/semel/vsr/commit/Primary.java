@@ -11,6 +11,9 @@ import dev.semel.vsr.message.Message.FetchSnapshot;
 import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.vsr.port.ReplicaEvent.LeadEnded;
+import dev.semel.vsr.port.ReplicaEvent.LeadProgressed;
+import dev.semel.vsr.port.ReplicaEvent.LeadStarted;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
@@ -32,6 +35,8 @@ public final class Primary implements Role, PrimaryLog {
    * round trip or two to send.
    */
   private static final int CAUGHT_UP_FRACTION_OF_WINDOW = 2;
+
+  private record End(long lastOp, long commit) {}
 
   private final ReplicaState state;
   private final long view;
@@ -56,7 +61,15 @@ public final class Primary implements Role, PrimaryLog {
   private boolean roundWanted;
   private long confirmedRound;
   private boolean viewStartCommitted;
-  private boolean ended;
+
+  /** Whether an entry, a round or room in a send window has appeared since the last flush. */
+  private boolean needsFlush;
+
+  /**
+   * How far the view got, once it has ended. The host hears of the end only after the step, and by
+   * then the replica's log may hold and have committed another view's entries at the same ops.
+   */
+  private @Nullable End end;
 
   /** The uncommitted reconfiguration in the log. The epoch's commit number stops there. */
   private long reconfigurationOp = NEVER;
@@ -106,30 +119,30 @@ public final class Primary implements Role, PrimaryLog {
 
   @Override
   public long lastOp() {
-    return state.log.lastOp();
+    return end == null ? state.log.lastOp() : end.lastOp();
   }
 
   @Override
   public long commit() {
-    return state.log.commit();
+    return end == null ? state.log.commit() : end.commit();
   }
 
   @Override
   public long append(byte[] body) {
     check(isServing(), "decisions are appended only by a serving primary");
-    state.host.requestFlush();
+    needsFlush = true;
     return state.log.append(view, Entry.Kind.DECISIONS, body);
   }
 
   @Override
   public long uncommittedBytes() {
-    return state.log.bytesAfter(commit());
+    return end == null ? state.log.bytesAfter(commit()) : 0;
   }
 
   @Override
   public long requestRound() {
     roundWanted = true;
-    state.host.requestFlush();
+    needsFlush = true;
     return round + 1;
   }
 
@@ -149,7 +162,7 @@ public final class Primary implements Role, PrimaryLog {
    * ending the view.
    */
   public boolean isServing() {
-    return viewStartCommitted && !ended && successor == null && reconfigurationOp == NEVER;
+    return viewStartCommitted && end == null && successor == null && reconfigurationOp == NEVER;
   }
 
   /** The replica that is catching up without a vote, if any. */
@@ -217,7 +230,7 @@ public final class Primary implements Role, PrimaryLog {
       progress.onPrepareOk(ok);
       countVotes();
       if (progress.hasUnsent()) {
-        state.host.requestFlush();
+        needsFlush = true;
       }
     }
   }
@@ -231,7 +244,12 @@ public final class Primary implements Role, PrimaryLog {
     }
   }
 
+  public boolean needsFlush() {
+    return needsFlush;
+  }
+
   public void flush() {
+    needsFlush = false;
     if (roundWanted) {
       roundWanted = false;
       round++;
@@ -245,9 +263,12 @@ public final class Primary implements Role, PrimaryLog {
   }
 
   public void end() {
-    ended = true;
-    if (viewStartCommitted) {
-      state.host.onLeadEnd();
+    end = new End(lastOp(), commit());
+    // The host must not start or drive an engine for a view that ended within the same step.
+    state.events.removeIf(LeadProgressed.class::isInstance);
+    boolean unannounced = state.events.remove(new LeadStarted(this));
+    if (viewStartCommitted && !unannounced) {
+      state.events.add(new LeadEnded());
     }
   }
 
@@ -271,7 +292,7 @@ public final class Primary implements Role, PrimaryLog {
     ByteWriter body = new ByteWriter();
     next.writeTo(body);
     reconfigurationOp = state.log.append(view, Entry.Kind.RECONFIGURATION, body.toArray());
-    state.host.requestFlush();
+    needsFlush = true;
   }
 
   private void countVotes() {
@@ -291,11 +312,11 @@ public final class Primary implements Role, PrimaryLog {
     log.commitTo(commit);
     confirmedRound = Math.max(confirmedRound, confirmed);
     if (viewStartCommitted) {
-      state.host.onLeadProgress();
+      state.events.add(new LeadProgressed());
     } else if (log.commit() >= viewStartOp && !restoring) {
       viewStartCommitted = true;
       state.onCaughtUp();
-      state.host.onLeadStart(this);
+      state.events.add(new LeadStarted(this));
     }
     if (log.commit() == reconfigurationOp) {
       // Tell the backups at once that the reconfiguration has committed, so that they need not ask

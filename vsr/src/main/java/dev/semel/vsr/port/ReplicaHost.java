@@ -1,15 +1,14 @@
 package dev.semel.vsr.port;
 
-import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
-import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
 
 /**
- * Everything that a replica asks of the world. No call waits, and none calls back into the replica,
- * except through the {@link PrimaryLog}.
+ * What a replica reads of the world, and the buffers that take its messages and writes until the
+ * end of the host's turn. No call waits or leads back to the replica. All else that a step has to
+ * tell the host is a {@link ReplicaEvent}.
  */
 public interface ReplicaHost {
   /** Time that this replica has been running. It stands still while the node is paused. */
@@ -39,40 +38,6 @@ public interface ReplicaHost {
 
   /** Whether memory and disk allow a backup to take more entries. */
   boolean hasRoom();
-
-  /** Asks for a call of {@link Replica#flush} soon. */
-  void requestFlush();
-
-  /** The entry is final. Entries come in order, but not those that a snapshot brought. */
-  void onCommit(Entry entry);
-
-  /** The replica has entered a view, for the reason given. */
-  void onViewChange(long view, String reason);
-
-  /** This replica is primary, and its whole log has committed. */
-  void onLeadStart(PrimaryLog primaryLog);
-
-  /** The primary's commit number or confirmed round has risen. */
-  void onLeadProgress();
-
-  /**
-   * The view that {@link #onLeadStart} announced has ended, and its {@link PrimaryLog} must not be
-   * used again.
-   */
-  void onLeadEnd();
-
-  /**
-   * Only a snapshot from {@code source} can bring this replica up to date.
-   *
-   * @param urgent the group cannot commit without that replica
-   */
-  void onSnapshotNeeded(Member source, boolean urgent);
-
-  /** The group has settled on these members and no longer needs this replica's copy. */
-  void onRetired(Members members);
-
-  /** A lost commit has been proved, and the replica has stopped. */
-  void onDiverged(Divergence proof);
 
   /** What heartbeats say about a node, from worst to best. */
   enum Health {

@@ -7,10 +7,12 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance.ViewStart;
 import dev.semel.vsr.message.Message.LogEnd;
+import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.StoredReplica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * A replica's recent entries in memory, and how far they are durable and committed. It holds every
@@ -32,6 +34,7 @@ public final class ReplicaLog {
   private record TailEntry(Entry entry, long ticket, long bytesThrough) {}
 
   private final ReplicaHost host;
+  private final Queue<ReplicaEvent> events;
 
   /** The entries from {@code baseOp + 1} through {@code packedOp}: committed and durable. */
   private final PackedEntries packed = new PackedEntries();
@@ -61,8 +64,13 @@ public final class ReplicaLog {
   /** Oldest first. They outlast the entries, to check the log of a member that was long away. */
   private final List<ViewStart> riskyViewStarts;
 
-  ReplicaLog(ReplicaHost host, StoredReplica stored, List<ViewStart> riskyViewStarts) {
+  ReplicaLog(
+      ReplicaHost host,
+      Queue<ReplicaEvent> events,
+      StoredReplica stored,
+      List<ViewStart> riskyViewStarts) {
     this.host = host;
+    this.events = events;
     this.riskyViewStarts = new ArrayList<>(riskyViewStarts);
     checkpoint = stored.checkpoint();
     members = checkpoint.members();
@@ -257,7 +265,7 @@ public final class ReplicaLog {
       if (entry.isRiskyViewStart() || Members.followsEpochJump(entry)) {
         remember(new ViewStart(entry.op(), entry.view()));
       }
-      host.onCommit(entry);
+      events.add(new ReplicaEvent.EntryCommitted(entry));
     }
     pack();
   }

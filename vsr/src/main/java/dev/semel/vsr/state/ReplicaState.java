@@ -5,10 +5,13 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
+import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** The state that a replica keeps across roles: its identity, its log, and its epoch and view. */
 public final class ReplicaState {
@@ -16,6 +19,9 @@ public final class ReplicaState {
   public final ReplicaHost host;
   public final ReplicaSettings settings;
   public final ReplicaLog log;
+
+  /** What has happened that the host has not taken yet, oldest first. */
+  public final Queue<ReplicaEvent> events = new ArrayDeque<>();
 
   /** The members of the epoch that {@code view} belongs to, once {@link #enter} has caught up. */
   private Members members;
@@ -44,7 +50,7 @@ public final class ReplicaState {
     this.self = self;
     this.host = host;
     this.settings = settings;
-    log = new ReplicaLog(host, stored, provenance.riskyViewStarts());
+    log = new ReplicaLog(host, events, stored, provenance.riskyViewStarts());
     members = log.members();
     view = stored.view();
   }
