@@ -16,7 +16,7 @@ public interface GroupEngine {
   /** Called when the commit number or the confirmed round of the primary's log has risen. */
   void onProgress();
 
-  /** Called every 10 ms. */
+  /** Called every 10 ms, or every 50 ms while the report says that the engine is idle. */
   void tick();
 
   /** The group's rows now reflect every entry up to {@code op}. */

@@ -8,6 +8,7 @@ import dev.semel.host.checkpoint.Checkpointer;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.health.FailureDetector;
 import dev.semel.host.health.HealthMonitor;
+import dev.semel.host.loop.GroupLoop;
 import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.HostContext;
@@ -36,6 +37,7 @@ final class ControlLoop {
   private final CapacityEstimator capacity = new CapacityEstimator();
   private final TransferQueue transfers = new TransferQueue();
   private final Checkpointer checkpointer;
+  private final Interval heartbeats = new Interval(FailureDetector.HEARTBEAT_NANOS);
   private final Interval statusReads = new Interval(GroupStatus.PERIOD_NANOS);
 
   private List<GroupStatus> groups = List.of();
@@ -92,8 +94,15 @@ final class ControlLoop {
     if (groupLoops.anyIsOverloaded()) {
       healthMonitor.onOverloaded();
     }
-    publishHealth();
-    failureDetector.tick();
+    boolean heartbeatDue = heartbeats.take(clock.nanos());
+    if (heartbeatDue
+        || healthMonitor.readsAreStuck()
+        || failureDetector.hasNewsSince(context.clusterHealth)) {
+      publishHealth();
+    }
+    if (heartbeatDue) {
+      failureDetector.sendHeartbeats();
+    }
     checkpointer.tick(clock.nanos());
     steer(context.clusterHealth);
   }
@@ -127,6 +136,7 @@ final class ControlLoop {
   }
 
   private void publishHealth() {
+    ClusterHealth before = context.clusterHealth;
     context.clusterHealth =
         healthMonitor.judge(
             failureDetector.up(),
@@ -134,6 +144,9 @@ final class ControlLoop {
             checkpointer.backlogBytes(),
             capacity.judge(clock.nanos(), balancer.load(groups), groupLoops.commonLagNanos()),
             transfers.transferTargets());
+    if (context.clusterHealth.hasLostAnyOf(before)) {
+      groupLoops.forEach(GroupLoop::onNodeDown);
+    }
   }
 
   private Set<Integer> nodesSharingAGroup() {

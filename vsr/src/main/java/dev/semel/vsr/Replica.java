@@ -244,7 +244,16 @@ public final class Replica {
     }
   }
 
-  /** To be called every few milliseconds. */
+  /** Whether this replica is in a working view, so that no timeout needs a punctual tick. */
+  public boolean isSteady() {
+    boolean working =
+        role instanceof Backup || (role instanceof Primary primaryRole && primaryRole.isServing());
+    return working && viewChangeReason() == null;
+  }
+
+  /**
+   * To be called every few milliseconds, or every few dozen while the replica {@link #isSteady}.
+   */
   public void tick() {
     role.proceed();
     if (role instanceof Stopped) {

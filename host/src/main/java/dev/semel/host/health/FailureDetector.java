@@ -3,7 +3,6 @@ package dev.semel.host.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.base.ByteWriter;
-import dev.semel.base.Interval;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.LogRecord.PeerPositions;
 import dev.semel.host.disk.LogRecord.Restored;
@@ -26,7 +25,7 @@ import java.util.TreeMap;
  * are up. It runs on the control loop.
  */
 public final class FailureDetector {
-  private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
+  public static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
 
   private static final class Peer {
     /**
@@ -47,7 +46,6 @@ public final class FailureDetector {
   private final RollbackDetector rollbackDetector;
   private final RunClock clock;
   private final Map<Integer, Peer> peers = new TreeMap<>();
-  private final Interval heartbeats = new Interval(HEARTBEAT_NANOS);
   private Set<Integer> wanted = Set.of();
 
   /** Where the log ended after the peers' positions were last written to it. */
@@ -123,10 +121,8 @@ public final class FailureDetector {
     }
   }
 
-  public void tick() {
-    if (!heartbeats.take(clock.nanos())) {
-      return;
-    }
+  /** To be called every {@link #HEARTBEAT_NANOS}. */
+  public void sendHeartbeats() {
     peers.forEach(this::send);
     // Store the peers' positions only if something else has been written. Storing them advances
     // this node's own position, so two idle nodes would otherwise keep each other writing for ever.
@@ -144,12 +140,32 @@ public final class FailureDetector {
     Map<Integer, ClusterHealth.Node> up = new TreeMap<>();
     peers.forEach(
         (node, peer) -> {
-          if (isHeard(peer) && peer.hearsUs) {
+          if (isUp(peer)) {
             Member member = new Member(node, peer.lastPosition.disk());
             up.put(node, new ClusterHealth.Node(member, peer.nodeHealth));
           }
         });
     return up;
+  }
+
+  /** Whether a peer has come, gone or reported another health since this judgement was made. */
+  public boolean hasNewsSince(ClusterHealth judged) {
+    int up = 1; // The judgement includes this node.
+    for (Map.Entry<Integer, Peer> entry : peers.entrySet()) {
+      Peer peer = entry.getValue();
+      if (isUp(peer)) {
+        up++;
+        ClusterHealth.Node node = judged.of(new Member(entry.getKey(), peer.lastPosition.disk()));
+        if (node == null || !node.nodeHealth().equals(peer.nodeHealth)) {
+          return true;
+        }
+      }
+    }
+    return up != judged.up().size();
+  }
+
+  private boolean isUp(Peer peer) {
+    return isHeard(peer) && peer.hearsUs;
   }
 
   private void storePositions(List<DurablePosition> positions) {

@@ -110,6 +110,11 @@ public final class Admission {
     served[group]++;
   }
 
+  /** The loop had nothing to do and put off its tick by this long, which is not lateness. */
+  void onRest(long restNanos) {
+    tickedNanos += restNanos;
+  }
+
   public void onTick(long nowNanos) {
     long gapNanos = nowNanos - tickedNanos;
     tickedNanos = nowNanos;

@@ -213,6 +213,7 @@ public final class Group {
 
   void takeSnapshot(Member source, boolean urgent) {
     if (receiver == null && !replacingStore && context.snapshotIntake.tryBegin(source, urgent)) {
+      groupLoop.ticker.wake();
       receiver = new SnapshotReceiver(this, source, urgent);
     }
   }
@@ -338,6 +339,11 @@ public final class Group {
       receiver = null;
     }
     snapshotSource.tick();
+  }
+
+  /** Whether nothing here would suffer from a late tick. */
+  boolean isIdle() {
+    return receiver == null && (held == null || held.isIdle());
   }
 
   @Nullable GroupStatus status() {

@@ -49,6 +49,7 @@ public final class GroupLoop {
   final LoopOutput output;
   final RandomGenerator random;
   final OutsideCalls calls;
+  final Ticker ticker;
 
   /** The loop as the node gave it, for the tasks that must run even after the host has ended. */
   private final Loop unboundLoop;
@@ -72,12 +73,18 @@ public final class GroupLoop {
     clock = new RunClock(context::nanoTime);
     output = new LoopOutput(context, this::requestTurn, index);
     admission = new Admission(context.assignment.groups().size(), context.nanoTime());
+    ticker = new Ticker(loop, context::nanoTime, clock, this::tick, admission::onRest);
     nextSealNanos = context.nanoTime();
     tickedNanos = context.nanoTime();
   }
 
   public void start() {
-    loop.execute(this::tick);
+    ticker.start();
+  }
+
+  /** From any thread: a node has gone down, which a resting loop must not be slow to see. */
+  public void onNodeDown() {
+    loop.execute(ticker::wake);
   }
 
   /**
@@ -173,7 +180,9 @@ public final class GroupLoop {
    * Has the unsealed replicas sealed as soon as the pace allows, or if lazily, by the next tick.
    */
   void requestSeal(Urgency urgency) {
-    if (urgency == Urgency.PROMPT && sealState == Seal.NOT_WANTED) {
+    if (urgency == Urgency.LAZY) {
+      ticker.wake();
+    } else if (sealState == Seal.NOT_WANTED) {
       long waitNanos = nextSealNanos - context.nanoTime();
       if (waitNanos > 0) {
         sealState = Seal.PAUSING;
@@ -229,12 +238,15 @@ public final class GroupLoop {
     nextSealNanos = startNanos + Math.min(pauseNanos, context.settings.sealNanos());
   }
 
-  private void tick() {
-    loop.schedule(RunClock.TICK_NANOS, this::tick);
+  /** Returns whether the loop may rest. */
+  private boolean tick() {
     tickedNanos = context.nanoTime();
     admission.onTick(tickedNanos);
-    clock.tick();
-    groups.values().forEach(Group::tick);
+    boolean idle = true;
+    for (Group group : groups.values()) {
+      group.tick();
+      idle = idle && group.isIdle();
+    }
     if (!unsealed.isEmpty()) {
       requestSeal(Urgency.PROMPT);
     }
@@ -242,5 +254,6 @@ public final class GroupLoop {
       calls.review();
       status = groups.values().stream().map(Group::status).filter(Objects::nonNull).toList();
     }
+    return idle;
   }
 }

@@ -7,6 +7,7 @@ import dev.semel.engine.GroupEngine;
 import dev.semel.engine.RecoveredState;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.Urgency;
+import dev.semel.engine.report.PrimaryReport;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.disk.LogRecord.Appended;
@@ -61,6 +62,9 @@ public final class HostedReplica implements ReplicaHost {
   private @Nullable GroupEngine engine;
   private boolean awaitingSeal;
   private boolean shortOfRoom;
+
+  /** Whether the engine has work that its ticks drive, as of its start or the last status. */
+  private boolean engineIsBusy;
 
   /** Once the replica has left, events still on their way to it must write and send nothing. */
   private boolean closed;
@@ -200,6 +204,7 @@ public final class HostedReplica implements ReplicaHost {
         return;
       }
       LOG.info("group {}: handing over to node {}: {}", group.number, to.node(), reason);
+      groupLoop.ticker.wake();
       context.handOvers.increment();
       pendingRequests.open();
       engine.quiesce();
@@ -227,13 +232,14 @@ public final class HostedReplica implements ReplicaHost {
     return shortOfRoom;
   }
 
+  boolean isIdle() {
+    return !engineIsBusy && !pendingRequests.isOpen() && replica.isSteady();
+  }
+
   GroupStatus status(boolean takingSnapshot) {
-    return GroupStatus.of(
-        group.number,
-        replica,
-        engine == null ? null : engine.report(),
-        takingSnapshot,
-        context.clusterHealth);
+    PrimaryReport report = engine == null ? null : engine.report();
+    engineIsBusy = report != null && !report.isIdle();
+    return GroupStatus.of(group.number, replica, report, takingSnapshot, context.clusterHealth);
   }
 
   @Override
@@ -302,6 +308,7 @@ public final class HostedReplica implements ReplicaHost {
   }
 
   private void onViewEntered(Member primary, String reason) {
+    groupLoop.ticker.wake();
     context.viewChanges.increment();
     LOG.info(
         "group {}: changing view, for node {} to lead: {}", group.number, primary.node(), reason);
@@ -319,6 +326,7 @@ public final class HostedReplica implements ReplicaHost {
             prewarmer.take(replica.log()),
             new EnginePorts(group, this));
     shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
+    engineIsBusy = true;
     cooldown.afterPause(pendingRequests.size());
     pendingRequests.close();
     pendingRequests.release(this::submit);

@@ -37,6 +37,14 @@ public final class RunClock {
     tickedNanos = nanos;
   }
 
+  /** Counts time by which the loop chose to put off its tick. It is neither lag nor a pause. */
+  public void rest(long restNanos) {
+    long lagBefore = lagNanos;
+    lagNanos = lagBefore - lagBefore * restNanos / LAG_MEMORY_NANOS;
+    nowNanos += restNanos;
+    tickedNanos += restNanos;
+  }
+
   /** From any thread: how late the ticks of the last few seconds were, on average. */
   public long lagNanos() {
     return lagNanos;

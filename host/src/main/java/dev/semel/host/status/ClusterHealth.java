@@ -86,7 +86,16 @@ public record ClusterHealth(
   }
 
   public boolean hasMajorityUp(Members members) {
-    return upAmong(members).size() >= members.majority();
+    int count = 0;
+    for (Member member : members.slots()) {
+      count += of(member) == null ? 0 : 1;
+    }
+    return count >= members.majority();
+  }
+
+  /** Whether a node that was up in an earlier judgement is down now, or has another disk. */
+  public boolean hasLostAnyOf(ClusterHealth earlier) {
+    return earlier.up.values().stream().anyMatch(node -> of(node.member()) == null);
   }
 
   /** Whether this node is short of room, or so many members are that the rest cannot commit. */
@@ -127,6 +136,7 @@ public record ClusterHealth(
   public boolean isTransferTarget(int group, @Nullable Member primary) {
     Node node = primary == null ? null : of(primary);
     return node != null
+        && !node.nodeHealth().transferTargets().isEmpty()
         && node.nodeHealth().transferTargets().stream()
             .anyMatch(target -> target.group() == group && target.node() == self.node());
   }

@@ -27,6 +27,7 @@ final class BackupProgress {
   private long heardNanos;
   private long sentOp;
   private long sentRound;
+  private long sentCommit;
 
   /**
    * The op at which sending last resumed. Only unacknowledged entries above it count toward the
@@ -78,6 +79,12 @@ final class BackupProgress {
   /** The backup may still need the entries after this op. */
   long neededOp() {
     return Math.max(firstOp, acknowledgedOp);
+  }
+
+  /** Whether the backup has answered the round, holds the log, and was told that it committed. */
+  boolean isInStep(long round) {
+    long lastOp = state.log.lastOp();
+    return echoedRound == round && acknowledgedOp == lastOp && sentCommit == lastOp;
   }
 
   boolean isOutOfReach() {
@@ -137,6 +144,7 @@ final class BackupProgress {
   private void send(long previousOp, List<Entry> entries, long round) {
     ReplicaLog log = state.log;
     sentRound = round;
+    sentCommit = log.commit();
     state.host.send(
         backup,
         new Prepare(

@@ -3,7 +3,6 @@ package dev.semel.vsr.commit;
 import static dev.semel.base.Invariant.check;
 
 import dev.semel.base.ByteWriter;
-import dev.semel.base.Interval;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -53,7 +52,9 @@ public final class Primary implements Role, PrimaryLog {
   private final List<BackupProgress> backups = new ArrayList<>();
 
   private final long[] votes;
-  private final Interval heartbeats = new Interval(ReplicaTimeouts.RESEND_NANOS);
+
+  /** When the last round started. */
+  private long roundNanos;
 
   /** The last round started. Every prepare carries it. */
   private long round;
@@ -253,6 +254,7 @@ public final class Primary implements Role, PrimaryLog {
     if (roundWanted) {
       roundWanted = false;
       round++;
+      roundNanos = state.now();
     }
     for (BackupProgress progress : backups) {
       progress.flush(round);
@@ -275,9 +277,28 @@ public final class Primary implements Role, PrimaryLog {
   @Override
   public void proceed() {
     countVotes();
-    if (heartbeats.take(state.now())) {
+    if (hasPeriodEnded(ReplicaTimeouts.RESEND_NANOS)
+        && (hasPeriodEnded(ReplicaTimeouts.IDLE_ROUND_NANOS) || !areBackupsInStep())) {
       requestRound();
     }
+  }
+
+  /**
+   * Whether a multiple of the period has passed since the last round started. All groups on one
+   * clock therefore start their rounds together, and share a frame.
+   */
+  private boolean hasPeriodEnded(long periodNanos) {
+    return state.now() / periodNanos > roundNanos / periodNanos;
+  }
+
+  /** Whether a round would tell nobody anything. A node that is down would not hear it. */
+  private boolean areBackupsInStep() {
+    for (BackupProgress progress : backups) {
+      if (!progress.isInStep(round) && state.looksAtLeast(Health.SLOW_DISK, progress.backup())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

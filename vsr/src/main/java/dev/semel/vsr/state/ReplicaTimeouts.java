@@ -7,8 +7,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * host's heartbeats; these catch a group that is stuck although its nodes look well.
  */
 public final class ReplicaTimeouts {
-  /** Between a primary's rounds, and between repeats of any unanswered message. */
+  /** Between repeats of any unanswered message, and so between rounds while a backup lags. */
   public static final long RESEND_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Between a primary's rounds while its backups have nothing to learn or to answer. */
+  public static final long IDLE_ROUND_NANOS = MILLISECONDS.toNanos(250);
 
   public static final long PRE_VOTE_EXPIRY_NANOS = MILLISECONDS.toNanos(200);
 

@@ -1,0 +1,85 @@
+package dev.semel.host.loop;
+
+import dev.semel.host.port.Loop;
+import dev.semel.host.runtime.RunClock;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs a loop's ticks and keeps its clock. After a tick that finds nothing urgent the loop rests,
+ * and the next tick comes later, because waking a thread costs more than an idle tick's work.
+ */
+final class Ticker {
+  /** What a rest adds to the time between two ticks. */
+  static final long REST_NANOS = 4 * RunClock.TICK_NANOS;
+
+  private final Loop loop;
+  private final LongSupplier nanoTime;
+  private final RunClock clock;
+  private final BooleanSupplier tick;
+  private final LongConsumer onRest;
+
+  /** Counts the timers that were set. A timer cannot be cancelled, so only the last one counts. */
+  private long timers;
+
+  private long tickedNanos;
+  private boolean resting;
+
+  /**
+   * @param tick does a tick's work, and returns whether the loop may rest
+   * @param onRest gets the length of each rest when it ends
+   */
+  Ticker(
+      Loop loop, LongSupplier nanoTime, RunClock clock, BooleanSupplier tick, LongConsumer onRest) {
+    this.loop = loop;
+    this.nanoTime = nanoTime;
+    this.clock = clock;
+    this.tick = tick;
+    this.onRest = onRest;
+  }
+
+  void start() {
+    loop.execute(this::run);
+  }
+
+  /**
+   * Ends any rest. The clock is then as fresh, and the next tick as near, as if there had been
+   * none.
+   */
+  void wake() {
+    if (resting) {
+      endRest();
+      setTimer(RunClock.TICK_NANOS);
+    }
+  }
+
+  private void run() {
+    if (resting) {
+      endRest();
+    }
+    tickedNanos = nanoTime.getAsLong();
+    clock.tick();
+    resting = tick.getAsBoolean();
+    setTimer(RunClock.TICK_NANOS + (resting ? REST_NANOS : 0));
+  }
+
+  private void endRest() {
+    resting = false;
+    long restNanos =
+        Math.clamp(nanoTime.getAsLong() - tickedNanos - RunClock.TICK_NANOS, 0, REST_NANOS);
+    clock.rest(restNanos);
+    onRest.accept(restNanos);
+  }
+
+  private void setTimer(long afterLastTickNanos) {
+    long timer = ++timers;
+    loop.schedule(
+        Math.max(0, tickedNanos + afterLastTickNanos - nanoTime.getAsLong()),
+        () -> {
+          if (timer == timers) {
+            run();
+          }
+        });
+  }
+}
