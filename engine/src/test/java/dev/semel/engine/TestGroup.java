@@ -33,6 +33,7 @@ final class TestGroup {
   final FakeServices services = new FakeServices(tasks::add, this::runningMillis);
   final Shop shop = new Shop();
   final List<Entry> log = new ArrayList<>();
+  final List<Urgency> flushRequests = new ArrayList<>();
   final List<String> warnings = new ArrayList<>();
 
   List<Application> applications = List.of(shop);
@@ -298,6 +299,7 @@ final class TestGroup {
 
     @Override
     public void requestFlush(Urgency urgency) {
+      flushRequests.add(urgency);
       tasks.add(() -> holder.flush());
     }
 

@@ -114,7 +114,7 @@ public final class ScriptedNode implements ReplicaHost {
     return false;
   }
 
-  void takeEvents() {
+  private void takeEvents() {
     for (ReplicaEvent event = replica.nextEvent(); event != null; event = replica.nextEvent()) {
       switch (event) {
         case ReplicaEvent.LeadStarted(PrimaryLog started) -> primaryLog = started;
