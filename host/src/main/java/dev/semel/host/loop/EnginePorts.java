@@ -40,7 +40,7 @@ record EnginePorts(Group group, HostedReplica replica) implements PrimaryPorts {
 
   @Override
   public void requestFlush(Urgency urgency) {
-    replica.requestSeal(urgency);
+    replica.onEngineWork(urgency);
   }
 
   @Override

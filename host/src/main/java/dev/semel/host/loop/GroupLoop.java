@@ -180,9 +180,7 @@ public final class GroupLoop {
    * Has the unsealed replicas sealed as soon as the pace allows, or if lazily, by the next tick.
    */
   void requestSeal(Urgency urgency) {
-    if (urgency == Urgency.LAZY) {
-      ticker.wake();
-    } else if (sealState == Seal.NOT_WANTED) {
+    if (urgency == Urgency.PROMPT && sealState == Seal.NOT_WANTED) {
       long waitNanos = nextSealNanos - context.nanoTime();
       if (waitNanos > 0) {
         sealState = Seal.PAUSING;

@@ -63,7 +63,7 @@ public final class HostedReplica implements ReplicaHost {
   private boolean awaitingSeal;
   private boolean shortOfRoom;
 
-  /** Whether the engine has work that its ticks drive, as of its start or the last status. */
+  /** Whether the engine may have work that its ticks drive. Only a status shows that it has none. */
   private boolean engineIsBusy;
 
   /** Once the replica has left, events still on their way to it must write and send nothing. */
@@ -138,7 +138,14 @@ public final class HostedReplica implements ReplicaHost {
     afterStep();
   }
 
-  void requestSeal(Urgency urgency) {
+  /** What the engine decides may leave effects waiting for a tick, so the loop stays awake. */
+  void onEngineWork(Urgency urgency) {
+    engineIsBusy = true;
+    requestSeal(urgency);
+    groupLoop.ticker.wake();
+  }
+
+  private void requestSeal(Urgency urgency) {
     if (!awaitingSeal) {
       awaitingSeal = true;
       groupLoop.addUnsealed(this);
