@@ -63,7 +63,9 @@ public final class HostedReplica implements ReplicaHost {
   private boolean awaitingSeal;
   private boolean shortOfRoom;
 
-  /** Whether the engine may have work that its ticks drive. Only a status shows that it has none. */
+  /**
+   * Whether the engine may have work that its ticks drive. Only a status shows that it has none.
+   */
   private boolean engineIsBusy;
 
   /** Once the replica has left, events still on their way to it must write and send nothing. */
