@@ -61,18 +61,7 @@ class ArchitectureTest {
           "Receiver Reservation",
           "RequestRouter Route");
 
-  private static final List<String> KNOWN_UPWARD_CALLS =
-      List.of(
-          "PrimaryPorts.requestFlush",
-          "ReplicaHost.onCommit",
-          "ReplicaHost.onDiverged",
-          "ReplicaHost.onLeadEnd",
-          "ReplicaHost.onLeadProgress",
-          "ReplicaHost.onLeadStart",
-          "ReplicaHost.onRetired",
-          "ReplicaHost.onSnapshotNeeded",
-          "ReplicaHost.onViewChange",
-          "ReplicaHost.requestFlush");
+  private static final List<String> KNOWN_UPWARD_CALLS = List.of("PrimaryPorts.requestFlush");
 
   private static final Pattern IMPURE_TYPE =
       Pattern.compile(
