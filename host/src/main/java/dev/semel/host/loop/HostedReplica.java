@@ -201,6 +201,7 @@ public final class HostedReplica implements ReplicaHost {
    * caught up. It first lets at-most-once calls end, unless it is {@code urgent}.
    */
   public void handOver(Member to, String reason, boolean urgent) {
+    groupLoop.ticker.wake();
     waitingHandOver = null;
     Primary primaryRole = replica.primaryRole();
     if (engine != null
@@ -213,7 +214,6 @@ public final class HostedReplica implements ReplicaHost {
         return;
       }
       LOG.info("group {}: handing over to node {}: {}", group.number, to.node(), reason);
-      groupLoop.ticker.wake();
       context.handOvers.increment();
       pendingRequests.open();
       engine.quiesce();
@@ -242,7 +242,10 @@ public final class HostedReplica implements ReplicaHost {
   }
 
   boolean isIdle() {
-    return !engineIsBusy && !pendingRequests.isOpen() && replica.isSteady();
+    return !engineIsBusy
+        && waitingHandOver == null
+        && !pendingRequests.isOpen()
+        && replica.isSteady();
   }
 
   GroupStatus status(boolean takingSnapshot) {
