@@ -1,5 +1,6 @@
 package dev.semel.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,9 @@ import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.http.client.HttpFailure.Kind;
 import dev.semel.http.server.ServerOptions;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
@@ -15,7 +18,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that must not arrive late. {@link Http2WireTest} has the cases that need frames. */
@@ -42,6 +48,64 @@ class DeadlineTest extends Loopback {
     assertFails(late, Kind.LATE, false);
     assertThat(next.get().body()).containsExactly(3);
     assertThat(held).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1000", "'timeout=1, max=100', 500"})
+  void aConnectionThatTheServerMayBeAboutToCloseIsNotUsed(String keepAlive, long idleMillis)
+      throws Exception {
+    try (ServerSocket listener = listen()) {
+      HttpClient client = client(url(listener.getLocalPort()), new ClientOptions().http2(false));
+      var first = send(client, new byte[0], WAIT, () -> false);
+      try (Socket old = listener.accept()) {
+        answer(old, keepAlive);
+        first.get();
+        Thread.sleep(idleMillis);
+
+        var second = send(client, new byte[0], WAIT, () -> false);
+
+        assertThat(old.getInputStream().read()).isEqualTo(-1);
+        try (Socket fresh = listener.accept()) {
+          answer(fresh, keepAlive);
+          assertThat(second.get().status()).isEqualTo(200);
+        }
+      }
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aCloseThatTheLoopHasNotReadYetIsNoticed() throws Exception {
+    try (ServerSocket listener = listen()) {
+      EventLoop loop = loops.next();
+      HttpClient client =
+          new HttpClient(loop, url(listener.getLocalPort()), new ClientOptions().http2(false));
+      var first = send(client, new byte[0], WAIT, () -> false);
+      Socket old = listener.accept();
+      answer(old, "");
+      first.get();
+
+      var second =
+          loop.submit(
+                  () -> {
+                    old.close();
+                    Thread.sleep(100);
+                    return send(client, new byte[0], WAIT, () -> false);
+                  })
+              .get();
+
+      try (Socket fresh = listener.accept()) {
+        answer(fresh, "");
+        assertThat(second.get().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  private static void answer(Socket server, String keepAlive) throws IOException {
+    server.setSoTimeout((int) WAIT);
+    assertThat(server.getInputStream().read(new byte[1000])).isPositive();
+    String reply = "HTTP/1.1 200 OK\r\ncontent-length: 0\r\nkeep-alive: " + keepAlive + "\r\n\r\n";
+    server.getOutputStream().write(reply.getBytes(US_ASCII));
   }
 
   @Test

@@ -155,6 +155,28 @@ class Http2WireTest extends Loopback {
   }
 
   @Test
+  void aRequestWithADeadlineAvoidsAConnectionThatHasFallenSilent() throws Exception {
+    try (ServerSocket listener = listen()) {
+      HttpClient client = client(url(listener.getLocalPort()), new ClientOptions());
+      var slow = client.send(get(), WAIT);
+      try (Peer silent = Peer.accept(listener)) {
+        silent.await(HEADERS, 1);
+        Thread.sleep(1000);
+
+        var response = send(client, new byte[0], WAIT, () -> false);
+
+        try (Peer fresh = Peer.accept(listener)) {
+          fresh.await(HEADERS, 1);
+          fresh.write(HEADERS, END_HEADERS | END_STREAM, 1, STATUS_200);
+          assertThat(response.get().status()).isEqualTo(200);
+        }
+        silent.write(HEADERS, END_HEADERS | END_STREAM, 1, STATUS_200);
+        assertThat(slow.get().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
   void dropsAConnectionThatIgnoresPings() throws Exception {
     try (ServerSocket listener = listen()) {
       ClientOptions options = new ClientOptions().silenceTimeout(Duration.ofMillis(200));

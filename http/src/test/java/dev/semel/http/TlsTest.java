@@ -4,14 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.http.client.ClientOptions;
-import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.HttpFailure.Kind;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.ServerOptions;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,8 +56,11 @@ class TlsTest extends Loopback {
     Tls mutual = issued(authority(), "127.0.0.1");
     URI url = serveTls(mutual, ECHO);
 
-    assertThatThrownBy(call(url, http2, Tls.trusting(mutual.authority()))::get)
-        .hasCauseInstanceOf(HttpFailure.class);
+    Tls stranger = issued(authority(), "127.0.0.1");
+    Tls wrong = new Tls(mutual.authority(), stranger.certificate(), stranger.key());
+
+    assertFails(call(url, http2, Tls.trusting(mutual.authority())), Kind.UNREACHABLE, false);
+    assertFails(call(url, http2, wrong), Kind.UNREACHABLE, false);
     assertThat(call(url, http2, mutual).get().status()).isEqualTo(200);
   }
 
@@ -57,6 +71,52 @@ class TlsTest extends Loopback {
     Tls trust = Tls.trusting(authority().toTempRootCertPem().toPath());
 
     assertThatThrownBy(call(url, http2, trust)::get).hasMessageEndingWith("does not speak TLS");
+  }
+
+  @Test
+  void anAlertThatComesAfterTheRequestStillProvesThatItWasNotRead() throws Exception {
+    Tls mutual = issued(authority(), "127.0.0.1");
+    SSLContext context = ((JdkSslContext) mutual.serverBuilder().build()).context();
+    try (ServerSocket listener = listen()) {
+      URI url = URI.create("https://127.0.0.1:" + listener.getLocalPort());
+      ClientOptions options =
+          new ClientOptions()
+              .http2(false)
+              .tls(Tls.trusting(mutual.authority()))
+              .connectTimeout(Duration.ofMillis(WAIT));
+      var response = client(url, options).send(post(new byte[5000]), WAIT);
+      try (Socket socket = listener.accept()) {
+        SSLEngine server = context.createSSLEngine();
+        server.setUseClientMode(false);
+        server.setNeedClientAuth(true);
+        ByteBuffer in = ByteBuffer.allocate(1 << 16);
+        DataInputStream from = new DataInputStream(socket.getInputStream());
+        byte[] head = from.readNBytes(5);
+        in.put(head).put(from.readNBytes(ByteBuffer.wrap(head).getShort(3))).flip();
+        answer(server, in, socket);
+        // The client's last flight is far shorter than this, so the request has been written.
+        ByteBuffer rest = ByteBuffer.wrap(from.readNBytes(5000));
+
+        assertThatThrownBy(() -> answer(server, rest, socket)).isInstanceOf(SSLException.class);
+        answer(server, ByteBuffer.allocate(0), socket);
+        assertFails(response, Kind.UNREACHABLE, false);
+      }
+    }
+  }
+
+  /** Runs a server's handshake for as far as the given bytes take it. */
+  private static void answer(SSLEngine server, ByteBuffer in, Socket socket) throws IOException {
+    while (true) {
+      ByteBuffer out = ByteBuffer.allocate(1 << 16);
+      if (server.getHandshakeStatus() == HandshakeStatus.NEED_TASK) {
+        server.getDelegatedTask().run();
+      } else if (server.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+        server.wrap(ByteBuffer.allocate(0), out);
+        socket.getOutputStream().write(out.array(), 0, out.position());
+      } else if (!in.hasRemaining() || server.unwrap(in, out).bytesConsumed() == 0) {
+        return;
+      }
+    }
   }
 
   private URI serveTls(Tls tls, HttpHandler handler) throws Exception {

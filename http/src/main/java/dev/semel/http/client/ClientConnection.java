@@ -8,6 +8,12 @@ interface ClientConnection {
   /** Whether it can take another request now. */
   boolean hasRoom();
 
+  /** Whether a request written now could meet a connection that is dead or about to be closed. */
+  boolean isStale();
+
+  /** Takes no more requests, and closes once the open ones have ended. */
+  void retire();
+
   void send(PendingRequest pending);
 
   /** Stops waiting for a request that was sent here and has timed out. */
@@ -20,6 +26,9 @@ interface ClientConnection {
   interface Pool {
     /** It has become usable, or was full and no longer is. */
     void onRoom(ClientConnection connection);
+
+    /** A response has arrived. */
+    void onStatus(int status);
 
     /** It has closed, or never opened. Comes before its requests fail. */
     void onClosed(ClientConnection connection, String why);

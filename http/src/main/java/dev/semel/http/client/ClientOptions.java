@@ -1,7 +1,10 @@
 package dev.semel.http.client;
 
 import dev.semel.http.Tls;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
 
 /** Settings of an {@link HttpClient}. Do not change them once a client has them. */
 public final class ClientOptions {
@@ -15,6 +18,12 @@ public final class ClientOptions {
   Duration connectTimeout = Duration.ofSeconds(3);
   Duration silenceTimeout = Duration.ofSeconds(10);
   Duration linger = Duration.ZERO;
+
+  /** How often a name with open connections is looked up again. The JDK caches the answers. */
+  Duration addressReview = Duration.ofSeconds(2);
+
+  /** Replaced by the tests of names whose addresses change. */
+  Function<Origin, List<InetSocketAddress>> resolver = Origin::resolve;
 
   /** Raised by the test that runs a connection out of stream IDs. */
   int firstStreamId = 1;

@@ -14,28 +14,21 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one origin. */
 final class Connector {
-  /** The JDK's name look-up blocks, so it stays off the loops. */
-  private static final Executor LOOKUPS =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("http-lookup", true));
-
-  private final EventLoop loop;
+  private final Addresses addresses;
+  private final IdleLimit idleLimit = new IdleLimit();
   private final Origin origin;
   private final ClientOptions options;
   private final @Nullable SslContext tls;
   private final Bootstrap bootstrap;
 
-  Connector(EventLoop loop, Origin origin, ClientOptions options) {
-    this.loop = loop;
+  Connector(EventLoop loop, Origin origin, ClientOptions options, Addresses addresses) {
+    this.addresses = addresses;
     this.origin = origin;
     this.options = options;
     String protocol =
@@ -61,18 +54,20 @@ final class Connector {
     }
     Channel channel = registered.channel();
     ClientConnection connection = setUp(channel.pipeline(), pool);
-    CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(origin.host(), origin.port()),
-            origin.isLiteral() ? Runnable::run : LOOKUPS)
-        .thenAcceptAsync(address -> connect(channel, address, connection), loop);
+    addresses.choose(address -> connect(channel, address, connection));
     return connection;
   }
 
-  private void connect(Channel channel, InetSocketAddress address, ClientConnection connection) {
-    if (address.isUnresolved()) {
+  private void connect(
+      Channel channel, @Nullable InetSocketAddress address, ClientConnection connection) {
+    if (!channel.isOpen()) {
+      return;
+    }
+    if (address == null) {
       connection.close(Kind.UNREACHABLE, "unknown host");
       return;
     }
+    addresses.onConnecting(connection, address);
     channel
         .connect(address)
         .addListener(
@@ -87,6 +82,7 @@ final class Connector {
     Channel channel = pipeline.channel();
     if (tls != null) {
       pipeline.addFirst(tls.newHandler(channel.alloc(), origin.host(), origin.port()));
+      pipeline.addAfter(pipeline.firstContext().name(), null, new CertificateVerdict());
     }
     if (options.http2) {
       // The bootstrap's empty handler is last so far: frames are written from there.
@@ -94,7 +90,7 @@ final class Connector {
       pipeline.addLast(connection);
       return connection;
     }
-    var connection = new Http1ClientConnection(channel, origin, options, pool);
+    var connection = new Http1ClientConnection(channel, origin, options, pool, idleLimit);
     pipeline.addLast(
         new IdleStateHandler(0, 0, Http1ClientConnection.IDLE_SECONDS),
         new HttpClientCodec(Http1.limits(), false, false),

@@ -30,10 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The client's end of an HTTP/1.1 connection: one request at a time, kept alive between them. */
 final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject>
     implements ClientConnection {
-  /**
-   * A request that crosses with the server's closing of an idle connection ends in doubt, so the
-   * client closes first. The shortest common server default is five seconds.
-   */
+  /** The client closes an idle connection after this long. See also {@link IdleLimit}. */
   static final int IDLE_SECONDS = 3;
 
   /** An idle socket's buffer takes a request with a body of this size in one write. */
@@ -45,7 +42,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   private final Pool pool;
   private final Body body = new Body();
 
+  private final IdleLimit idleLimit;
+  private final IdleTime idle;
+
   private boolean ready;
+  private boolean retired;
   private boolean closed;
 
   /** Some of the latest request has not gone to the socket. */
@@ -59,7 +60,10 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   private boolean reusable;
 
-  Http1ClientConnection(Channel channel, Origin origin, ClientOptions options, Pool pool) {
+  Http1ClientConnection(
+      Channel channel, Origin origin, ClientOptions options, Pool pool, IdleLimit idleLimit) {
+    this.idleLimit = idleLimit;
+    this.idle = new IdleTime(channel);
     this.channel = channel;
     this.origin = origin;
     this.options = options;
@@ -87,13 +91,30 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   }
 
   private void becomeReady() {
+    if (closed) {
+      return;
+    }
     ready = true;
+    idle.restart();
     pool.onRoom(this);
   }
 
   @Override
   public boolean hasRoom() {
     return ready && !closed && current == null;
+  }
+
+  @Override
+  public boolean isStale() {
+    return idle.isStale(idleLimit.millis());
+  }
+
+  @Override
+  public void retire() {
+    retired = true;
+    if (current == null) {
+      close(Kind.CLOSED, "the connection was retired");
+    }
   }
 
   @Override
@@ -194,6 +215,9 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   private void complete(io.netty.handler.codec.http.HttpResponse last) {
     head = null;
     answer = new HttpResponse(last.status().code(), Http1.read(last.headers()), body.take());
+    pool.onStatus(answer.status());
+    idleLimit.onAnnounced(answer.headers().get("keep-alive"));
+    idle.restart();
     // After an early response, the next request would wait in a buffer behind the rest of this one.
     reusable = HttpUtil.isKeepAlive(last) && !writing;
   }
@@ -209,7 +233,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     if (pending == null || response == null) {
       return;
     }
-    if (reusable && channel.isActive()) {
+    if (reusable && !retired && channel.isActive()) {
       current = null;
       answer = null;
       pool.onRoom(this);
@@ -229,6 +253,10 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public void close(Kind kind, String why) {
+    close(kind, why, true);
+  }
+
+  private void close(Kind kind, String why, boolean maybeSent) {
     if (closed) {
       return;
     }
@@ -244,17 +272,21 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     if (open != null && answer != null) {
       open.succeed(answer);
     } else if (open != null) {
-      open.fail(new HttpFailure(kind, true, why));
+      open.fail(new HttpFailure(kind, maybeSent, why));
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (hasRoom()) {
+      idleLimit.onServerTimeout(idle.millis());
+    }
     close(Kind.BROKEN, "the server closed the connection");
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    close(Kind.BROKEN, HttpClient.describe(cause));
+    boolean rejected = CertificateVerdict.isRejection(context, cause);
+    close(rejected ? Kind.UNREACHABLE : Kind.BROKEN, HttpClient.describe(cause), !rejected);
   }
 }

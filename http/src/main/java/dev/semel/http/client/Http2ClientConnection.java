@@ -42,6 +42,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   private final Origin origin;
   private final ClientOptions options;
   private final Pool pool;
+  private final IdleTime idle;
 
   private boolean hasSettings;
   private long maxStreams = Long.MAX_VALUE;
@@ -75,6 +76,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     this.origin = origin;
     this.options = options;
     this.pool = pool;
+    this.idle = new IdleTime(channel);
     this.nextId = options.firstStreamId;
   }
 
@@ -87,6 +89,9 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   @Override
   public void onSettings(Http2Settings settings) {
+    if (closed) {
+      return;
+    }
     hasSettings = true;
     Long limit = settings.maxConcurrentStreams();
     if (limit != null) {
@@ -98,6 +103,18 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   @Override
   public boolean hasRoom() {
     return hasSettings && !draining && unfinishedWrite == null && streams.size() < maxStreams;
+  }
+
+  /** A server announces its close with GOAWAY, but a firewall forgets a connection silently. */
+  @Override
+  public boolean isStale() {
+    return idle.isStale(IdleLimit.USUAL_MILLIS);
+  }
+
+  @Override
+  public void retire() {
+    draining = true;
+    closeIfDrained();
   }
 
   @Override
@@ -210,6 +227,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
       stream.pending.fail(new HttpFailure(Kind.INVALID, true, "the response has no status"));
       return;
     }
+    pool.onStatus(stream.status);
     HttpResponse response =
         new HttpResponse(stream.status, stream.headers, stream.received.take(), truncated);
     if (truncated) {
@@ -284,7 +302,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   private void closeIfDrained() {
     if (draining && streams.isEmpty()) {
-      close(Kind.BROKEN, "the server is going away");
+      close(Kind.BROKEN, "the connection takes no more requests");
     }
   }
 
@@ -311,6 +329,12 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     pool.onClosed(this, why);
     HttpFailure failure = new HttpFailure(kind, true, why);
     open.forEach(stream -> stream.pending.fail(failure));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    idle.restart();
+    super.channelRead(context, bytes);
   }
 
   @Override

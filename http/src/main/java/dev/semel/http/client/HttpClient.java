@@ -28,6 +28,7 @@ public final class HttpClient implements AutoCloseable {
   private final EventLoop loop;
   private final Origin origin;
   private final ClientOptions options;
+  private final Addresses addresses;
   private final Connector connector;
   private final TimingWheel timeouts;
   private final ClientConnection.Pool pool = new Events();
@@ -49,13 +50,22 @@ public final class HttpClient implements AutoCloseable {
     this.loop = loop;
     this.origin = Origin.of(origin);
     this.options = options;
-    this.connector = new Connector(loop, this.origin, options);
+    this.addresses = new Addresses(loop, this.origin, options);
+    this.connector = new Connector(loop, this.origin, options, addresses);
     this.timeouts = new TimingWheel(loop, this::expire);
   }
 
   /** Throws the {@link IllegalArgumentException} that the constructor would for this URL. */
   public static void checkOrigin(URI origin) {
     var unused = Origin.of(origin);
+  }
+
+  /**
+   * Whether a status is how gateways say that the service behind them is down. Those from 520 up
+   * are Cloudflare's.
+   */
+  public static boolean isOutage(int status) {
+    return (status >= 502 && status <= 504) || (status >= 520 && status <= 530);
   }
 
   /** Sends a request, from any thread; the client's own loop is cheapest. */
@@ -66,7 +76,8 @@ public final class HttpClient implements AutoCloseable {
   /**
    * Sends a request that must not arrive late. The deadline is asked about just before the first
    * byte goes to the socket, and a request that has missed it fails as certainly not sent. Whatever
-   * has not been delivered at the timeout is dropped, with the connection if need be.
+   * has not been delivered at the timeout is dropped, with the connection if need be. Such a
+   * request is costly to leave in doubt, so it is never written to a stale connection.
    */
   public void send(
       HttpRequest request,
@@ -146,7 +157,9 @@ public final class HttpClient implements AutoCloseable {
         connectMore();
         return;
       } else {
-        if (connection.hasRoom()) {
+        if (connection.hasRoom() && queue.getFirst().limits != null && connection.isStale()) {
+          connection.retire();
+        } else if (connection.hasRoom()) {
           PendingRequest pending = queue.remove();
           pending.connection = connection;
           connection.send(pending);
@@ -216,6 +229,7 @@ public final class HttpClient implements AutoCloseable {
     String message = what + origin.authority() + " within " + pending.timeoutMillis + " ms";
     pending.fail(new HttpFailure(Kind.TIMEOUT, connection != null, message));
     if (connection != null) {
+      addresses.onRequestEnded(false);
       connection.abandon(pending);
     }
     dispatch();
@@ -246,18 +260,32 @@ public final class HttpClient implements AutoCloseable {
   private final class Events implements ClientConnection.Pool {
     @Override
     public void onRoom(ClientConnection connection) {
+      if (connecting.contains(connection) && connection.isStale()) {
+        connection.close(Kind.UNREACHABLE, "the server closed the connection at once");
+        return;
+      }
       if (connecting.remove(connection)) {
         connected.add(connection);
+        addresses.onOpened();
       }
       candidates.add(connection);
       dispatch();
     }
 
     @Override
+    public void onStatus(int status) {
+      addresses.onRequestEnded(!isOutage(status));
+    }
+
+    @Override
     public void onClosed(ClientConnection connection, String why) {
       candidates.removeIf(connection::equals);
       connected.remove(connection);
-      if (connecting.remove(connection)) {
+      if (!connecting.remove(connection)) {
+        addresses.onClosed(connection);
+      } else if (addresses.onFailedToOpen(connection)) {
+        pause();
+      } else {
         onUnreachable(why);
       }
       dispatch();

@@ -32,6 +32,7 @@ final class DestinationClient {
   private final DestinationSettings settings;
   private final HttpClient effectClient;
   private final HttpClient controlClient;
+  private final OutageGuard guard;
   private final String basePath;
   private final String idPrefix;
   private final String source;
@@ -48,7 +49,9 @@ final class DestinationClient {
       Endpoint endpoint,
       HttpClient effectClient,
       HttpClient controlClient,
+      OutageGuard guard,
       String basePath) {
+    this.guard = guard;
     this.channel = channel;
     this.endpoint = endpoint;
     this.settings = endpoint.settings;
@@ -81,14 +84,19 @@ final class DestinationClient {
             effect(reply -> FencedMessages.effectReply(reply, idPrefix + sequence), then));
       }
       case EffectCall.ThirdParty thirdParty -> {
-        if (settings.keyHeader != null) {
+        OutageGuard.Call attempt =
+            ended ->
+                effectClient.send(
+                    request,
+                    settings.timeoutMillis,
+                    thirdParty.deadline()::hasPassed,
+                    effect(DestinationClient::thirdPartyReply, ended));
+        if (settings.keyHeader == null) {
+          guard.send(effectClient, attempt, then);
+        } else {
           headers.add(settings.keyHeader, thirdParty.idempotencyKey());
+          attempt.send(then);
         }
-        effectClient.send(
-            request,
-            settings.timeoutMillis,
-            thirdParty.deadline()::hasPassed,
-            effect(DestinationClient::thirdPartyReply, then));
       }
     }
   }

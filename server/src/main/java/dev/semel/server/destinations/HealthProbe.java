@@ -6,6 +6,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.client.HttpClient;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -102,12 +103,23 @@ final class HealthProbe {
     client.send(HttpRequest.get(target, new Headers()), PROBE_TIMEOUT_MILLIS).get();
   }
 
-  /** Only opens a connection, because no request is known to be harmless at a third party. */
+  /**
+   * Only opens a connection, to any one of the addresses, so that a healthy third party gets no
+   * request that it did not expect.
+   */
   private static void connect(URI url) throws IOException {
     int usualPort = url.getScheme().equals("https") ? 443 : 80;
     int port = url.getPort() < 0 ? usualPort : url.getPort();
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(url.getHost(), port), PROBE_TIMEOUT_MILLIS);
+    InetAddress[] addresses = InetAddress.getAllByName(url.getHost());
+    for (int i = 0; i < addresses.length; i++) {
+      try (Socket socket = new Socket()) {
+        socket.connect(new InetSocketAddress(addresses[i], port), PROBE_TIMEOUT_MILLIS);
+        return;
+      } catch (IOException e) {
+        if (i == addresses.length - 1) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -105,6 +105,7 @@ final class HttpSender implements Sender {
                 endpoint,
                 effectClients.get(index),
                 controlClients.get(index),
+                endpoint.guards.get(index),
                 url.getRawPath());
         clientsByGroup.put(channel.group(), client);
       }

@@ -8,6 +8,7 @@ import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.client.HttpClient;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.ServerOptions;
 import dev.semel.server.config.FreePorts;
@@ -25,7 +26,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +174,62 @@ class ProviderSenderTest {
     assertThat(meaning(rig.send(""))).isEqualTo("did nothing");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1.1", "2"})
+  void atMostOnceEffectsAreNotSpentOnProbingAServiceThatIsDown(String http) throws IOException {
+    AtomicInteger status = new AtomicInteger(503);
+    String url = rig.serve((request, out) -> out.respond(HttpResponse.text(status.get(), "")));
+    rig.start(
+        "kind = 'at-most-once'",
+        "url = '" + url + "/v1'",
+        "http = '" + http + "'",
+        "headers.authorization = '${env:API_KEY}'");
+    for (int i = 0; i < OutageGuard.RUN_TO_PROBE; i++) {
+      assertThat(meaning(rig.send("/sms"))).isEqualTo("HTTP 503");
+    }
+    rig.requests.clear();
+
+    assertThat(meaning(rig.send("/held"))).isEqualTo("did nothing");
+    status.set(200);
+    assertThat(meaning(rig.send("/first"))).isEqualTo("HTTP 200");
+    assertThat(meaning(rig.send("/second"))).isEqualTo("HTTP 200");
+
+    assertThat(rig.requests)
+        .extracting(request -> request.method() + " " + request.path())
+        .containsExactly(
+            "OPTIONS /v1/semel-probe",
+            "OPTIONS /v1/semel-probe",
+            "POST /v1/first",
+            "POST /v1/second");
+    assertThat(rig.requests.getFirst().headers().contains("authorization")).isFalse();
+  }
+
+  @Test
+  void aGatewayThatFailsEveryProbeCannotHoldEffectsForEver() throws IOException {
+    HttpClient client =
+        rig.client(rig.serve((request, out) -> out.respond(HttpResponse.text(503, ""))));
+    AtomicLong nanos = new AtomicLong();
+    AtomicInteger status = new AtomicInteger(503);
+    OutageGuard guard = new OutageGuard("", nanos::get);
+    Supplier<String> call =
+        () -> {
+          CompletableFuture<Result.OfSend> result = new CompletableFuture<>();
+          Result.Response reply =
+              new Result.Response(status.get(), _ -> null, new byte[0], false, 0);
+          guard.send(client, then -> then.accept(reply), result::complete);
+          return meaning(result.join());
+        };
+    for (int i = 0; i < OutageGuard.RUN_TO_PROBE; i++) {
+      assertThat(call.get()).isEqualTo("HTTP 503");
+    }
+    status.set(200);
+    assertThat(call.get()).isEqualTo("did nothing");
+
+    nanos.addAndGet(OutageGuard.TRIAL_GAP_NANOS);
+
+    assertThat(List.of(call.get(), call.get())).containsOnly("HTTP 200");
+  }
+
   @Test
   @Timeout(60)
   void aSecretFileIsFollowedWhileTheNodeRuns() throws IOException, InterruptedException {
@@ -203,7 +264,7 @@ class ProviderSenderTest {
     rig.start(base.replace("127.0.0.1", "localhost"), trust, identity);
     assertThat(meaning(rig.send(""))).as("another host's certificate").isEqualTo("did nothing");
     rig.start(base, trust);
-    assertThat(rig.send("")).as("no client certificate").isInstanceOf(Result.Failed.class);
+    assertThat(meaning(rig.send(""))).as("no client certificate").isEqualTo("did nothing");
     assertThat(rig.requests).isEmpty();
 
     rig.start(base, trust, identity);

@@ -10,6 +10,8 @@ import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.Transport;
+import dev.semel.http.client.ClientOptions;
+import dev.semel.http.client.HttpClient;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;
@@ -19,6 +21,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +86,10 @@ final class Rig implements AutoCloseable {
     }
     destinations = configure(folder, String.join("\n", settings));
     sender = destinations.sender(loop);
+  }
+
+  HttpClient client(String url) {
+    return new HttpClient(loop, URI.create(url), new ClientOptions());
   }
 
   void watch() {
