@@ -48,6 +48,12 @@ public final class Headers {
     return index < 0 ? null : value(index).toString();
   }
 
+  /** The same value as {@link #get}, without a copy. */
+  public @Nullable CharSequence find(CharSequence name) {
+    int index = indexOf(name);
+    return index < 0 ? null : value(index);
+  }
+
   /** The first value under a name as a decimal number, or {@code otherwise} if it is not one. */
   public long getLong(CharSequence name, long otherwise) {
     int index = indexOf(name);

@@ -2,7 +2,6 @@ package dev.semel.http.client;
 
 import dev.semel.http.Body;
 import dev.semel.http.Headers;
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
@@ -119,7 +118,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public void send(PendingRequest pending) {
-    HttpRequest request = pending.takeRequest();
+    OutgoingRequest request = pending.takeRequest();
     DefaultHttpRequest start;
     try {
       start = encode(request);
@@ -173,11 +172,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
   }
 
-  private DefaultHttpRequest encode(HttpRequest request) {
+  private DefaultHttpRequest encode(OutgoingRequest request) {
     HttpMethod method = HttpMethod.valueOf(request.method());
     DefaultHttpRequest out = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, request.target());
     out.headers().add(HttpHeaderNames.HOST, origin.authority());
-    Http1.write(request.headers(), out.headers());
+    request.writeFields(out.headers()::add);
     if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
       HttpUtil.setContentLength(out, request.body().length);
     }

@@ -1,7 +1,6 @@
 package dev.semel.http.client;
 
 import dev.semel.http.Headers;
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
@@ -37,6 +36,8 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
 
   /** How long a server has to show that it has read a request that has timed out. */
   private static final long DELIVERY_PROOF_MILLIS = 750;
+
+  private static final Headers NO_MORE_FIELDS = new Headers();
 
   private final Channel channel;
   private final Origin origin;
@@ -128,16 +129,19 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     awaitingRead = true;
     pending.streamId = stream.id;
     streams.put(stream.id, stream);
-    HttpRequest request = pending.takeRequest();
+    OutgoingRequest request = pending.takeRequest();
     HttpScheme scheme = origin.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP;
     writer.field(PseudoHeaderName.METHOD.value(), HttpMethod.valueOf(request.method()).asciiName());
     writer.field(PseudoHeaderName.SCHEME.value(), scheme.name());
     writer.field(PseudoHeaderName.AUTHORITY.value(), origin.authority());
     writer.field(PseudoHeaderName.PATH.value(), request.target());
     if (request.body().length > 0) {
-      writer.field(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(request.body().length));
+      writer
+          .fields()
+          .number(HttpHeaderNames.CONTENT_LENGTH, AsciiString.EMPTY_STRING, request.body().length);
     }
-    send(stream, request.headers(), request.body());
+    request.writeFields(writer.fields());
+    send(stream, NO_MORE_FIELDS, request.body());
     flushIfLimited(pending);
   }
 

@@ -1,6 +1,8 @@
 package dev.semel.http.client;
 
 import dev.semel.base.Backoff;
+import dev.semel.http.FieldWriter;
+import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure.Kind;
@@ -70,6 +72,11 @@ public final class HttpClient implements AutoCloseable {
 
   /** Sends a request, from any thread; the client's own loop is cheapest. */
   public void send(HttpRequest request, long timeoutMillis, ResponseHandler handler) {
+    send(new Listed(request), timeoutMillis, handler);
+  }
+
+  /** Sends a request that needs no list of headers. */
+  public void send(OutgoingRequest request, long timeoutMillis, ResponseHandler handler) {
     submit(new PendingRequest(request, timeoutMillis, null, handler, timeouts));
   }
 
@@ -85,7 +92,7 @@ public final class HttpClient implements AutoCloseable {
       BooleanSupplier deadlinePassed,
       ResponseHandler handler) {
     SendLimits limits = new SendLimits(deadlinePassed, timeoutMillis);
-    submit(new PendingRequest(request, timeoutMillis, limits, handler, timeouts));
+    submit(new PendingRequest(new Listed(request), timeoutMillis, limits, handler, timeouts));
   }
 
   /** Sends a request. The future fails with an {@link HttpFailure}. */
@@ -255,6 +262,19 @@ public final class HttpClient implements AutoCloseable {
       return "the server does not speak TLS"; // Its own message is the whole reply, in hex.
     }
     return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
+  }
+
+  /** A request whose fields are in a list. */
+  private record Listed(String method, String target, Headers headers, byte[] body)
+      implements OutgoingRequest {
+    Listed(HttpRequest request) {
+      this(request.method(), request.target(), request.headers(), request.body());
+    }
+
+    @Override
+    public void writeFields(FieldWriter out) {
+      out.fields(headers);
+    }
   }
 
   private final class Events implements ClientConnection.Pool {

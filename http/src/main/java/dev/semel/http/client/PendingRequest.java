@@ -1,6 +1,5 @@
 package dev.semel.http.client;
 
-import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure.Kind;
 import io.netty.channel.EventLoop;
@@ -22,7 +21,7 @@ final class PendingRequest {
   private final TimingWheel timeouts;
 
   /** Null once a connection has taken it: what waits for a response is kept small. */
-  private @Nullable HttpRequest request;
+  private @Nullable OutgoingRequest request;
 
   /** The connection that it was written to; null while it is certainly unsent. */
   @Nullable ClientConnection connection;
@@ -36,7 +35,7 @@ final class PendingRequest {
   @Nullable PendingRequest next;
 
   PendingRequest(
-      HttpRequest request,
+      OutgoingRequest request,
       long timeoutMillis,
       @Nullable SendLimits limits,
       ResponseHandler handler,
@@ -48,8 +47,8 @@ final class PendingRequest {
     this.timeouts = timeouts;
   }
 
-  HttpRequest takeRequest() {
-    HttpRequest taken = Objects.requireNonNull(request, "a request is sent once");
+  OutgoingRequest takeRequest() {
+    OutgoingRequest taken = Objects.requireNonNull(request, "a request is sent once");
     request = null;
     return taken;
   }

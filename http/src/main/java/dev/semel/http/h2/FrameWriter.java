@@ -1,5 +1,6 @@
 package dev.semel.http.h2;
 
+import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -60,13 +61,16 @@ public final class FrameWriter {
 
   /** Adds a field to the block that the next call of {@link #headers} completes. */
   public void field(CharSequence name, CharSequence value) {
-    hpack.add(name, value);
+    hpack.field(name, value);
+  }
+
+  /** Takes further fields for that block. */
+  public FieldWriter fields() {
+    return hpack;
   }
 
   void headers(int stream, Headers headers, boolean endStream) {
-    for (int i = 0; i < headers.size(); i++) {
-      hpack.add(headers.name(i), headers.value(i));
-    }
+    hpack.fields(headers);
     byte type = Http2FrameTypes.HEADERS;
     int flags = endStream ? Http2Flags.END_STREAM : 0;
     for (int at = 0; at < hpack.length(); at += MAX_FRAME_BYTES) {

@@ -1,20 +1,32 @@
 package dev.semel.http.h2;
 
+import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.Map;
 
 /**
  * Writes HPACK (RFC 7541) for a connection whose messages all look alike. Its table is filled once
  * and never evicts, which needs no hashing, and IDs cannot push out what is worth keeping.
  */
-final class HeaderEncoder {
+final class HeaderEncoder implements FieldWriter {
   private static final int FIRST_DYNAMIC_INDEX = 62;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
   /** The table is searched from end to end for each field, so it stays short. */
   private static final int MAX_ENTRIES = 40;
+
+  /** A sender replaces its shared lists now and then, so all are forgotten at this many. */
+  private static final int MAX_SHARED_LISTS = 256;
+
+  private static final int MAX_DIGITS = 19;
+
+  /** Shared lists as they were encoded. A change to the table shifts every index, and clears it. */
+  @SuppressWarnings("IdentityHashMapUsage") // A list has no equality but its identity.
+  private final Map<Headers, byte[]> encoded = new IdentityHashMap<>();
 
   private final CharSequence[] names = new CharSequence[MAX_ENTRIES];
   private final CharSequence[] values = new CharSequence[MAX_ENTRIES];
@@ -35,13 +47,15 @@ final class HeaderEncoder {
   void limitTable(long bytes) {
     if (bytes < Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE) {
       entries = 0;
+      encoded.clear();
       freeTableBytes = 0;
       block[0] = 0x20;
       length = 1;
     }
   }
 
-  void add(CharSequence name, CharSequence value) {
+  @Override
+  public void field(CharSequence name, CharSequence value) {
     int nameIndex = 0;
     for (int i = 0; i < entries; i++) {
       if (Headers.same(names[i], name)) {
@@ -61,6 +75,7 @@ final class HeaderEncoder {
       names[entries] = AsciiString.of(name);
       values[entries++] = AsciiString.of(value);
       freeTableBytes -= entryBytes;
+      encoded.clear();
       integer(0x40, 6, nameIndex);
     } else {
       integer(0x00, 4, nameIndex);
@@ -69,6 +84,52 @@ final class HeaderEncoder {
       string(name);
     }
     string(value);
+  }
+
+  @Override
+  public void number(AsciiString name, AsciiString prefix, long number) {
+    int entry = 0;
+    while (entry < entries && !Headers.same(names[entry], name)) {
+      entry++;
+    }
+    if (entry == entries) {
+      FieldWriter.super.number(name, prefix, number);
+      return;
+    }
+    int digits = 1;
+    for (long rest = number / 10; rest > 0; rest /= 10) {
+      digits++;
+    }
+    reserve(entryBytes(name, prefix) + MAX_DIGITS);
+    integer(0x00, 4, FIRST_DYNAMIC_INDEX + entries - 1 - entry);
+    integer(0x00, 7, prefix.length() + digits);
+    prefix.copy(0, block, length, prefix.length());
+    length += prefix.length() + digits;
+    long rest = number;
+    for (int i = 1; i <= digits; i++, rest /= 10) {
+      block[length - i] = (byte) ('0' + rest % 10);
+    }
+  }
+
+  @Override
+  public void sharedFields(Headers headers) {
+    byte[] bytes = encoded.get(headers);
+    if (bytes != null) {
+      reserve(bytes.length);
+      System.arraycopy(bytes, 0, block, length, bytes.length);
+      length += bytes.length;
+      return;
+    }
+    int start = length;
+    int entriesBefore = entries;
+    fields(headers);
+    // Bytes that add to the peer's table must not be sent twice.
+    if (entries == entriesBefore) {
+      if (encoded.size() == MAX_SHARED_LISTS) {
+        encoded.clear();
+      }
+      encoded.put(headers, Arrays.copyOfRange(block, start, length));
+    }
   }
 
   /** The block so far is the first {@link #length} of these bytes. */

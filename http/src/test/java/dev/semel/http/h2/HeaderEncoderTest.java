@@ -2,6 +2,7 @@ package dev.semel.http.h2;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.http.Headers;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.util.AsciiString;
@@ -18,6 +19,7 @@ class HeaderEncoderTest {
       Random random = new Random(seed);
       HeaderEncoder encoder = new HeaderEncoder();
       DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder(true, 1 << 20);
+      Headers shared = new Headers();
       for (int block = 0; block < 40; block++) {
         if (random.nextInt(60) == 0) {
           int tableBytes = random.nextInt(8192);
@@ -29,8 +31,22 @@ class HeaderEncoderTest {
           String name = "n" + random.nextInt(1 + seed % 50);
           int size = random.nextInt(20) == 0 ? random.nextInt(20_000) : random.nextInt(3) * 127;
           String value = "v".repeat(random.nextBoolean() ? size : random.nextInt(4));
-          encoder.add(name, random.nextBoolean() ? AsciiString.of(value) : value);
+          encoder.field(name, random.nextBoolean() ? AsciiString.of(value) : value);
           written.add(name + "=" + value);
+          if (random.nextInt(4) == 0) {
+            long number = random.nextLong() >>> (1 + random.nextInt(63));
+            encoder.number(AsciiString.of(name), AsciiString.of(value), number);
+            written.add(name + "=" + value + number);
+          }
+          if (random.nextInt(20) == 0) {
+            shared = Headers.of(name, AsciiString.of(value), "lease", "l" + block);
+          }
+          if (random.nextBoolean()) {
+            encoder.sharedFields(shared);
+            for (int i = 0; i < shared.size(); i++) {
+              written.add(shared.name(i) + "=" + shared.value(i));
+            }
+          }
         }
 
         List<String> read = new ArrayList<>();
@@ -46,10 +62,10 @@ class HeaderEncoderTest {
   @Test
   void aRepeatedFieldTakesOneByte() {
     HeaderEncoder encoder = new HeaderEncoder();
-    encoder.add("content-type", "application/json");
+    encoder.field("content-type", "application/json");
     encoder.startNextBlock();
 
-    encoder.add("content-type", "application/json");
+    encoder.field("content-type", "application/json");
 
     assertThat(encoder.length()).isOne();
   }

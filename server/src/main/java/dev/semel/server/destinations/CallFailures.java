@@ -27,6 +27,12 @@ final class CallFailures {
     return new Result.Failed("HTTP " + response.status(), true, retryAfterMillis(response));
   }
 
+  /** The exception's message is left out, since it could quote the reply. */
+  static Result.Failed unreadable(HttpResponse response, RuntimeException cause) {
+    String why = "HTTP " + response.status() + " could not be read: " + cause.getClass().getName();
+    return new Result.Failed(why, true, 0);
+  }
+
   /** The header is a number of seconds or a date. */
   @SuppressWarnings("JavaUtilDate") // What Netty's parser of HTTP dates returns.
   static long retryAfterMillis(HttpResponse response) {

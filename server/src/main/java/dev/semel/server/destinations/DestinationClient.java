@@ -16,8 +16,8 @@ import dev.semel.http.client.HttpClient;
 import dev.semel.http.client.ResponseHandler;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +39,11 @@ final class DestinationClient {
   private final AsciiString view;
   private final AsciiString store;
   private boolean triedToFence;
-  private @Nullable ReceiverTime lease;
 
-  /** Not an AsciiString, which would take a place in HTTP/2's table of headers for good. */
-  private String leaseText = "";
+  // The head of fenced calls, and the lease and the configured headers that it was made from.
+  private FencedCall.@Nullable Head head;
+  private @Nullable ReceiverTime headLease;
+  private @Nullable Headers headConfigured;
 
   DestinationClient(
       DestinationChannel channel,
@@ -65,39 +66,60 @@ final class DestinationClient {
   }
 
   void send(EffectCall call, Consumer<Result.OfSend> then) {
-    String id = idPrefix + call.sequence();
-    Headers headers = headers(settings.contentType).add(FencedMessages.EFFECT, id);
+    switch (call) {
+      case EffectCall.Fenced fenced -> sendFenced(fenced, then);
+      case EffectCall.ThirdParty thirdParty -> sendToThirdParty(thirdParty, then);
+    }
+  }
+
+  private void sendFenced(EffectCall.Fenced call, Consumer<Result.OfSend> then) {
+    FencedCall attempt =
+        new FencedCall(
+            head(call.lease()),
+            target(call.path()),
+            call.body(),
+            call.sequence(),
+            call.acknowledged(),
+            then);
+    effectClient.send(attempt, settings.timeoutMillis, attempt);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Headers that are refreshed are a new object.
+  private FencedCall.Head head(@Nullable ReceiverTime lease) {
+    Headers configured = endpoint.headers();
+    if (head == null || configured != headConfigured || !Objects.equals(lease, headLease)) {
+      Headers fields =
+          headers(settings.contentType)
+              .add(FencedMessages.VIEW, view)
+              .add(FencedMessages.STORE, store);
+      addLease(fields, lease);
+      head =
+          new FencedCall.Head(
+              settings.method, fields, new AsciiString(idPrefix), endpoint.maxReplyBytes());
+      headLease = lease;
+      headConfigured = configured;
+    }
+    return head;
+  }
+
+  private void sendToThirdParty(EffectCall.ThirdParty call, Consumer<Result.OfSend> then) {
+    Headers headers =
+        headers(settings.contentType).add(FencedMessages.EFFECT, idPrefix + call.sequence());
     HttpRequest request =
         new HttpRequest(settings.method, target(call.path()), headers, call.body());
-    switch (call) {
-      case EffectCall.Fenced fenced -> {
-        headers.add(FencedMessages.VIEW, view).add(FencedMessages.STORE, store);
-        addLease(headers, fenced.lease());
-        if (fenced.acknowledged() > 0) {
-          headers.add(FencedMessages.ACKNOWLEDGED, Long.toString(fenced.acknowledged()));
-        }
-        // The ID is built again for the reply, so that a call in flight holds little memory.
-        long sequence = call.sequence();
-        effectClient.send(
-            request,
-            settings.timeoutMillis,
-            effect(reply -> FencedMessages.effectReply(reply, idPrefix + sequence), then));
-      }
-      case EffectCall.ThirdParty thirdParty -> {
-        OutageGuard.Call attempt =
-            ended ->
-                effectClient.send(
-                    request,
-                    settings.timeoutMillis,
-                    thirdParty.deadline()::hasPassed,
-                    effect(DestinationClient::thirdPartyReply, ended));
-        if (settings.keyHeader == null) {
-          guard.send(effectClient, attempt, then);
-        } else {
-          headers.add(settings.keyHeader, thirdParty.idempotencyKey());
-          attempt.send(then);
-        }
-      }
+    OutageGuard.Call attempt =
+        ended ->
+            effectClient.send(
+                request,
+                settings.timeoutMillis,
+                call.deadline()::hasPassed,
+                new HttpAttempt<>(
+                    endpoint.maxReplyBytes(), DestinationClient::thirdPartyReply, ended, ended));
+    if (settings.keyHeader == null) {
+      guard.send(effectClient, attempt, then);
+    } else {
+      headers.add(settings.keyHeader, call.idempotencyKey());
+      attempt.send(then);
     }
   }
 
@@ -136,15 +158,13 @@ final class DestinationClient {
         HttpRequest.post(target(path), headers, body), settings.timeoutMillis, handler);
   }
 
-  private void addLease(Headers headers, @Nullable ReceiverTime until) {
-    if (until == null) {
-      return;
+  /**
+   * The value is no AsciiString, which would take a place in HTTP/2's table of headers for good.
+   */
+  private static void addLease(Headers headers, @Nullable ReceiverTime until) {
+    if (until != null) {
+      headers.add(FencedMessages.LEASE, FencedMessages.lease(until));
     }
-    if (!until.equals(lease)) {
-      lease = until;
-      leaseText = FencedMessages.lease(until);
-    }
-    headers.add(FencedMessages.LEASE, leaseText);
   }
 
   private Headers controlHeaders() {
@@ -162,11 +182,6 @@ final class DestinationClient {
       return path.isEmpty() ? "/" : path;
     }
     return basePath + path;
-  }
-
-  private ResponseHandler effect(
-      Function<HttpResponse, Result.OfSend> read, Consumer<Result.OfSend> then) {
-    return new HttpAttempt<>(endpoint.maxReplyBytes(), read, then, then);
   }
 
   private ResponseHandler fenceReply(Consumer<Result.OfFence> then) {

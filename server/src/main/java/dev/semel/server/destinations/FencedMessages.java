@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The sender's half of docs/fenced-protocol.md: what its requests say and its replies mean. */
 final class FencedMessages {
@@ -30,6 +31,7 @@ final class FencedMessages {
   static final String CLOSED_PATH = "/semel/v1/closed";
 
   private static final AsciiString RESULT = AsciiString.cached("semel-result");
+  private static final AsciiString ACCEPTED = AsciiString.cached("accepted");
   private static final AsciiString CLOCK = AsciiString.cached("semel-clock");
   private static final Pattern TIME = Pattern.compile("([A-Za-z0-9_-]{1,32})\\.([0-9]{1,19})");
   private static final long TIME_LIMIT_MILLIS = 1L << 62;
@@ -56,23 +58,45 @@ final class FencedMessages {
     return json.toString().getBytes(US_ASCII);
   }
 
-  static Result.OfSend effectReply(HttpResponse response, String effectId) {
-    String result = result(response.headers(), EFFECT, effectId);
+  static Result.OfSend effectReply(HttpResponse response, AsciiString idPrefix, long sequence) {
+    Headers headers = response.headers();
+    CharSequence said = headers.find(RESULT);
+    if (said == null || !isId(headers.find(EFFECT), idPrefix, sequence)) {
+      return failure("", response);
+    } else if (Headers.same(said, ACCEPTED)) {
+      return new Result.Accepted(answer(response), false);
+    }
+    String result = said.toString();
     return switch (result) {
-      case "accepted" -> new Result.Accepted(answer(response), false);
       case "duplicate" -> new Result.Accepted(answer(response), true);
       case "in-progress" -> new Result.InProgress();
       case "closed" -> new Result.Closed();
       case "lease-expired" -> new Result.LeaseExpired();
       case "different-body" ->
-          new Result.Alarm("the receiver holds another body for effect " + effectId);
+          new Result.Alarm("the receiver holds another body for effect " + idPrefix + sequence);
       default -> failure(result, response);
     };
   }
 
+  /** Whether an echoed text is exactly the prefix and then the sequence in decimal. */
+  private static boolean isId(@Nullable CharSequence echoed, AsciiString prefix, long sequence) {
+    if (echoed == null) {
+      return false;
+    }
+    int end = echoed.length();
+    long rest = sequence;
+    do {
+      if (end == 0 || echoed.charAt(--end) != '0' + rest % 10) {
+        return false;
+      }
+      rest /= 10;
+    } while (rest > 0);
+    return end == prefix.length() && prefix.regionMatches(0, echoed, 0, end);
+  }
+
   /** The reply to {@code fence} or {@code closed}. */
   static Result.OfFence fenceReply(HttpResponse response, String source) {
-    String result = result(response.headers(), SOURCE, source);
+    String result = result(response.headers(), source);
     if (!result.equals("ok")) {
       return failure(result, response);
     }
@@ -91,7 +115,7 @@ final class FencedMessages {
   }
 
   static Result.OfTaken takenReply(HttpResponse response, String source, long after, long through) {
-    String result = result(response.headers(), SOURCE, source);
+    String result = result(response.headers(), source);
     if (!result.equals("ok")) {
       return failure(result, response);
     }
@@ -134,9 +158,9 @@ final class FencedMessages {
    * The receiver's result, or empty if the reply does not echo the request and so may come from a
    * proxy.
    */
-  private static String result(Headers headers, AsciiString echoed, String expected) {
+  private static String result(Headers headers, String source) {
     String result = headers.get(RESULT);
-    return result != null && expected.equals(headers.get(echoed)) ? result : "";
+    return result != null && source.equals(headers.get(SOURCE)) ? result : "";
   }
 
   private static Result.Failure failure(String result, HttpResponse response) {

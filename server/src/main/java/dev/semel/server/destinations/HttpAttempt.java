@@ -28,9 +28,7 @@ record HttpAttempt<R>(
     try {
       result = read.apply(ContentCoding.decode(response, maxBytes));
     } catch (RuntimeException e) {
-      // The exception's message could quote the reply, and so a secret.
-      String why = "HTTP " + response.status() + " could not be read: " + e.getClass().getName();
-      otherwise.accept(new Result.Failed(why, true, 0));
+      otherwise.accept(CallFailures.unreadable(response, e));
       return;
     }
     then.accept(result);
