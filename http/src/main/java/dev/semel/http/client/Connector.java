@@ -73,7 +73,7 @@ final class Connector {
         .addListener(
             result -> {
               if (!result.isSuccess()) {
-                connection.close(Kind.UNREACHABLE, HttpClient.describe(result.cause()));
+                connection.close(Kind.UNREACHABLE, HttpFailure.describe(result.cause()));
               }
             });
   }

@@ -82,7 +82,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       if (handshake.isSuccess()) {
         becomeReady();
       } else {
-        close(Kind.UNREACHABLE, HttpClient.describe(handshake.cause()));
+        close(Kind.UNREACHABLE, HttpFailure.describe(handshake.cause()));
       }
     } else if (event instanceof IdleStateEvent && hasRoom()) {
       close(Kind.CLOSED, "idle");
@@ -169,7 +169,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   /** A write can fail at once, and a handler never runs within a call of send. */
   private void closeSoon(Throwable cause) {
-    channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
+    channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpFailure.describe(cause)));
   }
 
   private DefaultHttpRequest encode(OutgoingRequest request) {
@@ -190,7 +190,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     } else if (part.decoderResult().isFailure()) {
       Throwable cause = part.decoderResult().cause();
       boolean cut = cause instanceof PrematureChannelClosureException;
-      close(cut ? Kind.BROKEN : Kind.INVALID, "bad response: " + HttpClient.describe(cause));
+      close(cut ? Kind.BROKEN : Kind.INVALID, "bad response: " + HttpFailure.describe(cause));
     } else if (part instanceof io.netty.handler.codec.http.HttpResponse response) {
       head = response.status().code() >= 200 ? response : null;
     } else if (head != null && part instanceof HttpContent content) {
@@ -208,7 +208,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     HttpResponse start = new HttpResponse(last.status().code(), headers, body.take(), true);
     current = null;
     close(Kind.INVALID, "the response was too large");
-    HttpClient.onTooLarge(pending, start, options);
+    pending.onTooLarge(start, options);
   }
 
   private void complete(io.netty.handler.codec.http.HttpResponse last) {
@@ -286,6 +286,6 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     boolean rejected = CertificateVerdict.isRejection(context, cause);
-    close(rejected ? Kind.UNREACHABLE : Kind.BROKEN, HttpClient.describe(cause), !rejected);
+    close(rejected ? Kind.UNREACHABLE : Kind.BROKEN, HttpFailure.describe(cause), !rejected);
   }
 }

@@ -235,7 +235,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     HttpResponse response =
         new HttpResponse(stream.status, stream.headers, stream.received.take(), truncated);
     if (truncated) {
-      HttpClient.onTooLarge(stream.pending, response, options);
+      stream.pending.onTooLarge(response, options);
     } else {
       stream.pending.succeed(response);
     }
@@ -380,9 +380,9 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     if (flushing) {
       // The write has failed at once, and a handler never runs within a call of send.
       draining = true;
-      channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpClient.describe(cause)));
+      channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpFailure.describe(cause)));
     } else {
-      close(Kind.BROKEN, HttpClient.describe(cause));
+      close(Kind.BROKEN, HttpFailure.describe(cause));
     }
   }
 

@@ -7,7 +7,6 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure.Kind;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -190,7 +189,7 @@ public final class HttpClient implements AutoCloseable {
         loop.schedule(() -> giveUpOn(connection), millis, TimeUnit.MILLISECONDS);
       } catch (IOException e) {
         pause();
-        loop.execute(() -> onUnreachable(describe(e)));
+        loop.execute(() -> onUnreachable(HttpFailure.describe(e)));
       }
     }
   }
@@ -240,28 +239,6 @@ public final class HttpClient implements AutoCloseable {
       connection.abandon(pending);
     }
     dispatch();
-  }
-
-  /** Ends a request whose response is over the limit, and has been read up to it. */
-  static void onTooLarge(PendingRequest pending, HttpResponse start, ClientOptions options) {
-    if (options.truncateBodies) {
-      pending.succeed(start);
-    } else {
-      String why = "the response is over the limit of " + options.maxBodyBytes + " bytes";
-      pending.fail(new HttpFailure(Kind.INVALID, true, why));
-    }
-  }
-
-  /** The innermost cause's message, since Netty wraps the exception that says what happened. */
-  static String describe(Throwable failure) {
-    Throwable cause = failure.getCause();
-    if (cause != null) {
-      return describe(cause);
-    }
-    if (failure instanceof NotSslRecordException) {
-      return "the server does not speak TLS"; // Its own message is the whole reply, in hex.
-    }
-    return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
   }
 
   /** A request whose fields are in a list. */

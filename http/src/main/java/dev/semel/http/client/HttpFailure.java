@@ -1,5 +1,6 @@
 package dev.semel.http.client;
 
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 
 /** Why a request got no response. Carries no stack trace, since one outage makes very many. */
@@ -30,6 +31,18 @@ public final class HttpFailure extends IOException {
     super(message);
     this.kind = kind;
     this.maybeSent = maybeSent;
+  }
+
+  /** The innermost cause's message, since Netty wraps the exception that says what happened. */
+  static String describe(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null) {
+      return describe(cause);
+    }
+    if (failure instanceof NotSslRecordException) {
+      return "the server does not speak TLS"; // Its own message is the whole reply, in hex.
+    }
+    return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
   }
 
   public Kind kind() {

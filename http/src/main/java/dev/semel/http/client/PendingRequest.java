@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** A request from the moment that a client takes it until its handler has heard how it ended. */
 final class PendingRequest {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpClient.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PendingRequest.class);
 
   final long timeoutMillis;
 
@@ -71,6 +71,16 @@ final class PendingRequest {
   void failUnsent(EventLoop loop, Kind kind, String why) {
     connection = null;
     loop.execute(() -> fail(new HttpFailure(kind, false, why)));
+  }
+
+  /** Ends a request whose response is over the limit, and has been read up to it. */
+  void onTooLarge(HttpResponse start, ClientOptions options) {
+    if (options.truncateBodies) {
+      succeed(start);
+    } else {
+      String why = "the response is over the limit of " + options.maxBodyBytes + " bytes";
+      fail(new HttpFailure(Kind.INVALID, true, why));
+    }
   }
 
   void succeed(HttpResponse response) {

@@ -48,7 +48,7 @@ class ArchitectureTest {
           "Acceptor ConnectionWarnings PeerLink PeerNetwork",
           "ChainedCall Transact",
           "ChangeTable SortedChanges",
-          "ClientConnection Connector Http1ClientConnection Http2ClientConnection HttpClient PendingRequest TimingWheel",
+          "ClientConnection PendingRequest TimingWheel",
           "DevCommand NodeCommand Semel",
           "EngineFactory Halt HostSupervisor Node OpenDisk StatusReporter Threads",
           "EnginePorts Group GroupLoop HostedReplica SnapshotReceiver SnapshotSource",
