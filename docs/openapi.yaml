@@ -318,6 +318,25 @@ paths:
       responses:
         "204": { description: The replicas have been told. }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/bars:
+    post:
+      operationId: exchangeBars
+      tags: [Node]
+      summary: Give this node bars on handlers, and get all that it knows
+      description: Used between nodes and by `semel handlers`. An empty list changes nothing, and a bar with a `lift` lifts the one with its `id`.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - { name: cluster, in: query, required: true, schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [bars]
+              properties:
+                bars: { type: array, items: { type: object, required: [id, handler, key] } }
+      responses: *object
 
 components:
   securitySchemes:

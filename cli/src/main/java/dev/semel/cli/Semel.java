@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       InspectCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,
+      HandlersCommand.class,
       CheckReceiverCommand.class,
     })
 public final class Semel {

@@ -8,6 +8,7 @@ import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Sender;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.apps.Applications;
+import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.destinations.Destinations;
 import java.util.ArrayList;
@@ -23,12 +24,13 @@ import java.util.function.Supplier;
  * @param unreachable the names of the destinations that do not answer probes
  */
 record EngineFactory(Engine engine, List<Sender> senders, Supplier<Set<String>> unreachable) {
-  static EngineFactory open(NodeOptions options, Threads threads, Ports ports) {
+  static EngineFactory open(
+      NodeOptions options, Threads threads, Ports ports, Bars bars, Runnable halt) {
     ClusterFile file = options.file();
     Destinations destinations =
         new Destinations(file.destinations(), file.folder(), System.getenv());
     options.checkExposures(destinations.exposures());
-    Applications applications = new Applications(file.applications(), file.settings());
+    Applications applications = new Applications(file.applications(), file.settings(), bars, halt);
     List<Application> all = new ArrayList<>(applications.all());
     all.add(new MapAuthority());
     Engine engine =

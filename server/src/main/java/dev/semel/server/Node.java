@@ -15,6 +15,9 @@ import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
 import dev.semel.server.api.Router;
 import dev.semel.server.api.Tokens;
+import dev.semel.server.apps.bars.BarKeeper;
+import dev.semel.server.apps.bars.BarRoutes;
+import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.data.MapFile;
 import dev.semel.server.map.ClusterMap;
@@ -60,6 +63,8 @@ public final class Node {
   private final PeerNetwork network;
   private final HostSupervisor supervisor;
   private final MapKeeper maps;
+  private final Bars bars;
+  private final BarKeeper barKeeper;
   private final StatusReporter reporter;
   private final Monitor monitor;
   private final HostAccess hostAccess = new HostAccess();
@@ -70,12 +75,22 @@ public final class Node {
     Credentials credentials = options.file().credentials();
     PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
     threads = Threads.start(options.file().loops());
-    EngineFactory engineFactory = EngineFactory.open(options, threads, ports);
+    bars = new Bars(self.id(), ports::wallMillis);
+    EngineFactory engineFactory =
+        EngineFactory.open(options, threads, ports, bars, this::haltForStuckRun);
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self.id(), threads.channels(), tls, hostAccess);
     OperatorClient calls = new OperatorClient(threads.bulk(), credentials);
     maps = new MapKeeper(self, options.file().nodes(), calls, threads.maintenance(), hostAccess);
+    barKeeper =
+        new BarKeeper(
+            self.id(),
+            bars,
+            options.data(),
+            new OperatorClient(threads.bulk(), credentials),
+            Threads.asLoop(threads.bulk()),
+            threads.maintenance());
     supervisor =
         new HostSupervisor(
             new HostSupervisor.Parts(
@@ -88,7 +103,7 @@ public final class Node {
                 ports,
                 maps::fetchFrom));
     Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
-    reporter = new StatusReporter(self, expiry, supervisor, network);
+    reporter = new StatusReporter(self, expiry, supervisor, network, bars);
     monitor = new Monitor(this::status, engineFactory.engine().counters(), threads.bulk());
   }
 
@@ -131,6 +146,11 @@ public final class Node {
     LOG.info("stopped, with {} primaries not handed over", primaries(host));
   }
 
+  private void haltForStuckRun() {
+    barKeeper.flush();
+    Halt.with(Halt.FATAL);
+  }
+
   /** Counts the groups that this node leads and that have another member to hand over to. */
   private static long primaries(Host host) {
     return host.status().groups().stream()
@@ -166,6 +186,7 @@ public final class Node {
     new Api(hostAccess, credentials == null ? null : credentials.clientTls()).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
     new RecoveryRoutes(supervisor::host, maps::map, System::currentTimeMillis).addTo(router);
+    new BarRoutes(bars, maps::map, threads.bulk()).addTo(router);
     HttpServer.start(
         threads.workers(),
         address,
@@ -255,6 +276,7 @@ public final class Node {
 
     @Override
     public void follow(ClusterMap map) {
+      barKeeper.follow(map);
       network.follow(map);
       try {
         supervisor.follow(map);

@@ -7,6 +7,7 @@ import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.peer.PeerNetwork;
@@ -31,15 +32,21 @@ final class StatusReporter {
   private final Instant certificateExpiry;
   private final HostSupervisor supervisor;
   private final PeerNetwork network;
+  private final Bars bars;
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   StatusReporter(
-      NodeEntry self, Instant certificateExpiry, HostSupervisor supervisor, PeerNetwork network) {
+      NodeEntry self,
+      Instant certificateExpiry,
+      HostSupervisor supervisor,
+      PeerNetwork network,
+      Bars bars) {
     this.self = self;
     this.certificateExpiry = certificateExpiry;
     this.supervisor = supervisor;
     this.network = network;
+    this.bars = bars;
   }
 
   NodeStatus status(NodeStatus.State state, @Nullable ClusterMap map) {
@@ -89,7 +96,7 @@ final class StatusReporter {
   }
 
   private List<String> warnings(HostStatus now, @Nullable ClusterMap map) {
-    List<String> warnings = new ArrayList<>();
+    List<String> warnings = new ArrayList<>(bars.warnings());
     if (now.nodeHealth().syncs() == NodeHealth.Syncs.SLOW) {
       warnings.add("its disk is slow");
     }

@@ -96,6 +96,12 @@ public final class OperatorClient implements AutoCloseable {
         CHANGE_MILLIS);
   }
 
+  /** Posts JSON to a route that answers at once, and completes with the body of a success. */
+  public CompletableFuture<byte[]> post(NodeEntry node, String target, byte[] json) {
+    return call(node, HttpRequest.post(target, headers, json), READ_MILLIS)
+        .thenApply(HttpResponse::body);
+  }
+
   /** Sends a request once, and completes with the response whatever its status. */
   public CompletableFuture<HttpResponse> send(
       NodeEntry node, String method, String target, byte[] body) {

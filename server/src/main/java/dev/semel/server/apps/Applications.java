@@ -2,48 +2,39 @@ package dev.semel.server.apps;
 
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
+import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.apps.outbox.OutboxApplication;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Function;
 
 /** The applications that a node runs: those on its class path and those in the given jars. */
 public final class Applications implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Applications.class);
-
-  /** Far above what a handler should take, to leave room for a first run that loads its classes. */
-  private static final Duration HANDLER_TIME_LIMIT = Duration.ofSeconds(1);
-
   private final Map<String, Application> byName = new TreeMap<>();
   private final Map<String, Settings> settings = new HashMap<>();
-  private final Watchdog watchdog = new Watchdog(HANDLER_TIME_LIMIT);
-  private final ExecutorService helpers =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("handler-", 1).factory());
+  private final Watchdog watchdog = new Watchdog();
+  private final Function<String, Guard> guards;
 
   /**
    * Finds the applications.
    *
    * @param settings the cluster file's {@code [settings.APPLICATION]} tables
+   * @param halt ends the process, which is the only way to end a run that cannot be stopped
    * @throws BadSetting naming the jar or the setting at fault
    */
-  public Applications(List<Path> jars, Map<String, Map<String, String>> settings) {
+  public Applications(
+      List<Path> jars, Map<String, Map<String, String>> settings, Bars bars, Runnable halt) {
+    guards = handler -> new Guard(handler, watchdog, bars, halt);
     try {
-      addAll(Applications.class.getClassLoader(), null);
+      addAll(Applications.class.getClassLoader());
       jars.forEach(this::addJar);
       (jars.isEmpty() ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
     } catch (RuntimeException e) {
@@ -64,7 +55,6 @@ public final class Applications implements AutoCloseable {
   @Override
   public void close() {
     watchdog.close();
-    helpers.shutdownNow();
   }
 
   /**
@@ -87,23 +77,19 @@ public final class Applications implements AutoCloseable {
       throw new BadSetting(which + "is not a file");
     }
     try {
-      JarLoader loader = new JarLoader(jar);
-      Optional<String> unstoppable = Unstoppable.findIn(loader.ownClasses());
-      if (addAll(loader, unstoppable.isPresent() ? helpers : null) == 0) {
+      if (addAll(new JarLoader(jar)) == 0) {
         throw new IOException("it has no META-INF/services/" + Application.class.getName());
       }
-      unstoppable.ifPresent(
-          use -> LOG.info("The handlers of {} run on helper threads, more slowly: {}", jar, use));
     } catch (IOException | IllegalArgumentException | ServiceConfigurationError | LinkageError e) {
       String cause = e.getCause() == null ? "" : " (" + e.getCause() + ")";
       throw new BadSetting(which + "cannot be loaded: " + e.getMessage() + cause);
     }
   }
 
-  private int addAll(ClassLoader loader, @Nullable Executor threads) {
+  private int addAll(ClassLoader loader) {
     int before = byName.size();
     for (Application found : ServiceLoader.load(Application.class, loader)) {
-      Application guarded = new GuardedApplication(found, watchdog, threads);
+      Application guarded = new GuardedApplication(found, guards);
       if (byName.putIfAbsent(guarded.name(), guarded) != null) {
         throw new BadSetting("two applications are named " + guarded.name());
       }

@@ -1,16 +1,16 @@
 package dev.semel.server.apps;
 
-import dev.semel.api.Records;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
+import dev.semel.server.apps.bars.Bar;
+import dev.semel.server.apps.bars.Bars;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one handler so that, whatever it does, the calling event loop soon gets its thread back. */
+/**
+ * Runs one handler on the calling event loop. A run that takes too long is stopped. One that cannot
+ * be stopped is first barred on every node, and then ended by halting this one.
+ */
 final class Guard {
   private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
 
@@ -25,81 +25,77 @@ final class Guard {
 
   private final String handler;
   private final Watchdog watchdog;
-  private final @Nullable Executor helpers;
+  private final Bars bars;
+  private final Runnable halt;
   private final Quarantine quarantine = new Quarantine(System::nanoTime);
 
-  /**
-   * Guards the handler that messages will call {@code handler}.
-   *
-   * @param helpers threads for code that may ignore the order to stop, so that the loop can abandon
-   *     such a run; null to run on the caller's thread
-   */
-  Guard(String handler, Watchdog watchdog, @Nullable Executor helpers) {
+  /** Guards the handler that messages and bars will call {@code handler}. */
+  Guard(String handler, Watchdog watchdog, Bars bars, Runnable halt) {
     this.handler = handler;
     this.watchdog = watchdog;
-    this.helpers = helpers;
-  }
-
-  /** {@code type} is what the body may do with the records: read them, or change them too. */
-  <T extends Records> Object run(Class<T> type, T records, Function<T, Object> body) {
-    String key = records.key();
-    if (quarantine.bars(key)) {
-      throw new Hung("the " + handler + " is not run for now, since it hung lately");
-    }
-    if (helpers == null) {
-      return timed(key, () -> body.apply(records), () -> {});
-    }
-    try (Loan loan = new Loan(records)) {
-      return onHelper(helpers, key, () -> body.apply(type.cast(loan)));
-    }
-  }
-
-  private Object onHelper(Executor threads, String key, Supplier<Object> body) {
-    CompletableFuture<Object> result = new CompletableFuture<>();
-    threads.execute(
-        () -> {
-          try {
-            result.complete(timed(key, body, () -> result.completeExceptionally(stopped())));
-          } catch (Throwable thrown) {
-            result.completeExceptionally(thrown);
-          }
-        });
-    try {
-      return result.join();
-    } catch (CompletionException wrapped) {
-      // The engine must see a refusal, or its own request for a fresh run, as it was thrown.
-      switch (wrapped.getCause()) {
-        case RuntimeException thrown -> throw thrown;
-        case Error thrown -> throw thrown;
-        case null, default -> throw wrapped;
-      }
-    }
+    this.bars = bars;
+    this.halt = halt;
   }
 
   @SuppressWarnings("Finally") // Having been stopped overrides whatever the run returned or threw.
-  private Object timed(String key, Supplier<Object> body, Runnable onOverrun) {
-    Watchdog.Slot slot =
-        watchdog.enter(
-            where -> {
-              quarantine.hung(key);
-              LOG.error("The {} hangs on the key {}, and is stopped", handler, oneLine(key), where);
-              onOverrun.run();
-            });
+  Object run(String key, Supplier<Object> body) {
+    if (bars.find(handler, key) != null) {
+      throw new Hung(
+          "the "
+              + handler
+              + " is barred, since a run could not be stopped; see `semel handlers list`");
+    }
+    if (quarantine.holds(key)) {
+      throw new Hung("the " + handler + " is not run for now, since it hung lately");
+    }
+    Run run = new Run(key);
+    RunTimer timer = watchdog.enter(run);
     try {
       return body.get();
     } finally {
-      if (slot.leave()) {
-        quarantine.stopped();
-        throw stopped();
+      if (timer.leave()) {
+        throw run.stopped();
       }
     }
   }
 
-  private Hung stopped() {
-    return new Hung("the " + handler + " ran for too long and was stopped");
-  }
+  private final class Run implements RunTimer.Listener {
+    private final String key;
 
-  private static String oneLine(String text) {
-    return '"' + text.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}\"]", "?") + '"';
+    /** Set under the timer's lock, which the runner takes before it reads this. */
+    private @Nullable Bar bar;
+
+    Run(String key) {
+      this.key = key;
+    }
+
+    @Override
+    public void onStage(RunTimer.Stage stage, Thread runner) {
+      switch (stage) {
+        case RUNNING -> {}
+        case TOLD_TO_STOP -> {
+          quarantine.hung(key);
+          report("The {} hangs on the key {}, and is stopped", runner);
+        }
+        case STUCK -> bar = bars.add(handler, key);
+        case GIVEN_UP -> {
+          report("halting: the {} cannot be stopped on the key {}", runner);
+          halt.run();
+        }
+      }
+    }
+
+    Hung stopped() {
+      if (bar != null) {
+        bars.withdraw(bar);
+      }
+      return new Hung("the " + handler + " ran for too long and was stopped");
+    }
+
+    private void report(String format, Thread runner) {
+      Throwable where = new Throwable("where it was on thread " + runner.getName());
+      where.setStackTrace(runner.getStackTrace());
+      LOG.error(format, handler, Bar.quoted(key), where);
+    }
   }
 }

@@ -4,15 +4,12 @@ import dev.semel.api.Application;
 import dev.semel.api.CommandHandler;
 import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
-import dev.semel.api.Records;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
-import dev.semel.api.Transaction;
 import dev.semel.engine.json.ValueJson;
 import dev.semel.server.settings.BadSetting;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,14 +22,12 @@ final class GuardedApplication implements Application {
 
   private final Application application;
   private final String name;
-  private final Watchdog watchdog;
-  private final @Nullable Executor helpers;
+  private final Function<String, Guard> guards;
 
-  GuardedApplication(Application application, Watchdog watchdog, @Nullable Executor helpers) {
+  GuardedApplication(Application application, Function<String, Guard> guards) {
     this.application = application;
     this.name = application.name();
-    this.watchdog = watchdog;
-    this.helpers = helpers;
+    this.guards = guards;
   }
 
   @Override
@@ -54,7 +49,7 @@ final class GuardedApplication implements Application {
   }
 
   private Guard guard(String kind, String handler) {
-    return new Guard(kind + " " + handler + " of " + name, watchdog, helpers);
+    return guards.apply(kind + " " + handler + " of " + name);
   }
 
   private final class GuardingRegistry implements Registry {
@@ -82,11 +77,10 @@ final class GuardedApplication implements Application {
           name,
           byte[].class,
           destinations,
-          (transaction, body) ->
+          (tx, body) ->
               guard.run(
-                  Transaction.class,
-                  transaction,
-                  tx -> ValueJson.write(handler.handle(tx, ValueJson.readInput(body, input)))));
+                  tx.key(),
+                  () -> ValueJson.write(handler.handle(tx, ValueJson.readInput(body, input)))));
     }
 
     @Override
@@ -95,8 +89,7 @@ final class GuardedApplication implements Application {
       registry.query(
           name,
           (records, parameters) ->
-              guard.run(
-                  Records.class, records, it -> ValueJson.write(handler.handle(it, parameters))));
+              guard.run(records.key(), () -> ValueJson.write(handler.handle(records, parameters))));
     }
 
     @Override
@@ -104,11 +97,10 @@ final class GuardedApplication implements Application {
       Guard guard = guard("outcome handler", name);
       registry.outcome(
           name,
-          (transaction, outcome) ->
+          (tx, outcome) ->
               guard.run(
-                  Transaction.class,
-                  transaction,
-                  tx -> {
+                  tx.key(),
+                  () -> {
                     handler.handle(tx, outcome);
                     return outcome;
                   }));

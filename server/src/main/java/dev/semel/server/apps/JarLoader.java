@@ -53,15 +53,6 @@ final class JarLoader extends ClassLoader {
     }
   }
 
-  /** The class files that this loader would define, as they are in the jar. */
-  List<byte[]> ownClasses() {
-    return files.entrySet().stream()
-        .filter(file -> file.getKey().endsWith(".class"))
-        .filter(file -> !isShared(file.getKey().replace('/', '.')))
-        .map(Map.Entry::getValue)
-        .toList();
-  }
-
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     if (isShared(name)) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.engine.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.RecoveryRoutes;
+import dev.semel.server.apps.bars.BarRoutes;
 import dev.semel.server.monitor.Monitor;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.io.IOException;
@@ -40,6 +41,7 @@ class OpenApiTest {
     new Api(null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
     new RecoveryRoutes(null, null, null).addTo(router);
+    new BarRoutes(null, null, null).addTo(router);
     new Monitor(() -> null, new Counters(), Runnable::run).watch(router);
     Map<String, Access> served = router.routes();
     served.keySet().removeAll(PAGE);

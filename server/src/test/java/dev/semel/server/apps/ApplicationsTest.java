@@ -7,6 +7,7 @@ import dev.semel.api.Application;
 import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
 import dev.semel.engine.command.Handlers;
+import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.apps.outbox.OutboxApplication;
 import dev.semel.server.fixtures.Blocker;
 import dev.semel.server.fixtures.Jars;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +35,8 @@ class ApplicationsTest {
   private static final String CALM = "{\"hang\":false}";
 
   @TempDir Path folder;
+  private final Bars bars = new Bars(1, System::currentTimeMillis);
+  private final CompletableFuture<List<String>> warningsAtHalt = new CompletableFuture<>();
   private Applications applications;
 
   @AfterEach
@@ -55,7 +59,7 @@ class ApplicationsTest {
 
   @ParameterizedTest
   @CsvSource({"loop, false", "recurse, false", "greet, true"})
-  void aHandlerThatSpinsIsStoppedAndBarredOnThatKey(String command, boolean inConstructor)
+  void aHandlerThatSpinsIsStoppedAndQuarantinedOnThatKey(String command, boolean inConstructor)
       throws IOException {
     Sandbox semel = new Sandbox(load(Spinner.class, "spinner"));
     String input = "{\"hang\":" + inConstructor + "}";
@@ -66,21 +70,44 @@ class ApplicationsTest {
 
     assertThatThrownBy(() -> semel.command("key", command, input)).hasMessageContaining("not run");
     assertThat(semel.command("other", "greet", CALM).as(String.class)).isEqualTo("hello");
+    assertThat(warningsAtHalt).isNotDone();
   }
 
   @Test
-  void aHandlerThatCannotBeStoppedIsLeftBehindAndChangesNothing() throws Exception {
+  void aRunThatCannotBeStoppedIsBarredBeforeTheNodeHalts() throws Exception {
     Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
+    CompletableFuture<?> run;
 
     synchronized (Blocker.LOCK) {
-      assertThatThrownBy(() -> semel.command("key", "write", "\"late\""))
-          .hasMessageContaining("ran for too long");
-      assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
+      run = CompletableFuture.runAsync(() -> semel.command("key", "write", "\"late\""));
+      assertThat(warningsAtHalt.get())
+          .containsExactly(
+              "the command write of blocker is barred on one key; see `semel handlers list`");
+      assertThat(bars.find("command write of blocker", "key")).isNotNull();
     }
 
-    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
+    // This halt is a pretence, so the run goes on once it has the lock.
+    assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
+    assertThat(bars.warnings()).as("a run that ends takes its bar back").isEmpty();
     assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
-    assertThatThrownBy(() -> semel.command("other", "write", "5")).isInstanceOf(Refusal.class);
+    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
+  }
+
+  @Test
+  void aBarKeepsOneHandlerFromOneKey() throws IOException {
+    Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
+    bars.add("command write of blocker", "key");
+
+    assertThatThrownBy(() -> semel.command("key", "write", "\"x\"")).hasMessageContaining("barred");
+    assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
+    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
+  }
+
+  @Test
+  void aHandlerThatUsesLocksAndThreadsRunsOnTheCallersThread() throws IOException {
+    Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
+    assertThat(semel.query("key", "thread").as(Long.class))
+        .isEqualTo(Thread.currentThread().threadId());
   }
 
   @Test
@@ -88,14 +115,6 @@ class ApplicationsTest {
     Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
     assertThatThrownBy(() -> semel.command("key", "sleep", "\"\""))
         .hasMessageContaining("ran for too long");
-  }
-
-  @Test
-  void onlyCodeThatCouldIgnoreAStopPaysForHelperThreads() throws IOException {
-    assertThat(Unstoppable.findIn(new JarLoader(Jars.of(folder, Spinner.class)).ownClasses()))
-        .isEmpty();
-    assertThat(Unstoppable.findIn(new JarLoader(Jars.of(folder, Blocker.class)).ownClasses()))
-        .hasValue(Blocker.class.getName() + " uses synchronized");
   }
 
   @Test
@@ -109,7 +128,7 @@ class ApplicationsTest {
     assertRefused("text.jar, which cannot be loaded", text);
     assertRefused("has no META-INF/services/dev.semel.api.Application", empty);
     assertRefused("two applications are named spinner", spinner, spinner);
-    assertThatThrownBy(() -> new Applications(List.of(), Map.of("outbux", Map.of())))
+    assertThatThrownBy(() -> open(List.of(), Map.of("outbux", Map.of())))
         .hasMessageContainingAll("settings.outbux names no application", "outbox");
     assertThatThrownBy(() -> new Sandbox(load(Spinner.class, "spinner"), Map.of("greting", "")))
         .hasMessage("settings.spinner.greting is not a setting of spinner");
@@ -124,9 +143,9 @@ class ApplicationsTest {
     assertThat(outboxDestinations(jar, Map.of("destinations", "mail"))).containsExactly("mail");
   }
 
-  private static List<String> outboxDestinations(List<Path> jars, Map<String, String> settings) {
+  private List<String> outboxDestinations(List<Path> jars, Map<String, String> settings) {
     try (Applications loaded =
-        new Applications(jars, settings.isEmpty() ? Map.of() : Map.of("outbox", settings))) {
+        open(jars, settings.isEmpty() ? Map.of() : Map.of("outbox", settings))) {
       Settings given = loaded.settings().getOrDefault("outbox", Settings.NONE);
       return new Handlers(new OutboxApplication(), given, Set.of("bank", "mail"))
           .command("transact")
@@ -134,14 +153,18 @@ class ApplicationsTest {
     }
   }
 
-  private static void assertRefused(String why, Path... jars) {
-    assertThatThrownBy(() -> new Applications(List.of(jars), Map.of()))
+  private void assertRefused(String why, Path... jars) {
+    assertThatThrownBy(() -> open(List.of(jars), Map.of()))
         .isInstanceOf(BadSetting.class)
         .hasMessageContaining(why);
   }
 
+  private Applications open(List<Path> jars, Map<String, Map<String, String>> settings) {
+    return new Applications(jars, settings, bars, () -> warningsAtHalt.complete(bars.warnings()));
+  }
+
   private Application load(Class<? extends Application> type, String name) throws IOException {
-    applications = new Applications(List.of(Jars.of(folder, type)), Map.of());
+    applications = open(List.of(Jars.of(folder, type)), Map.of());
     return applications.all().stream().filter(it -> it.name().equals(name)).findAny().orElseThrow();
   }
 }

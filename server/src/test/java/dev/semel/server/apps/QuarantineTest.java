@@ -10,34 +10,16 @@ class QuarantineTest {
   private final Quarantine quarantine = new Quarantine(nanos::get);
 
   @Test
-  void oneKeyIsBarredThenAllAndThenNone() {
-    hangAndStop("a");
-    hangAndStop("b");
-    assertThat(quarantine.bars("a")).isTrue();
-    assertThat(quarantine.bars("innocent")).isFalse();
+  void oneKeyIsHeldThenAllAndThenNone() {
+    quarantine.hung("a");
+    quarantine.hung("b");
+    assertThat(quarantine.holds("a")).isTrue();
+    assertThat(quarantine.holds("innocent")).isFalse();
 
-    hangAndStop("c");
-    assertThat(quarantine.bars("innocent")).isTrue();
+    quarantine.hung("c");
+    assertThat(quarantine.holds("innocent")).isTrue();
 
     nanos.addAndGet(Quarantine.PERIOD.toNanos());
-    assertThat(quarantine.bars("a")).isFalse();
-  }
-
-  @Test
-  void runsThatNeverEndCannotPileUp() {
-    for (int i = 0; i < Quarantine.MOST_STUCK_RUNS; i++) {
-      assertThat(quarantine.bars("a")).isFalse();
-      quarantine.hung("a");
-      nanos.addAndGet(Quarantine.PERIOD.toNanos());
-    }
-    assertThat(quarantine.bars("innocent")).isTrue();
-
-    quarantine.stopped();
-    assertThat(quarantine.bars("innocent")).isFalse();
-  }
-
-  private void hangAndStop(String key) {
-    quarantine.hung(key);
-    quarantine.stopped();
+    assertThat(quarantine.holds("a")).isFalse();
   }
 }

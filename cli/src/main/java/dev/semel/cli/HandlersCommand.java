@@ -1,0 +1,127 @@
+package dev.semel.cli;
+
+import dev.semel.cli.terminal.Columns;
+import dev.semel.cli.terminal.Output;
+import dev.semel.server.admin.ClusterAdmin;
+import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.apps.bars.Bar;
+import dev.semel.server.apps.bars.BarClient;
+import dev.semel.server.apps.bars.BarList;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "handlers",
+    description = "Shows and lifts the bars on handlers whose runs could not be stopped.",
+    subcommands = {HandlersCommand.ListBars.class, HandlersCommand.Lift.class})
+final class HandlersCommand {
+  /** A command that ends by showing the bars in force. */
+  abstract static class Subcommand implements Callable<Integer> {
+    @Mixin private ConfigOption config;
+    @Mixin Output output;
+
+    /** Returns the bars as they are afterwards. */
+    abstract BarList act(BarClient client, List<NodeEntry> nodes) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+      try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
+        ClusterMap map = admin.clusterStatus().map();
+        BarList after = act(new BarClient(admin.client(), map.cluster()), map.nodes());
+        output.result(new BarList(after.inForce()), describe(after));
+        return ExitCode.OK;
+      }
+    }
+
+    /** Gives the bars to every node, and merges what they answer. One answer is enough. */
+    final BarList exchange(BarClient client, List<NodeEntry> nodes, BarList given)
+        throws IOException {
+      Map<NodeEntry, CompletableFuture<BarList>> calls = new LinkedHashMap<>();
+      nodes.forEach(node -> calls.put(node, client.exchange(node, given)));
+      List<BarList> answers = new ArrayList<>();
+      calls.forEach(
+          (node, call) -> {
+            try {
+              answers.add(call.join());
+            } catch (CompletionException e) {
+              output.progress("Node " + node.id() + " gave no answer: " + OperatorClient.reason(e));
+            }
+          });
+      return answers.stream()
+          .reduce(BarList::merge)
+          .orElseThrow(() -> new IOException("no node answered"));
+    }
+  }
+
+  @Command(name = "list", description = "Lists the bars in force.")
+  static final class ListBars extends Subcommand {
+    @Override
+    BarList act(BarClient client, List<NodeEntry> nodes) throws IOException {
+      return exchange(client, nodes, BarList.EMPTY);
+    }
+  }
+
+  @Command(
+      name = "lift",
+      description = {
+        "Lets barred handlers run again. A node that is down hears of it when it starts.",
+        "Mend the cause first: a run that sticks again halts another node."
+      })
+  static final class Lift extends Subcommand {
+    @Parameters(paramLabel = "ID", arity = "1..*", description = "A bar, as `list` shows it.")
+    private List<String> ids;
+
+    @Override
+    BarList act(BarClient client, List<NodeEntry> nodes) throws IOException {
+      BarList known = exchange(client, nodes, BarList.EMPTY);
+      Bar.Lift lift = new Bar.Lift(System.currentTimeMillis(), true);
+      List<Bar> lifted = ids.stream().map(id -> find(known, id).lifted(lift)).toList();
+      BarList after = exchange(client, nodes, new BarList(lifted));
+      output.progress("Lifted " + String.join(", ", ids) + ".");
+      return after;
+    }
+
+    private static Bar find(BarList known, String id) {
+      return known.bars().stream()
+          .filter(bar -> bar.id().equals(id))
+          .findAny()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "there is no bar " + Columns.plain(id) + "; see `semel handlers list`"));
+    }
+  }
+
+  private static String describe(BarList list) {
+    if (list.inForce().isEmpty()) {
+      return "No handler is barred.";
+    }
+    Columns table = new Columns("ID", "HANDLER", "BARRED ON", "KEY", "NODE", "SINCE");
+    for (Bar bar : list.inForce()) {
+      table.add(
+          bar.id(),
+          bar.handler(),
+          list.barsEveryKey(bar.handler()) ? "every key" : "this key",
+          bar.key(),
+          bar.node(),
+          Instant.ofEpochMilli(bar.atMillis()).truncatedTo(ChronoUnit.SECONDS));
+    }
+    return "These runs could not be stopped. Each one's stack is in its node's log.\n"
+        + table
+        + "\nMend the cause, then run `semel handlers lift ID`.";
+  }
+}

@@ -1,0 +1,189 @@
+package dev.semel.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.cli.local.JavaProcess;
+import dev.semel.cli.local.LocalCluster;
+import dev.semel.client.Call;
+import dev.semel.client.SemelClient;
+import dev.semel.client.SemelException;
+import dev.semel.http.Transport;
+import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.ServerOptions;
+import dev.semel.receiver.Outcome;
+import dev.semel.server.Halt;
+import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.apps.bars.Bar;
+import dev.semel.server.apps.bars.BarList;
+import dev.semel.server.config.FreePorts;
+import dev.semel.server.fixtures.FencedService;
+import dev.semel.server.fixtures.Jars;
+import dev.semel.server.fixtures.Sticker;
+import dev.semel.server.map.StatusJson;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A run that nothing can stop costs one node a restart, and reaches no other. */
+@Timeout(300)
+class StuckHandlerTest {
+  private static final List<Integer> NODES = List.of(1, 2, 3);
+  private static final String SETTINGS =
+      """
+      groups = 1
+      loops = 1
+      applications = ["Sticker.jar"]
+      settings.sticker.cure = '%s'
+      [destinations.service]
+      kind = "fenced"
+      url = "http://127.0.0.1:%d"
+      headers.authorization = "Bearer %s"
+      """;
+
+  @TempDir Path folder;
+  private final EventLoopGroup loops = Transport.loops("service", 1);
+  private final AtomicInteger actions = new AtomicInteger();
+  private FencedService service;
+  private LocalCluster cluster;
+  private SemelClient client;
+
+  @BeforeEach
+  void start() throws Exception {
+    service =
+        new FencedService(
+            folder.resolve("service"), _ -> Outcome.of(200, "action " + actions.incrementAndGet()));
+    int port = FreePorts.next();
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    HttpServer.start(loops, address, new ServerOptions(), service);
+    Jars.of(folder, Sticker.class);
+    cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS);
+    cluster.configure(SETTINGS.formatted(folder.resolve("cure"), port, FencedService.TOKEN), 3);
+    cluster.startAll();
+    client = SemelClient.builder(cluster.urls()).threads(1).deadline(LocalCluster.PATIENCE).build();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    client.close();
+    cluster.close();
+    loops.shutdownGracefully();
+    service.close();
+  }
+
+  @Test
+  void aCommandThatIsRetriedHaltsOneNodeAndStaysBarredUntilItIsLifted() throws Exception {
+    assertFails(command("bad", "match"));
+
+    int halted = theHaltedNode();
+    assertThat(cluster.node(halted).output())
+        .contains("halting: the command match of sticker cannot be stopped", "java.util.regex");
+    client.send(command("good", "match")).join();
+    Bar bar = theBar();
+    assertThat(bar.node()).isEqualTo(halted);
+    assertThat(Run.on(cluster, "handlers", "list").out())
+        .contains(bar.id(), "command match of sticker", "bad", "semel handlers lift");
+    assertThat(Run.on(cluster, "status").out()).contains("match of sticker is barred on one key");
+
+    NODES.forEach(id -> cluster.node(id).kill());
+    cluster.startAll();
+    assertFails(command("bad", "match"));
+    assertThat(deadNodes()).isEmpty();
+
+    // A node that is down during the lift must not bring the bar back.
+    Files.createFile(folder.resolve("cure"));
+    cluster.node(halted).kill();
+    assertThat(Run.on(cluster, "handlers", "lift", "nonsense").exitedWith(2).err())
+        .contains("there is no bar nonsense");
+    assertThat(Run.on(cluster, "handlers", "lift", bar.id()).succeeded().out())
+        .contains("No handler is barred");
+    client.send(command("bad", "match")).join();
+    cluster.start(halted);
+    cluster.await(
+        it -> it.healthy() && it.answers().values().stream().allMatch(n -> n.warnings().isEmpty()));
+    assertThat(cluster.node(halted).output()).contains("is lifted, because an operator said so");
+  }
+
+  @Test
+  void anOutcomeHandlerHaltsOneNodeAndWaitsAtEveryLaterPrimary() throws Exception {
+    client.send(command("bad", "call")).join();
+
+    int halted = theHaltedNode();
+    eventually(() -> assertThat(Run.on(cluster, "effects", "list").out()).contains("is barred"));
+    assertThat(deadNodes()).containsExactly(halted);
+
+    // A node with no copy of the bar must get one from the others.
+    Files.delete(cluster.data(halted).resolve("barred-handlers"));
+    cluster.start(halted);
+    ClusterStatus whole = cluster.await(ClusterStatus::healthy);
+    eventually(() -> assertThat(cluster.data(halted).resolve("barred-handlers")).exists());
+    int primary = whole.groups().getFirst().primary();
+    cluster.node(primary).kill();
+    client.send(command("good", "call")).join();
+    eventually(() -> assertThat(answered("good")).isTrue());
+    eventually(() -> assertThat(Run.on(cluster, "effects", "list").out()).contains("is barred"));
+    assertThat(deadNodes()).containsExactly(primary);
+    assertThat(answered("bad")).isFalse();
+
+    Files.createFile(folder.resolve("cure"));
+    Run.on(cluster, "handlers", "lift", theBar().id()).succeeded();
+    eventually(() -> assertThat(answered("bad")).isTrue());
+    assertThat(actions).hasValue(2);
+  }
+
+  private int theHaltedNode() {
+    CompletableFuture.anyOf(
+            NODES.stream()
+                .map(id -> cluster.node(id).process().onExit())
+                .toArray(CompletableFuture[]::new))
+        .join();
+    assertThat(deadNodes()).hasSize(1);
+    int halted = deadNodes().getFirst();
+    assertThat(cluster.node(halted).process().exitValue()).isEqualTo(Halt.FATAL);
+    return halted;
+  }
+
+  private List<Integer> deadNodes() {
+    return NODES.stream().filter(id -> !cluster.node(id).process().isAlive()).toList();
+  }
+
+  private Bar theBar() {
+    String json = Run.on(cluster, "handlers", "list", "--json").succeeded().out();
+    List<Bar> bars = StatusJson.read(json.getBytes(UTF_8), BarList.class).bars();
+    assertThat(bars).extracting(Bar::key).containsExactly("bad");
+    return bars.getFirst();
+  }
+
+  private boolean answered(String key) {
+    byte[] body = client.send(Call.query("sticker", key, "answered")).join().body();
+    return Boolean.parseBoolean(new String(body, UTF_8));
+  }
+
+  private void assertFails(Call call) {
+    assertThatThrownBy(client.send(call)::join)
+        .cause()
+        .isInstanceOfSatisfying(SemelException.class, it -> assertThat(it.status()).isEqualTo(500));
+  }
+
+  private static Call command(String key, String name) {
+    return Call.command("sticker", key, name, UUID.randomUUID().toString(), "\"\"".getBytes(UTF_8));
+  }
+
+  private static void eventually(ThrowingRunnable check) {
+    Awaitility.await().atMost(LocalCluster.PATIENCE).untilAsserted(check);
+  }
+}

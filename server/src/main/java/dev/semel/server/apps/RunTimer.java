@@ -1,0 +1,110 @@
+package dev.semel.server.apps;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times one thread's handler runs, and escalates while a run goes on. A run is charged the
+ * processor time that it uses, and one tick for each tick that finds it blocked. So it is charged
+ * nothing while it waits for a processor, and one tick at most for a pause of the whole process.
+ *
+ * <p>The lock keeps an interrupt from landing after the run has ended.
+ */
+final class RunTimer {
+  static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long NOT_SEEN = Long.MIN_VALUE;
+  private static final Stage[] STAGES = Stage.values();
+
+  /** How far a run has got, in the order in which it gets there. */
+  enum Stage {
+    RUNNING(0),
+    /** Far above what a handler should take, to leave room for a first run that loads classes. */
+    TOLD_TO_STOP(1_000),
+    /** Code that can be stopped ends within microseconds of being told to. */
+    STUCK(1_250),
+    /** The loop's groups have waited long enough for a blocking call to time out by itself. */
+    GIVEN_UP(3_000);
+
+    final long afterNanos;
+
+    Stage(long afterMillis) {
+      afterNanos = MILLISECONDS.toNanos(afterMillis);
+    }
+  }
+
+  /** Hears of each stage after the first, on the watchdog's thread and before the run can end. */
+  interface Listener {
+    void onStage(Stage stage, Thread runner);
+  }
+
+  private final Thread owner;
+  private final ThreadClock clock;
+  private @Nullable Listener running;
+  private Stage stage = Stage.RUNNING;
+  private long usedNanos;
+  private long cpuNanos;
+
+  RunTimer(Thread owner, ThreadClock clock) {
+    this.owner = owner;
+    this.clock = clock;
+  }
+
+  boolean ownerIsAlive() {
+    return owner.isAlive();
+  }
+
+  synchronized void enter(Listener listener) {
+    running = listener;
+    stage = Stage.RUNNING;
+    usedNanos = 0;
+    cpuNanos = NOT_SEEN;
+  }
+
+  /** Ends the run. Returns whether it was told to stop, which voids whatever it decided. */
+  synchronized boolean leave() {
+    running = null;
+    if (stage == Stage.RUNNING) {
+      return false;
+    }
+    StopPoints.clear(owner);
+    Thread.interrupted();
+    return true;
+  }
+
+  /**
+   * Charges the run for one tick. The thread is sampled without the lock, since a run that waited
+   * for the lock in order to end would look blocked, and a busy loop would be held up.
+   */
+  void tick() {
+    Listener sampled;
+    synchronized (this) {
+      sampled = running;
+    }
+    if (sampled != null) {
+      charge(sampled, clock.cpuNanos(), clock.isBlocked());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each run has a listener of its own.
+  private synchronized void charge(Listener sampled, long cpuNow, boolean blocked) {
+    if (running != sampled) {
+      return;
+    }
+    if (cpuNanos != NOT_SEEN) {
+      usedNanos += blocked ? TICK_NANOS : cpuNow - cpuNanos;
+    }
+    cpuNanos = cpuNow;
+    if (stage != Stage.GIVEN_UP && usedNanos >= STAGES[stage.ordinal() + 1].afterNanos) {
+      stage = STAGES[stage.ordinal() + 1];
+      // If the watchdog was late, the run must still get the whole of the next stage to end in.
+      usedNanos = stage.afterNanos;
+      sampled.onStage(stage, owner);
+      StopPoints.cancel(owner);
+    }
+    if (stage != Stage.RUNNING) {
+      owner.interrupt();
+    }
+  }
+}
