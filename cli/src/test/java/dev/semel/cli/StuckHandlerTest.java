@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.cli.local.JavaProcess;
 import dev.semel.cli.local.LocalCluster;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
@@ -26,7 +25,6 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,30 +34,14 @@ import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A run that nothing can stop costs one node a restart, and reaches no other. */
-@Timeout(300)
-class StuckHandlerTest {
+class StuckHandlerTest extends ProcessTest {
   private static final List<Integer> NODES = List.of(1, 2, 3);
-  private static final String SETTINGS =
-      """
-      groups = 1
-      loops = 1
-      applications = ["Sticker.jar"]
-      settings.sticker.cure = '%s'
-      [destinations.service]
-      kind = "fenced"
-      url = "http://127.0.0.1:%d"
-      headers.authorization = "Bearer %s"
-      """;
 
-  @TempDir Path folder;
   private final EventLoopGroup loops = Transport.loops("service", 1);
   private final AtomicInteger actions = new AtomicInteger();
   private FencedService service;
-  private LocalCluster cluster;
   private SemelClient client;
 
   @BeforeEach
@@ -71,8 +53,19 @@ class StuckHandlerTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     HttpServer.start(loops, address, new ServerOptions(), service);
     Jars.of(folder, Sticker.class);
-    cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS);
-    cluster.configure(SETTINGS.formatted(folder.resolve("cure"), port, FencedService.TOKEN), 3);
+    cluster.configure(
+        """
+      groups = 1
+      loops = 1
+      applications = ["Sticker.jar"]
+      settings.sticker.cure = '%s'
+      [destinations.service]
+      kind = "fenced"
+      url = "http://127.0.0.1:%d"
+      headers.authorization = "Bearer %s"
+      """
+            .formatted(folder.resolve("cure"), port, FencedService.TOKEN),
+        3);
     cluster.startAll();
     client = SemelClient.builder(cluster.urls()).threads(1).deadline(LocalCluster.PATIENCE).build();
   }
@@ -80,7 +73,6 @@ class StuckHandlerTest {
   @AfterEach
   void stop() throws Exception {
     client.close();
-    cluster.close();
     loops.shutdownGracefully();
     service.close();
   }

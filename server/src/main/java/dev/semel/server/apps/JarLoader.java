@@ -33,7 +33,8 @@ final class JarLoader extends ClassLoader {
           "com.fasterxml.jackson.annotation.",
           "org.jspecify.",
           "org.slf4j.",
-          StopPoints.class.getName());
+          StopPoints.class.getName(),
+          StoppableRegex.class.getName());
 
   static {
     registerAsParallelCapable();

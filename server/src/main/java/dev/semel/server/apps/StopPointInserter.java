@@ -12,6 +12,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.util.HashSet;
@@ -19,10 +20,22 @@ import java.util.Set;
 
 /**
  * Adds a call of {@link StopPoints#poll} at the start of each method and before each backward jump.
- * Code cannot run for long without passing one or the other.
+ * Code cannot run for long without passing one or the other. It also sends the usual calls of
+ * regular expressions to {@link StoppableRegex}.
  */
 final class StopPointInserter {
   private static final ClassDesc STOP_POINTS = ClassDesc.of(StopPoints.class.getName());
+
+  private static final ClassDesc STOPPABLE_REGEX = ClassDesc.of(StoppableRegex.class.getName());
+
+  /** The instance methods that {@link StoppableRegex} replaces, in each of their overloads. */
+  private static final Set<String> REGEX_CALLS =
+      Set.of(
+          "java/util/regex/Pattern.matcher",
+          "java/lang/String.matches",
+          "java/lang/String.replaceAll",
+          "java/lang/String.replaceFirst",
+          "java/lang/String.split");
 
   private final ClassFile classFile;
 
@@ -52,12 +65,23 @@ final class StopPointInserter {
 
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
+      if (element instanceof InvokeInstruction call && isRegexCall(call)) {
+        code.invokestatic(
+            STOPPABLE_REGEX,
+            call.name().stringValue(),
+            call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()));
+        return;
+      }
       if (element instanceof LabelTarget target) {
         passed.add(target.label());
       } else if (element instanceof BranchInstruction jump && passed.contains(jump.target())) {
         poll(code);
       }
       code.with(element);
+    }
+
+    private static boolean isRegexCall(InvokeInstruction call) {
+      return REGEX_CALLS.contains(call.owner().asInternalName() + "." + call.name().stringValue());
     }
 
     private static void poll(CodeBuilder code) {

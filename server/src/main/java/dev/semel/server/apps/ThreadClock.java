@@ -29,7 +29,7 @@ interface ThreadClock {
         return threads.getThreadCpuTime(thread.threadId());
       }
 
-      /**
+      /*
        * Java calls a thread runnable while it reads a socket or waits for a class that another
        * thread initializes, so the kernel is asked first. Its state D means a wait for a disk,
        * which in native code is file I/O and in Java code is a page fault.

@@ -9,6 +9,7 @@ import dev.semel.api.Settings;
 import dev.semel.engine.command.Handlers;
 import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.apps.outbox.OutboxApplication;
+import dev.semel.server.fixtures.Backtracker;
 import dev.semel.server.fixtures.Blocker;
 import dev.semel.server.fixtures.Jars;
 import dev.semel.server.fixtures.Spinner;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ApplicationsTest {
@@ -70,6 +72,21 @@ class ApplicationsTest {
 
     assertThatThrownBy(() -> semel.command("key", command, input)).hasMessageContaining("not run");
     assertThat(semel.command("other", "greet", CALM).as(String.class)).isEqualTo("hello");
+    assertThat(warningsAtHalt).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"matcher", "matches", "replaceAll", "replaceFirst", "split"})
+  void aRegularExpressionGivesItsUsualResultAndCanBeStopped(String command) throws IOException {
+    Sandbox semel = new Sandbox(load(Backtracker.class, "backtracker"));
+    Sandbox unchanged = new Sandbox(new Backtracker());
+    for (String text : List.of("\"\"", "\"12,\"", "\"x1,22,😀\"", "\"none\"")) {
+      assertThat(semel.command("key", command, text).json())
+          .isEqualTo(unchanged.command("key", command, text).json());
+    }
+
+    assertThatThrownBy(() -> semel.command("key", command, '"' + "a".repeat(60) + '"'))
+        .hasMessageContaining("ran for too long");
     assertThat(warningsAtHalt).isNotDone();
   }
 

@@ -67,8 +67,8 @@ public final class BarKeeper {
 
   private CompletableFuture<Void> publish() {
     return CompletableFuture.allOf(
-        CompletableFuture.runAsync(() -> file.write(bars.list()), disk::execute),
-        CompletableFuture.supplyAsync(this::exchange, network::execute).thenCompose(done -> done));
+        CompletableFuture.runAsync(() -> file.write(bars.list()), disk),
+        CompletableFuture.supplyAsync(this::exchange, network).thenCompose(done -> done));
   }
 
   private CompletableFuture<Void> exchange() {
@@ -99,7 +99,7 @@ public final class BarKeeper {
         .exchange(node, bars.list())
         // A node that is down is not logged here, since the cluster status shows it.
         .exceptionally(_ -> BarList.EMPTY)
-        .thenAcceptAsync(this::onAnswer, network::execute);
+        .thenAcceptAsync(this::onAnswer, network);
   }
 
   private void onAnswer(BarList theirs) {
