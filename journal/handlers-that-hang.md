@@ -1,5 +1,7 @@
 # Handlers that hang
 
+The helper threads that this entry chose are gone: see [every handler on the loop](handlers-on-the-loop.md).
+
 ## The problem
 
 Handlers run on the event loop that owns their group. One that never returns stops every group on
