@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** Outside services. A call arrives in one task of the queue, and its reply in another. */
@@ -56,6 +57,9 @@ final class FakeServices implements Sender {
     /** By a call's body: a result to give in place of acting, or null. */
     Function<String, Result.OfSend> instead = _ -> null;
 
+    /** By a call's body: how long its result takes to arrive. */
+    ToLongFunction<String> delayMillis = _ -> 0;
+
     /** By a call's body: whether to act and then lose the reply. */
     Function<String, Boolean> losesReply = _ -> false;
   }
@@ -64,10 +68,18 @@ final class FakeServices implements Sender {
   private final Consumer<Runnable> later;
 
   private final LongSupplier millis;
+  private final TreeMap<Long, List<Runnable>> delayedByMillis = new TreeMap<>();
 
   FakeServices(Consumer<Runnable> later, LongSupplier millis) {
     this.millis = millis;
     this.later = later;
+  }
+
+  /** Lets the delayed results arrive that are due. */
+  void tick() {
+    Map<Long, List<Runnable>> due = delayedByMillis.headMap(millis.getAsLong(), true);
+    due.values().forEach(results -> results.forEach(later));
+    due.clear();
   }
 
   Service get(String name) {
@@ -95,7 +107,12 @@ final class FakeServices implements Sender {
           Result.OfSend failure = admit(service, channel, true);
           Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;
           Result.OfSend result = scripted == null ? act(service, channel, call, text) : scripted;
-          if (!(service.withholdsAnswers && scripted == null)) {
+          long delayMillis = service.delayMillis.applyAsLong(text);
+          if (delayMillis > 0) {
+            delayedByMillis
+                .computeIfAbsent(millis.getAsLong() + delayMillis, _ -> new ArrayList<>())
+                .add(() -> then.accept(result));
+          } else if (!(service.withholdsAnswers && scripted == null)) {
             later.accept(() -> then.accept(result));
           }
         });

@@ -13,6 +13,9 @@ final class MemoryRows implements Rows {
   final TreeMap<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
   BooleanSupplier cold = () -> false;
 
+  /** How many rows all scans have returned. */
+  int scanned;
+
   void write(StoreChanges changes) {
     byte[] previous = new byte[0];
     for (Change change : changes.changes()) {
@@ -54,6 +57,8 @@ final class MemoryRows implements Rows {
 
   @Override
   public List<Row> scan(byte[] from, byte[] until, int limit) {
-    return rows.subMap(from, until).values().stream().limit(limit).toList();
+    List<Row> found = rows.subMap(from, until).values().stream().limit(limit).toList();
+    scanned += found.size();
+    return found;
   }
 }

@@ -17,6 +17,9 @@ final class Shop implements Application {
 
   boolean outcomeHandlerIsBroken;
 
+  /** How much padding an order adds to its charge. */
+  int chargeBytes;
+
   @Override
   public String name() {
     return "shop";
@@ -30,7 +33,8 @@ final class Shop implements Application {
         Set.of("pay", "ship"),
         (tx, id) -> {
           tx.put(id, "placed", ORDER_LIFETIME);
-          tx.emit(Effect.call("pay", "/charge", id.getBytes(UTF_8)).then("paid", id));
+          byte[] charge = (id + " ".repeat(chargeBytes)).getBytes(UTF_8);
+          tx.emit(Effect.call("pay", "/charge", charge).then("paid", id));
           return add(tx, 1);
         });
     registry.command(

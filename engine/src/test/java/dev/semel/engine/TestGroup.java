@@ -193,6 +193,7 @@ final class TestGroup {
     ticks++;
     nanos += TimeUnit.MILLISECONDS.toNanos(10);
     wallMillis += 10;
+    services.tick();
     primary.tick();
   }
 

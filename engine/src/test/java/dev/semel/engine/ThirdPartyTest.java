@@ -164,7 +164,7 @@ class ThirdPartyTest {
   }
 
   @Test
-  void retryAfterIsHonoured() {
+  void retryAfterHoldsOnlyTheEffectsThatGotIt() {
     start(Kind.IDEMPOTENCY_KEY);
     pay.instead = _ -> new Result.Response(429, _ -> null, new byte[0], false, 7000);
     group.order("a");
@@ -172,7 +172,7 @@ class ThirdPartyTest {
     pay.instead = _ -> null;
     group.order("c");
     group.runSeconds(6);
-    assertThat(pay.calls).containsExactly("a", "b");
+    assertThat(pay.calls).containsExactly("a", "b", "c");
     group.runSeconds(2);
     assertThat(pay.actions).containsExactlyInAnyOrder("a", "b", "c");
   }

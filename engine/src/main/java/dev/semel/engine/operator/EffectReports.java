@@ -82,13 +82,12 @@ final class EffectReports {
       reads.add(
           describing(
               queue,
-              backlog.onDiskRetries().reader(retriesOnDisk),
+              backlog.onDiskRetries().summaries(retriesOnDisk),
               State.BACKING_OFF,
               OnDiskRetries.WHY));
       if (all) {
-        Supplier<OnDiskRanges.Window> spilled = backlog.onDisk().reader(above, limit);
-        reads.add(
-            describing(queue, () -> spilled.get().effects(), State.WAITING, queue.whyWaiting()));
+        Supplier<OnDiskRanges.Window> spilled = backlog.onDisk().summaries(above, limit);
+        reads.add(describing(queue, spilled, State.WAITING, queue.whyWaiting()));
       }
     }
     return () -> {
@@ -136,14 +135,14 @@ final class EffectReports {
   }
 
   private Supplier<List<EffectReport>> describing(
-      DestinationQueue queue, Supplier<List<OnDiskRanges.Stored>> read, State state, String why) {
+      DestinationQueue queue, Supplier<OnDiskRanges.Window> read, State state, String why) {
     DestinationChannel channel = queue.destinationState().channel();
     long restoredThrough = queue.destinationState().record().restoredThrough();
     long earlierCallsThrough = queue.earlierCallsThrough();
     long nowSeconds = clock.seconds();
     LongSet running = queue.unanswered().running(ports.nanos());
     return () ->
-        read.get().stream()
+        read.get().effects().stream()
             .map(
                 stored -> {
                   boolean mayHaveActed =

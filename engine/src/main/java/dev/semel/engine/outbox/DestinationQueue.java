@@ -21,8 +21,9 @@ import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
 import dev.semel.engine.outbox.limit.Breaker;
+import dev.semel.engine.outbox.limit.CallPermits;
+import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.limit.RateLimiter;
-import dev.semel.engine.outbox.limit.Throttle;
 import dev.semel.engine.outbox.send.CallProtocol;
 import dev.semel.engine.outbox.send.Dispatcher;
 import dev.semel.engine.outbox.send.FencedProtocol;
@@ -64,7 +65,7 @@ public final class DestinationQueue {
   private final DestinationState destinationState;
   private final Backlog backlog;
   private final ReadyQueues ready;
-  private final Throttle throttle;
+  private final CallPermits permits;
   private final Dispatcher dispatcher;
   private final TakeOver takeOver;
   private final CallProtocol protocol;
@@ -81,9 +82,13 @@ public final class DestinationQueue {
   private final RetryQueue retries;
   private final EffectLoader loader;
 
+  /** The time of the last tick, which saves a reading of the clock for each new effect. */
+  private long tickNanos;
+
   DestinationQueue(
       OutboxContext context,
       RateLimiter limiter,
+      long budgetBytes,
       int number,
       AppliedDestination inherited,
       boolean undeclared) {
@@ -105,13 +110,16 @@ public final class DestinationQueue {
             inherited,
             view.primaryLog().lastOp(),
             context.clock().lastCommandId());
-    backlog = new Backlog(context.commandIds(), onDisk, new OnDiskRetries(view.rows(), number));
+    MemoryShare memory = new MemoryShare(limiter.memory(), budgetBytes);
+    backlog =
+        new Backlog(context.commandIds(), onDisk, new OnDiskRetries(view.rows(), number), memory);
     ready = new ReadyQueues(log);
     progress = new ProgressLog(log);
     refusals = new KeptRefusals(context, destinationState, sequences);
     acknowledgements = new Acknowledgements(context, sequences, backlog, progress, refusals);
     retries = new RetryQueue(context, destinationState, backlog, ready, progress, this::retry);
-    throttle = new Throttle(limiter, view.group().groupCount(), ports.nanos());
+    permits =
+        new CallPermits(limiter, view.group().group(), view.group().groupCount(), ports.nanos());
     takeOver = new TakeOver(ports, log, destinationState, ready::addOld);
     fence =
         declared.kind() == Kind.FENCED
@@ -131,8 +139,10 @@ public final class DestinationQueue {
         new Dispatcher(
             context,
             destinationState,
-            throttle,
+            permits,
             protocol,
+            ready,
+            memory,
             progress,
             retries,
             acknowledgements,
@@ -172,8 +182,8 @@ public final class DestinationQueue {
     OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
     backlog.add(effect);
     if (row.commandId() > context.restoredCommandId()) {
-      ready.addFresh(effect);
-      throttle.onEmit();
+      ready.addFresh(effect, tickNanos);
+      permits.onEmit();
     } else {
       // The command ran before a restore. The lost part of the log may have run this handler
       // already, and sent this effect under another ID and key.
@@ -280,24 +290,25 @@ public final class DestinationQueue {
         && acknowledgements.hasRoom()
         && protocol.maySend(nowNanos)
         && context.maySend().getAsBoolean()) {
-      dispatcher.dispatch(ready, nowNanos);
+      dispatcher.dispatch(nowNanos);
     }
   }
 
   void tick(long nowNanos) {
+    tickNanos = nowNanos;
     if (fence != null && fence.isFailing() && destinationState.isUnreachable()) {
-      // While the fence fails no effect is sent, so the throttle sees no failures. It must slow
+      // While the fence fails no effect is sent, so no call is seen to fail. The node must slow
       // down all the same, so that the backlog drains gradually when the receiver returns.
-      throttle.slowToProbes();
+      permits.onUnreachable(nowNanos);
     }
 
-    throttle.tick(ready.peek(true) == null && backlog.onDisk().isEmpty(), nowNanos);
+    permits.tick(ready.hasCommitted() || !backlog.onDisk().isEmpty(), nowNanos);
     retries.tick(nowNanos);
     advance(nowNanos);
   }
 
   void onRecoveryBurst() {
-    throttle.onBurst();
+    permits.onBurst();
   }
 
   private void onCallEnded() {
@@ -306,12 +317,16 @@ public final class DestinationQueue {
     }
   }
 
-  /** Spills the oldest of the new effects that the store now has, if too many wait. */
+  /**
+   * Spills the oldest of the new effects that the store now has, if too many or too large ones
+   * wait.
+   */
   void onCheckpoint(long op) {
     backlog.onDisk().onCheckpoint(op);
     retries.onCheckpoint(op);
     OpenEffect surplus;
-    while ((surplus = ready.pollSurplus(view.limits().window(), op)) != null) {
+    while ((surplus = ready.pollSurplus(backlog.memory().isFull() ? 0 : view.limits().window(), op))
+        != null) {
       backlog.evict(surplus);
       view.counters().count(Event.EFFECT_SPILLED);
     }
@@ -368,11 +383,12 @@ public final class DestinationQueue {
   }
 
   void liftUnusedMarks() {
-    dispatcher.liftUnusedMarks(ready);
+    dispatcher.liftUnusedMarks();
   }
 
   void stop() {
-    throttle.close();
+    permits.close();
+    backlog.memory().close();
   }
 
   /** Logs that the effect is closed, and returns whether it was its command's last in memory. */

@@ -14,6 +14,7 @@ import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.send.TakeOver;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.PrimaryPorts;
@@ -114,7 +115,7 @@ final class EffectLoader {
       return;
     }
     ports.background(
-        onDisk.reader(sequence - 1, 1),
+        onDisk.reader(sequence - 1, 1, Long.MAX_VALUE),
         window -> {
           if (log.isStopped()) {
             return;
@@ -129,12 +130,16 @@ final class EffectLoader {
 
   /** Starts to read the next window of effects on disk, unless too many already wait in memory. */
   void load() {
+    if (loading || backlog.onDisk().isEmpty()) {
+      return;
+    }
     int window = view.limits().window();
+    MemoryShare memory = backlog.memory();
     boolean hasRoom =
         ready.oldCount() < window && takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window;
-    if (!loading && !backlog.onDisk().isEmpty() && hasRoom) {
+    if (hasRoom && memory.hasRoomForRead(ready.oldCount() + takeOver.size() == 0)) {
       loading = true;
-      ports.background(backlog.onDisk().reader(0, window), this::onLoaded);
+      ports.background(backlog.onDisk().reader(0, window, memory.readBytes()), this::onLoaded);
     }
   }
 

@@ -71,6 +71,8 @@ public final class Outbox {
             commandIds,
             () -> opened && view.primaryLog().inContact(),
             this::onOutcome);
+    // Each destination has its own part, so that one's backlog cannot slow another.
+    long budgetBytes = view.limits().effectBytes() / Math.max(1, declared.size());
     int lastNumber = logged.size();
     for (RateLimiter limiter : declared) {
       Destination destination = limiter.destination();
@@ -81,7 +83,7 @@ public final class Outbox {
               : logged.get(number - 1);
       DestinationQueue queue =
           new DestinationQueue(
-              context, limiter, number == 0 ? ++lastNumber : number, inherited, false);
+              context, limiter, budgetBytes, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record =
           inherited
               .record()
@@ -96,7 +98,10 @@ public final class Outbox {
       AppliedDestination inherited = logged.get(number - 1);
       if (needsQueue(inherited) && !queuesByNumber.containsKey(number)) {
         RateLimiter standIn = new RateLimiter(DestinationMatching.standIn(inherited.record()));
-        queuesByNumber.put(number, new DestinationQueue(context, standIn, number, inherited, true));
+        // No other group shares the stand-in, so it gets only this group's part of the memory.
+        long partBytes = budgetBytes / view.group().groupCount();
+        queuesByNumber.put(
+            number, new DestinationQueue(context, standIn, partBytes, number, inherited, true));
       }
     }
     queues.addAll(queuesByNumber.values());

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.semel.engine.outbox.limit.CallPermits;
 import dev.semel.engine.outbox.limit.RateLimiter;
-import dev.semel.engine.outbox.limit.Throttle;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.QuotaGrant;
 import java.util.ArrayDeque;
@@ -29,13 +29,13 @@ class RateLimitTest {
   @CsvSource({"4, 1", "4, 4", "100, 1", "100, 16", "8000, 1", "8000, 3", "8000, 16"})
   void aNodesBusyGroupsShareThePartsOfAllThatItLeads(int limit, int busy) {
     RateLimiter share = new RateLimiter(Destination.fenced("sms").withCallsPerSecond(limit));
-    List<Throttle> queues =
-        Stream.generate(() -> new Throttle(share, GROUPS, 0)).limit(LED_HERE).toList();
+    List<CallPermits> queues =
+        Stream.generate(() -> new CallPermits(share, 0, GROUPS, 0)).limit(LED_HERE).toList();
     int[] calls = new int[busy];
     // Ticks come a little late, as on a real loop.
     for (long millis = 0; millis < 1000 * SECONDS; millis += 11) {
       for (int group = 0; group < busy; group++) {
-        while (queues.get(group).tryAcquire(1000, MILLISECONDS.toNanos(millis))) {
+        while (queues.get(group).tryAcquire(1000, true, MILLISECONDS.toNanos(millis))) {
           calls[group]++;
         }
       }
@@ -67,7 +67,7 @@ class RateLimitTest {
     static final int LIMIT = 2000;
 
     private final SortedMap<Integer, RateLimiter> shares = new TreeMap<>();
-    private final SortedMap<Integer, Throttle> queues = new TreeMap<>();
+    private final SortedMap<Integer, CallPermits> queues = new TreeMap<>();
     private final SortedMap<Integer, QuotaGrant> notes = new TreeMap<>();
     private final ArrayDeque<Long> lastSecond = new ArrayDeque<>();
     private long millis;
@@ -76,7 +76,7 @@ class RateLimitTest {
     Cluster() {
       for (int node = 1; node <= 4; node++) {
         shares.put(node, new RateLimiter(Destination.fenced("sms").withCallsPerSecond(LIMIT)));
-        queues.put(node, new Throttle(shares.get(node), 4, 0));
+        queues.put(node, new CallPermits(shares.get(node), 0, 4, 0));
       }
     }
 
@@ -89,7 +89,8 @@ class RateLimitTest {
         }
         queues.forEach(
             (node, queue) -> {
-              while (isBusy.test(node) && queue.tryAcquire(1000, MILLISECONDS.toNanos(millis))) {
+              while (isBusy.test(node)
+                  && queue.tryAcquire(1000, true, MILLISECONDS.toNanos(millis))) {
                 calls[node]++;
                 lastSecond.add(millis);
               }

@@ -3,6 +3,7 @@ package dev.semel.engine.outbox.backlog;
 import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.outbox.effect.Multiset;
 import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.port.Range;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Backlog {
   private final EffectTable inMemory = new EffectTable();
   private final Multiset commandIds;
+  private final MemoryShare memory;
 
   // For each effect in memory, the group time of its command, split by whether it has a handler.
   private final Multiset secondsWithout = new Multiset();
@@ -27,10 +29,16 @@ public final class Backlog {
   private final OnDiskRanges onDisk;
   private final OnDiskRetries onDiskRetries;
 
-  public Backlog(Multiset commandIds, OnDiskRanges onDisk, OnDiskRetries onDiskRetries) {
+  public Backlog(
+      Multiset commandIds, OnDiskRanges onDisk, OnDiskRetries onDiskRetries, MemoryShare memory) {
+    this.memory = memory;
     this.onDiskRetries = onDiskRetries;
     this.commandIds = commandIds;
     this.onDisk = onDisk;
+  }
+
+  public MemoryShare memory() {
+    return memory;
   }
 
   public OnDiskRanges onDisk() {
@@ -59,15 +67,24 @@ public final class Backlog {
 
   public void add(OpenEffect effect) {
     inMemory.add(effect);
+    recount(effect);
     long commandId = effect.row.commandId();
     commandIds.add(commandId);
     (effect.row.intent().hasHandler() ? secondsWithHandler : secondsWithout)
         .add(CommandId.seconds(commandId));
   }
 
+  /** Counts an effect at its present size, which grows when its row gets an answer. */
+  public void recount(OpenEffect effect) {
+    int bytes = OpenEffect.bytesOf(effect.row);
+    memory.add((long) bytes - effect.bytes);
+    effect.bytes = bytes;
+  }
+
   /** Drops an effect from memory, and returns whether it was its command's last there. */
   public boolean remove(OpenEffect effect) {
     inMemory.remove(effect);
+    memory.add(-effect.bytes);
     long commandId = effect.row.commandId();
     (effect.row.intent().hasHandler() ? secondsWithHandler : secondsWithout)
         .remove(CommandId.seconds(commandId));

@@ -1,16 +1,20 @@
 package dev.semel.engine.outbox.backlog;
 
 import dev.semel.engine.entry.AppliedDestination;
+import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.entry.Intent;
 import dev.semel.engine.entry.RowKey;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.port.Range;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +23,25 @@ import org.jspecify.annotations.Nullable;
  * stored effects here.
  */
 public final class OnDiskRanges {
+  /** A scan returns whole rows before their sizes are known, so each scan is short. */
+  private static final int ROWS_PER_SCAN = 32;
+
   /** An effect's row as it was read from the store. */
-  public record Stored(long sequence, EffectRow row) {}
+  public record Stored(long sequence, EffectRow row) {
+    Stored withoutBodies() {
+      byte[] none = new byte[0];
+      Intent intent = new Intent(row.intent().handler(), "", row.intent().path(), none);
+      EffectProgress progress =
+          row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)
+              ? new EffectProgress.Answered(
+                  new ServiceAnswer(answer.succeeded(), answer.status(), none))
+              : row.progress();
+      return new Stored(
+          sequence,
+          new EffectRow(
+              row.commandId(), row.appKey(), intent, progress, row.nonce(), row.repeats()));
+    }
+  }
 
   /**
    * The result of one read: every effect that was on disk when the read began, from the read's
@@ -116,35 +137,49 @@ public final class OnDiskRanges {
     }
   }
 
-  /** A background task that reads the first {@code limit} effects above a sequence. */
-  public Supplier<Window> reader(long after, int limit) {
-    List<Range> wanted = ranges();
-    AppliedDestination changes = inherited;
-    return () -> read(wanted, changes, after, limit);
+  /**
+   * A background task that reads the first {@code limit} effects above a sequence. It stops early
+   * once they fill {@code bytes}.
+   */
+  public Supplier<Window> reader(long after, int limit, long bytes) {
+    return reader(after, limit, bytes, UnaryOperator.identity());
   }
 
-  private Window read(
-      List<Range> wanted, @Nullable AppliedDestination changes, long after, int limit) {
-    List<Stored> effects = new ArrayList<>();
-    long through = after;
-    for (Range range : wanted) {
-      while (through < range.last() && effects.size() < limit) {
-        int room = limit - effects.size();
-        byte[] from = RowKey.ofEffect(number, Math.max(through + 1, range.first()));
-        List<Row> found = rows.scan(from, RowKey.ofEffect(number, range.last() + 1), room);
-        for (Row row : found) {
-          long sequence = RowKey.sequenceOf(row.key());
-          EffectRow effect =
-              changes == null
-                  ? EffectRow.decode(row.value())
-                  : changes.update(sequence, row.value());
-          if (effect != null) {
-            effects.add(new Stored(sequence, effect));
+  /** Like {@link #reader}, for an operator's list, which needs no bodies. */
+  public Supplier<Window> summaries(long after, int limit) {
+    return reader(after, limit, Long.MAX_VALUE, Stored::withoutBodies);
+  }
+
+  private Supplier<Window> reader(long after, int limit, long bytes, UnaryOperator<Stored> keep) {
+    List<Range> wanted = ranges();
+    AppliedDestination changes = inherited;
+    return () -> {
+      List<Stored> effects = new ArrayList<>();
+      long bytesLeft = bytes;
+      long through = after;
+      for (Range range : wanted) {
+        while (through < range.last()) {
+          int room = Math.min(ROWS_PER_SCAN, limit - effects.size());
+          byte[] from = RowKey.ofEffect(number, Math.max(through + 1, range.first()));
+          List<Row> found = rows.scan(from, RowKey.ofEffect(number, range.last() + 1), room);
+          for (Row row : found) {
+            through = RowKey.sequenceOf(row.key());
+            EffectRow effect =
+                changes == null
+                    ? EffectRow.decode(row.value())
+                    : changes.update(through, row.value());
+            if (effect != null) {
+              effects.add(keep.apply(new Stored(through, effect)));
+              bytesLeft -= OpenEffect.bytesOf(effect);
+            }
+            if (bytesLeft <= 0 || effects.size() == limit) {
+              return new Window(effects, through);
+            }
           }
+          through = found.size() < room ? range.last() : through;
         }
-        through = found.size() < room ? range.last() : RowKey.sequenceOf(found.getLast().key());
       }
-    }
-    return new Window(effects, through);
+      return new Window(effects, through);
+    };
   }
 }

@@ -3,6 +3,8 @@ package dev.semel.engine.outbox.backlog;
 import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.RowKey;
+import dev.semel.engine.outbox.backlog.OnDiskRanges.Stored;
+import dev.semel.engine.outbox.backlog.OnDiskRanges.Window;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -109,17 +112,38 @@ public final class OnDiskRetries {
         .map(sequences::select);
   }
 
-  /** A background task that reads effects. It leaves out any that has been closed by then. */
-  public Supplier<List<OnDiskRanges.Stored>> reader(long[] wanted) {
-    return () -> {
-      List<OnDiskRanges.Stored> effects = new ArrayList<>();
-      for (long sequence : wanted) {
-        Row row = rows.get(RowKey.ofEffect(number, sequence));
-        if (row != null) {
-          effects.add(new OnDiskRanges.Stored(sequence, EffectRow.decode(row.value())));
-        }
+  /** Makes the pass visit the sequences above this one again, because they were not read. */
+  void rewindTo(long sequence) {
+    sweptThrough = Math.min(sweptThrough, sequence);
+  }
+
+  /**
+   * A background task that reads effects in ascending order, until they fill {@code bytes}. It
+   * leaves out any that has been closed by then.
+   */
+  Supplier<Window> reader(long[] wanted, long bytes) {
+    return () -> read(wanted, bytes, UnaryOperator.identity());
+  }
+
+  /** Like {@link #reader}, for an operator's list, which needs no bodies. */
+  public Supplier<Window> summaries(long[] wanted) {
+    return () -> read(wanted, Long.MAX_VALUE, Stored::withoutBodies);
+  }
+
+  private Window read(long[] wanted, long bytes, UnaryOperator<Stored> keep) {
+    List<Stored> effects = new ArrayList<>();
+    long bytesLeft = bytes;
+    for (long sequence : wanted) {
+      if (bytesLeft <= 0) {
+        return new Window(effects, sequence - 1);
       }
-      return effects;
-    };
+      Row row = rows.get(RowKey.ofEffect(number, sequence));
+      if (row != null) {
+        EffectRow effect = EffectRow.decode(row.value());
+        effects.add(keep.apply(new Stored(sequence, effect)));
+        bytesLeft -= OpenEffect.bytesOf(effect);
+      }
+    }
+    return new Window(effects, Long.MAX_VALUE);
   }
 }

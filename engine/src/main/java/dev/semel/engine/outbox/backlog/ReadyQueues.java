@@ -4,8 +4,11 @@ import dev.semel.base.Invariant;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.state.DecisionLog;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,13 @@ import org.jspecify.annotations.Nullable;
  * separate queues, which are served in weighted round-robin order.
  */
 public final class ReadyQueues {
+  /** The oldest new effect always keeps this turn, so that none waits for ever. */
+  private static final int TURN_OF_THE_OLDEST = 6;
+
+  private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int SUSPECTED_KEYS = 16;
+  private static final int LONGEST_SEARCH = 1024;
+
   private final DecisionLog log;
 
   /** Emitted in this view, in order of sequence. The last of them may not have committed. */
@@ -24,20 +34,28 @@ public final class ReadyQueues {
   private final ArrayDeque<OpenEffect> retries = new ArrayDeque<>();
 
   /**
-   * The round-robin order. New effects get six turns in eight. The {@link Throttle} slows down when
-   * a quarter of calls fail, so with this share old effects and retries that keep failing do not
-   * slow new effects that succeed.
+   * The round-robin order. New effects get six turns in eight. The node slows down when a quarter
+   * of calls fail, so with this share old effects and retries that keep failing do not slow new
+   * effects that succeed.
    */
   private final List<ArrayDeque<OpenEffect>> all =
       List.of(fresh, fresh, fresh, old, fresh, fresh, fresh, retries);
 
   private int turn;
 
+  /** The keys whose latest calls failed or may be hanging, least recent first. */
+  private final ObjectLinkedOpenHashSet<String> suspectedKeys = new ObjectLinkedOpenHashSet<>();
+
+  /** No new effect up to this sequence is preferred to older ones any more. */
+  private long searchedThrough;
+
   public ReadyQueues(DecisionLog log) {
     this.log = log;
   }
 
-  public void addFresh(OpenEffect effect) {
+  public void addFresh(OpenEffect effect, long nowNanos) {
+    effect.recent = true;
+    effect.dueNanos = nowNanos + RECENT_NANOS;
     fresh.add(effect);
   }
 
@@ -63,24 +81,112 @@ public final class ReadyQueues {
     return retries.size();
   }
 
+  /** Whether any effect waits only for its turn. */
+  public boolean hasCommitted() {
+    return hasFresh() || !old.isEmpty() || !retries.isEmpty();
+  }
+
+  /** Whether a new effect has committed and waits for its first call. */
+  public boolean hasFresh() {
+    return !fresh.isEmpty() && log.isCommitted(fresh.getFirst().op);
+  }
+
   /**
-   * The next committed effect, or null. It stays until {@link #remove()}.
+   * Moves to the next turn that has a committed effect, and returns false if there is none.
    *
    * @param anyEffect if false, only an effect that is already in doubt will do
+   * @param anyRetry if false, retries lose their turn
    */
-  public @Nullable OpenEffect peek(boolean anyEffect) {
+  @SuppressWarnings("ReferenceEquality")
+  public boolean seek(boolean anyEffect, boolean anyRetry) {
     for (int i = 0; i < all.size(); i++, turn = (turn + 1) % all.size()) {
-      OpenEffect head = all.get(turn).peek();
-      if (head != null && log.isCommitted(head.op) && (anyEffect || head.isInDoubt())) {
-        return head;
+      ArrayDeque<OpenEffect> queue = all.get(turn);
+      OpenEffect head = queue.peek();
+      if (head != null
+          && log.isCommitted(head.op)
+          && (anyEffect || head.isInDoubt())
+          && (anyRetry || queue != retries)) {
+        return true;
       }
     }
+    return false;
+  }
+
+  /**
+   * Removes an effect for the turn that {@link #seek} found.
+   *
+   * @param newestFirst whether calls are scarce because they fail. The effects that have waited
+   *     longest may be the cause, so most turns of new effects then go to the newest.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public OpenEffect take(boolean newestFirst) {
+    ArrayDeque<OpenEffect> queue = all.get(turn);
+    boolean oldest = !newestFirst || queue != fresh || turn == TURN_OF_THE_OLDEST;
+    turn = (turn + 1) % all.size();
+    if (oldest) {
+      return queue.remove();
+    }
+    OpenEffect effect = newestOfUnsuspectedKey();
+    return takeFresh(effect != null ? effect : newestCommitted());
+  }
+
+  /** Removes a new effect that is near the end of its queue. */
+  public OpenEffect takeFresh(OpenEffect effect) {
+    Invariant.check(fresh.removeLastOccurrence(effect), "a new effect is in the fresh queue");
+    return effect;
+  }
+
+  /** The newest committed effect whose key is not suspected, if there is one near the end. */
+  public @Nullable OpenEffect newestOfUnsuspectedKey() {
+    long newest = searchedThrough;
+    Iterator<OpenEffect> effects = fresh.descendingIterator();
+    for (int searched = 0; effects.hasNext() && searched < LONGEST_SEARCH; ) {
+      OpenEffect effect = effects.next();
+      if (effect.sequence <= searchedThrough) {
+        break;
+      } else if (log.isCommitted(effect.op)) {
+        if (!isSuspected(effect)) {
+          return effect;
+        }
+        newest = Math.max(newest, effect.sequence);
+        searched++;
+      }
+    }
+    searchedThrough = newest;
     return null;
   }
 
-  public void remove() {
-    all.get(turn).remove();
-    turn = (turn + 1) % all.size();
+  /** Makes {@link #newestOfUnsuspectedKey} pass over the effects that are older than this one. */
+  public void passOverOlderThan(OpenEffect effect) {
+    searchedThrough = Math.max(searchedThrough, effect.sequence);
+  }
+
+  public boolean isSuspected(OpenEffect effect) {
+    return !suspectedKeys.isEmpty() && suspectedKeys.contains(effect.row.appKey().key());
+  }
+
+  /** Notes that a call for this effect's key has failed, or may be hanging. */
+  public void suspectKeyOf(OpenEffect effect) {
+    suspectedKeys.addAndMoveToLast(effect.row.appKey().key());
+    if (suspectedKeys.size() > SUSPECTED_KEYS) {
+      suspectedKeys.removeFirst();
+    }
+  }
+
+  /** Notes that the service has answered a call for this effect's key. */
+  public void clearKeyOf(OpenEffect effect) {
+    if (!suspectedKeys.isEmpty()) {
+      suspectedKeys.remove(effect.row.appKey().key());
+    }
+  }
+
+  private OpenEffect newestCommitted() {
+    Iterator<OpenEffect> effects = fresh.descendingIterator();
+    OpenEffect effect = effects.next();
+    while (!log.isCommitted(effect.op)) {
+      effect = effects.next();
+    }
+    return effect;
   }
 
   /** Removes an effect from whichever queue holds it. */

@@ -85,7 +85,8 @@ public final class RetryQueue {
 
   public void backOff(OpenEffect effect, long nanos) {
     effect.stage = Stage.BACKING_OFF;
-    if (retrying() >= (effect.attempts < ATTEMPTS_WHEN_STUCK ? window : window / 2)) {
+    if (retrying() >= (effect.attempts < ATTEMPTS_WHEN_STUCK ? window : window / 2)
+        || backlog.memory().isFull()) {
       spill(effect);
     } else {
       effect.dueNanos = ports.nanos() + nanos;
@@ -105,7 +106,7 @@ public final class RetryQueue {
 
   public void park(OpenEffect effect) {
     effect.stage = Stage.PARKED;
-    if (parked >= window / 2) {
+    if (parked >= window / 2 || backlog.memory().isFull()) {
       spill(effect);
     } else {
       parked++;
@@ -143,7 +144,9 @@ public final class RetryQueue {
     if (nowNanos - stepDueNanos >= 0 && reads == 0) {
       stepDueNanos = nowNanos + STEP_NANOS;
       trim();
-      if (!onDiskRetries.isEmpty() && retrying() < 2L * window) {
+      if (!onDiskRetries.isEmpty()
+          && retrying() < 2L * window
+          && backlog.memory().hasRoomForRead(ready.retryCount() == 0)) {
         sweep(nowNanos);
       }
     }
@@ -205,20 +208,25 @@ public final class RetryQueue {
     }
   }
 
-  /** Loads these effects, and gives {@code then} those that are still on-disk retries by then. */
+  /**
+   * Loads as many of these effects as one read may, and gives {@code then} those that are still
+   * on-disk retries by then.
+   */
   private void bringToMemory(LongStream sequences, Consumer<List<OpenEffect>> then) {
     long[] wanted = sequences.toArray();
     reads++;
     ports.background(
         onDiskRetries.reader(
-            LongStream.of(wanted).filter(each -> backlog.get(each) == null).toArray()),
-        stored -> {
+            LongStream.of(wanted).filter(each -> backlog.get(each) == null).toArray(),
+            backlog.memory().readBytes()),
+        read -> {
           reads--;
           if (!log.isStopped()) {
-            stored.forEach(this::restore);
+            read.effects().forEach(this::restore);
+            onDiskRetries.rewindTo(read.through());
             then.accept(
                 LongStream.of(wanted)
-                    .filter(onDiskRetries::contains)
+                    .filter(each -> each <= read.through() && onDiskRetries.contains(each))
                     .mapToObj(backlog::require)
                     .toList());
           }

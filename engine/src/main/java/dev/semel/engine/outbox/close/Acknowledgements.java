@@ -63,6 +63,7 @@ public final class Acknowledgements {
   public void begin(OpenEffect effect) {
     effect.stage = Stage.HANDLING;
     handling++;
+    backlog.memory().addActive(effect.bytes);
   }
 
   /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
@@ -81,8 +82,10 @@ public final class Acknowledgements {
   /** Logs the answer of an effect whose handler has failed, so that it is never sent again. */
   public void postpone(OpenEffect effect, ServiceAnswer answer) {
     handling--;
+    backlog.memory().addActive(-effect.bytes);
     if (!effect.isAnswered()) {
       progress.amend(effect, new EffectProgress.Answered(answer));
+      backlog.recount(effect);
       effect.attempts = 0;
     }
   }
@@ -94,6 +97,7 @@ public final class Acknowledgements {
         "only an open effect with an answer is closed");
     effect.stage = Stage.CLOSED;
     handling--;
+    backlog.memory().addActive(-effect.bytes);
     progress.count(effect.row, -1);
     context.view().counters().count(Event.EFFECT_CLOSED);
     return backlog.remove(effect);

@@ -2,6 +2,7 @@ package dev.semel.engine.outbox.effect;
 
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.entry.Intent;
 import dev.semel.engine.port.Destination;
 
 /**
@@ -50,6 +51,9 @@ public final class OpenEffect {
     }
   }
 
+  /** About what the objects of one effect take, apart from its texts and bodies. */
+  private static final int OVERHEAD_BYTES = 384;
+
   private final DestinationState destinationState;
   public final long sequence;
   public EffectRow row;
@@ -57,9 +61,15 @@ public final class OpenEffect {
   /** The op of the entry that last changed the row. The effect is not sent until that commits. */
   public long op;
 
+  /** The size at which the backlog has counted it. */
+  public int bytes;
+
   public Stage stage = Stage.QUEUED;
   public int attempts;
   public long dueNanos;
+
+  /** Whether it was emitted in this view, and its only call, if any, began by {@link #dueNanos}. */
+  public boolean recent;
 
   /** When its last call to a third party began. */
   public long calledNanos;
@@ -82,6 +92,18 @@ public final class OpenEffect {
     this.sequence = sequence;
     this.row = row;
     this.op = op;
+  }
+
+  /** About how much memory an effect with this row takes. */
+  public static int bytesOf(EffectRow row) {
+    Intent intent = row.intent();
+    return OVERHEAD_BYTES
+        + intent.body().length
+        + intent.path().length()
+        + intent.context().length()
+        + (row.progress() instanceof EffectProgress.Answered answered
+            ? answered.answer().body().length
+            : 0);
   }
 
   public EffectRow row() {

@@ -37,8 +37,12 @@ public final class Breaker {
   }
 
   /** Whether an effect that is not yet in doubt may be sent now. */
-  public synchronized boolean admits(long nowNanos) {
-    return reason == null || nowNanos - probeDueNanos >= 0;
+  public boolean admits(long nowNanos) {
+    return reason == null || isProbeDue(nowNanos);
+  }
+
+  private synchronized boolean isProbeDue(long nowNanos) {
+    return nowNanos - probeDueNanos >= 0;
   }
 
   /**

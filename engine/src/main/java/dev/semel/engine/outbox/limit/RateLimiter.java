@@ -3,6 +3,7 @@ package dev.semel.engine.outbox.limit;
 import dev.semel.base.TokenBucket;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.QuotaGrant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -17,9 +18,6 @@ import java.util.concurrent.TimeUnit;
 public final class RateLimiter {
   /** Destination queues read the clock only once a tick, so they may use this much of the past. */
   private static final long CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
-  /** How many calls a second a node spends on a destination's backlog, on top of new effects. */
-  private static final double DRAIN_PER_SECOND = 30_000;
 
   /** A pool that was unused for this long may be lent. */
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -40,8 +38,12 @@ public final class RateLimiter {
 
   private final Destination destination;
   private final Breaker breaker;
+  private final MemoryShare.Pool memory = new MemoryShare.Pool();
+
+  /** By address, because a receiver that is down must not slow the groups that use another. */
+  private final Map<Integer, AdaptiveRate> adaptiveRates = new HashMap<>();
+
   private int groups;
-  private int draining;
   private boolean started;
 
   /**
@@ -64,6 +66,10 @@ public final class RateLimiter {
     return breaker;
   }
 
+  public MemoryShare.Pool memory() {
+    return memory;
+  }
+
   public Destination destination() {
     return destination;
   }
@@ -72,12 +78,9 @@ public final class RateLimiter {
     groups += change;
   }
 
-  synchronized void addDraining(int change) {
-    draining += change;
-  }
-
-  synchronized double drainPerSecond() {
-    return DRAIN_PER_SECOND / Math.max(1, draining);
+  synchronized AdaptiveRate adaptiveRate(int group, long nowNanos) {
+    return adaptiveRates.computeIfAbsent(
+        group % destination.addresses().size(), _ -> new AdaptiveRate(nowNanos));
   }
 
   /** Books the next free time. Grants are about a tick long, so busy groups take turns. */

@@ -41,6 +41,9 @@ public interface CallProtocol {
   /** Whether an effect that is not in doubt may be among those calls. */
   boolean admitsNewEffects(long nowNanos);
 
+  /** Whether such effects go out only one at a time, to see if the service is back. */
+  boolean isProbing();
+
   /**
    * Called for the effect that is to be sent next. Returns the mark that must commit first, or null
    * if it needs none.

@@ -10,7 +10,8 @@ import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
-import dev.semel.engine.outbox.limit.Throttle;
+import dev.semel.engine.outbox.limit.CallPermits;
+import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
@@ -19,6 +20,7 @@ import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one destination's effects within its limits. The {@link CallProtocol} judges each result,
@@ -45,8 +47,11 @@ public final class Dispatcher {
   private final DecisionLog log;
 
   private final DestinationState destinationState;
-  private final Throttle throttle;
+  private final CallPermits permits;
   private final CallProtocol protocol;
+  private final ReadyQueues ready;
+  private final MemoryShare memory;
+  private final CallSlots slots;
 
   /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
@@ -57,8 +62,10 @@ public final class Dispatcher {
   public Dispatcher(
       OutboxContext context,
       DestinationState destinationState,
-      Throttle throttle,
+      CallPermits permits,
       CallProtocol protocol,
+      ReadyQueues ready,
+      MemoryShare memory,
       ProgressLog progress,
       RetryQueue retries,
       Acknowledgements acknowledgements,
@@ -72,8 +79,11 @@ public final class Dispatcher {
     this.log = context.log();
 
     this.destinationState = destinationState;
-    this.throttle = throttle;
+    this.permits = permits;
     this.protocol = protocol;
+    this.ready = ready;
+    this.memory = memory;
+    this.slots = new CallSlots(destinationState.channel().destination());
     this.heldUntilNanos = ports.nanos();
   }
 
@@ -95,30 +105,28 @@ public final class Dispatcher {
   }
 
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
-  public void dispatch(ReadyQueues ready, long nowNanos) {
+  public void dispatch(long nowNanos) {
     if (nowNanos - heldUntilNanos < 0) {
       return;
     }
     while (!marking.isEmpty() && log.isCommitted(marking.getFirst().op)) {
-      send(marking.remove());
+      send(marking.remove(), nowNanos);
     }
-    int concurrency = destinationState.channel().destination().concurrency();
-    for (int started = 1; inFlight + marking.size() < concurrency; started++) {
+    for (int started = 1; memory.hasRoomForCall(); started++) {
       if (started % CALLS_A_CLOCK_READING == 0 && ports.nanos() - nowNanos > SLICE_NANOS) {
         return;
       }
-      OpenEffect effect = ready.peek(protocol.admitsNewEffects(nowNanos));
-      if (effect == null || !throttle.tryAcquire(ready.size(), nowNanos)) {
+      OpenEffect effect = takeNext(nowNanos);
+      if (effect == null) {
         return;
       }
-      ready.remove();
       EffectProgress.Marked mark = protocol.prepare(effect, nowNanos);
       if (mark != null) {
         progress.amend(effect, mark);
         effect.stage = Stage.MARKING;
         marking.add(effect);
       } else {
-        send(effect);
+        send(effect, nowNanos);
       }
     }
   }
@@ -127,7 +135,7 @@ public final class Dispatcher {
    * Removes the marks of effects that have not been sent and will not be soon. A later primary
    * would otherwise have to assume that their calls were made.
    */
-  public void liftUnusedMarks(ReadyQueues ready) {
+  public void liftUnusedMarks() {
     while (!marking.isEmpty()) {
       OpenEffect effect = marking.remove();
       progress.amend(effect, EffectProgress.PLAIN);
@@ -135,7 +143,34 @@ public final class Dispatcher {
     }
   }
 
-  private void send(OpenEffect effect) {
+  /** Removes the effect to send next from the ready queues, if it has a slot and a permit. */
+  private @Nullable OpenEffect takeNext(long nowNanos) {
+    boolean admitsNew = protocol.admitsNewEffects(nowNanos);
+    int used = inFlight + marking.size();
+    OpenEffect effect;
+    if (slots.hasUnreserved(used)) {
+      if (!ready.seek(admitsNew, slots.admitsRetry()) || !tryAcquire(admitsNew, nowNanos)) {
+        return null;
+      }
+      effect = ready.take(permits.isSlowed() || protocol.isProbing());
+    } else {
+      effect = admitsNew ? slots.nextForReserve(used, ready, nowNanos) : null;
+      if (effect == null || !tryAcquire(true, nowNanos)) {
+        return null;
+      }
+      slots.onReserved(ready.takeFresh(effect), nowNanos);
+    }
+    if (!slots.hasUnreserved(used + 1)) {
+      ready.suspectKeyOf(effect); // It may be this key's calls that fill the slots.
+    }
+    return effect;
+  }
+
+  private boolean tryAcquire(boolean admitsNew, long nowNanos) {
+    return permits.tryAcquire(ready.size(), admitsNew && ready.hasFresh(), nowNanos);
+  }
+
+  private void send(OpenEffect effect, long nowNanos) {
     String hazard = protocol.hazard(effect);
     if (hazard != null) {
       if (effect.isInDoubt()) {
@@ -146,10 +181,13 @@ public final class Dispatcher {
       return;
     }
     effect.stage = Stage.IN_FLIGHT;
+    effect.recent &= effect.attempts == 0 && nowNanos - effect.dueNanos < 0;
     if (effect.attempts++ == 0) {
-      throttle.onFirstAttempt();
+      permits.onFirstAttempt();
     }
     inFlight++;
+    slots.onCallStarted(effect);
+    memory.addActive(effect.bytes);
     counters.count(Event.CALL_SENT);
     ports
         .sender()
@@ -159,6 +197,8 @@ public final class Dispatcher {
 
   private void onResult(OpenEffect effect, Result.OfSend result) {
     inFlight--;
+    slots.onCallEnded(effect);
+    memory.addActive(-effect.bytes);
     if (log.isStopped()) {
       return;
     }
@@ -167,29 +207,31 @@ public final class Dispatcher {
     }
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
-        throttle.onSuccess();
+        permits.onSuccess(effect.recent);
+        ready.clearKeyOf(effect);
         acknowledgements.acknowledge(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {
         long retryAfterNanos = TimeUnit.MILLISECONDS.toNanos(again.retryAfterMillis());
         if (again.failed()) {
-          countFailure(effect, retryAfterNanos);
+          countFailure(effect);
         }
         effect.detail = again.why();
         backOff(effect, retryAfterNanos + RetryPolicy.CALL.nanos(effect.attempts, ports.random()));
       }
       case CallProtocol.Unknown(String why) -> {
-        countFailure(effect, 0);
+        countFailure(effect);
         retries.makeUnknown(effect, why);
       }
     }
     onCallEnded.run();
   }
 
-  private void countFailure(OpenEffect effect, long retryAfterNanos) {
+  private void countFailure(OpenEffect effect) {
     counters.count(Event.CALL_FAILED);
     if (effect.attempts == 1) {
-      throttle.onFirstAttemptFailed(retryAfterNanos, ports.nanos());
+      permits.onFirstAttemptFailed(effect.recent && !ready.isSuspected(effect));
+      ready.suspectKeyOf(effect);
     }
   }
 

@@ -141,6 +141,11 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   @Override
+  public boolean isProbing() {
+    return false;
+  }
+
+  @Override
   public EffectProgress.@Nullable Marked prepare(OpenEffect effect, long nowNanos) {
     return null;
   }

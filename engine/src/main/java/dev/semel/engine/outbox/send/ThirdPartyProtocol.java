@@ -108,6 +108,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   @Override
+  public boolean isProbing() {
+    return breaker.reason() != null;
+  }
+
+  @Override
   public EffectProgress.@Nullable Marked prepare(OpenEffect effect, long nowNanos) {
     if (effect.row.progress() instanceof EffectProgress.Marked) {
       return null;

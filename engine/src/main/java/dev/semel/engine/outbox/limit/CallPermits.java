@@ -1,0 +1,139 @@
+package dev.semel.engine.outbox.limit;
+
+import dev.semel.engine.port.Destination;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One destination queue's access to its node's limits on calls: the declared rate of the {@link
+ * RateLimiter}, and the {@link AdaptiveRate}. It takes permits and reports results in batches, so
+ * that a call to a healthy service takes no lock.
+ */
+public final class CallPermits {
+  /** A longer queue is a backlog, which is paced so that it does not flood the destination. */
+  private static final int BACKLOG = 2048;
+
+  /** Unused calls of a grant expire after this long, so that they cannot add up to a burst. */
+  private static final long GRANT_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final RateLimiter limiter;
+  private final AdaptiveRate rate;
+  private final int groupCount;
+
+  private final AdaptiveRate.Counts counts = new AdaptiveRate.Counts();
+  private boolean burst;
+
+  private final PermitQueue.Ticket newEffectsTicket = new PermitQueue.Ticket(true);
+  private final PermitQueue.Ticket othersTicket = new PermitQueue.Ticket(false);
+  private int permits;
+  private int permitsRound;
+
+  private int grantedCalls;
+  private long grantNanos;
+
+  public CallPermits(RateLimiter limiter, int group, int groupCount, long nowNanos) {
+    this.limiter = limiter;
+    this.rate = limiter.adaptiveRate(group, nowNanos);
+    this.groupCount = groupCount;
+    limiter.addGroups(1);
+  }
+
+  /**
+   * Takes a permit for one call, if there is one.
+   *
+   * @param queued how many effects are waiting for one
+   * @param anyNew whether a new effect is among them
+   */
+  public boolean tryAcquire(int queued, boolean anyNew, long nowNanos) {
+    if (queued > BACKLOG && !rate.isPaced()) {
+      rate.onBacklog(BACKLOG, nowNanos);
+    }
+    if (!rate.isPaced()) {
+      return withinRateLimit(queued, nowNanos);
+    }
+    PermitQueue queue = rate.permits();
+    if (permits == 0 || permitsRound != queue.round()) {
+      permitsRound = queue.round();
+      permits = queue.claim(anyNew ? newEffectsTicket : othersTicket, queued, nowNanos);
+    }
+    if (permits == 0 || !withinRateLimit(queued, nowNanos)) {
+      return false;
+    }
+    permits--;
+    return true;
+  }
+
+  /** Whether failures have lowered the node's rate, and it has not yet recovered. */
+  public boolean isSlowed() {
+    return rate.isSlowed();
+  }
+
+  public void onEmit() {
+    counts.emitted++;
+  }
+
+  /**
+   * Ignores this tick's new effects: they follow from outcomes recovered in bulk, and do not show
+   * the rate of new traffic.
+   */
+  public void onBurst() {
+    burst = true;
+  }
+
+  public void onUnreachable(long nowNanos) {
+    rate.onUnreachable(nowNanos);
+  }
+
+  public void onFirstAttempt() {
+    counts.firstAttempts++;
+  }
+
+  /**
+   * Counts an answer from the service.
+   *
+   * @param live whether the effect was sent soon after it was emitted
+   */
+  public void onSuccess(boolean live) {
+    counts.liveSuccess |= live;
+    counts.successes++;
+  }
+
+  /**
+   * Counts a first attempt that failed.
+   *
+   * @param live whether the effect was sent soon after it was emitted, and its key had not failed
+   */
+  public void onFirstAttemptFailed(boolean live) {
+    counts.liveFailure |= live;
+    counts.failures++;
+  }
+
+  /** Reports to the node's rate. {@code waiting} is whether any effect waits for a call. */
+  public void tick(boolean waiting, long nowNanos) {
+    if (waiting || !counts.isEmpty()) {
+      counts.emitted = burst ? 0 : counts.emitted;
+      rate.report(counts, waiting, nowNanos);
+      counts.clear();
+    }
+    burst = false;
+  }
+
+  public void close() {
+    limiter.addGroups(-1);
+  }
+
+  private boolean withinRateLimit(int queued, long nowNanos) {
+    if (limiter.destination().callsPerSecond() == Destination.UNLIMITED) {
+      return true;
+    }
+    if (grantedCalls == 0 || nowNanos - grantNanos > GRANT_LIFE_NANOS) {
+      RateLimiter.Grant grant = limiter.reserve(queued, groupCount, nowNanos);
+      grantedCalls = grant.calls();
+      grantNanos = grant.fromNanos();
+    }
+    if (nowNanos - grantNanos < 0) {
+      return false;
+    }
+    grantedCalls--;
+    return true;
+  }
+}

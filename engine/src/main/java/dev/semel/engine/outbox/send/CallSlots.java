@@ -1,0 +1,67 @@
+package dev.semel.engine.outbox.send;
+
+import dev.semel.engine.outbox.backlog.ReadyQueues;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.port.Destination;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a destination's concurrency, so that calls that hang cannot take all of it. Retries get
+ * at most half. The last eighth is a reserve for the newest effects, which use it one at a time.
+ * One that hangs there is passed after the timeout divided by the reserve's size, so the first such
+ * call has timed out before the reserve is used up.
+ */
+final class CallSlots {
+  private static final int PARTS_FOR_RESERVE = 8;
+
+  private final int all;
+  private final int unreserved;
+  private final int forRetries;
+  private final long patienceNanos;
+
+  private int retries;
+  private @Nullable OpenEffect inReserve;
+  private long reservedNanos;
+
+  CallSlots(Destination destination) {
+    all = destination.concurrency();
+    int reserve = all / PARTS_FOR_RESERVE;
+    unreserved = all - reserve;
+    forRetries = Math.ceilDiv(all, 2);
+    patienceNanos = destination.timeout().toNanos() / Math.max(1, reserve);
+  }
+
+  boolean hasUnreserved(int used) {
+    return used < unreserved;
+  }
+
+  boolean admitsRetry() {
+    return retries < forRetries;
+  }
+
+  /** The effect that may take a reserved slot now, if any. */
+  @Nullable OpenEffect nextForReserve(int used, ReadyQueues ready, long nowNanos) {
+    if (inReserve != null && nowNanos - reservedNanos >= patienceNanos) {
+      ready.passOverOlderThan(inReserve);
+      inReserve = null;
+    }
+    return inReserve == null && used < all ? ready.newestOfUnsuspectedKey() : null;
+  }
+
+  void onReserved(OpenEffect effect, long nowNanos) {
+    inReserve = effect;
+    reservedNanos = nowNanos;
+  }
+
+  /** Counts a call whose attempt has been added to the effect's. */
+  void onCallStarted(OpenEffect effect) {
+    retries += effect.attempts > 1 ? 1 : 0;
+  }
+
+  void onCallEnded(OpenEffect effect) {
+    retries -= effect.attempts > 1 ? 1 : 0;
+    if (effect.equals(inReserve)) {
+      inReserve = null;
+    }
+  }
+}

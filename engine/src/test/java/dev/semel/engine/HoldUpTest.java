@@ -1,0 +1,96 @@
+package dev.semel.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.request.GroupRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Effects that fail or hang do not keep new ones waiting. */
+class HoldUpTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+  private int orders;
+
+  /** How the service treats a bad effect. */
+  enum Poison {
+    TURNED_AWAY,
+    SERVER_ERROR,
+    HANGS
+  }
+
+  private void start(Poison poison) {
+    group.destinations =
+        List.of(
+            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(24)),
+            Destination.fenced("ship"));
+    pay.instead =
+        body ->
+            !body.startsWith("bad")
+                ? null
+                : switch (poison) {
+                  case TURNED_AWAY -> FakeServices.response(429, "{}");
+                  case SERVER_ERROR -> FakeServices.response(500, "{}");
+                  case HANGS -> FakeServices.TIMED_OUT;
+                };
+    pay.delayMillis = body -> poison == Poison.HANGS && body.startsWith("bad") ? 30_000 : 0;
+    group.newView();
+  }
+
+  private void order(String key, String kind) {
+    String id = kind + orders++;
+    group.submit(
+        new GroupRequest.Command("shop", key, "order", id, ('"' + id + '"').getBytes(UTF_8), 0));
+  }
+
+  @ParameterizedTest(name = "{0}, of {1} keys")
+  @CsvSource({
+    "TURNED_AWAY, 1",
+    "TURNED_AWAY, 300",
+    "SERVER_ERROR, 1",
+    "SERVER_ERROR, 300",
+    "HANGS, 1",
+    "HANGS, 300"
+  })
+  void newEffectsPassAFewHundredBadOnes(Poison poison, int keys) {
+    start(poison);
+    for (int i = 0; i < 300; i++) {
+      order("noisy" + i % keys, "bad");
+      group.run(Duration.ofMillis(10));
+    }
+    for (int round = 1; round <= 30; round++) {
+      for (int i = 0; i < 10; i++) {
+        order("quiet" + i, "good");
+      }
+      group.runSeconds(5);
+      assertThat(pay.actions).as("round " + round).hasSize(10 * round);
+    }
+
+    pay.instead = _ -> null;
+    pay.delayMillis = _ -> 0;
+    group.runSeconds(45);
+    assertThat(pay.actions).hasSize(600).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TURNED_AWAY", "SERVER_ERROR", "HANGS"})
+  void oneKeysStreamOfBadEffectsHoldsUpNoOtherKey(Poison poison) {
+    start(poison);
+    for (int tick = 1; tick <= 9000; tick++) {
+      order("noisy", "bad");
+      if (tick % 10 == 0) {
+        order("quiet" + tick, "good");
+      }
+      group.run(Duration.ofMillis(10));
+      if (tick > 1000) {
+        assertThat(tick / 10 - pay.actions.size()).as("waiting at tick " + tick).isLessThan(30);
+      }
+    }
+  }
+}

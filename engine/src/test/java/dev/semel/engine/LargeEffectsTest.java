@@ -1,0 +1,93 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A backlog of far fewer effects than the window, but of far more bytes than the budget. */
+class LargeEffectsTest {
+  private static final int EFFECTS = 300;
+
+  /** The destination's half of the budget holds this many effects. */
+  private static final int IN_BUDGET = 20;
+
+  private static final int BODY_BYTES = 10_000;
+
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+
+  private void start(Destination destination) {
+    Limits usual = Limits.DEFAULT;
+    group.limits =
+        new Limits(
+            usual.idempotencyRetention(),
+            usual.bodyBytes(),
+            usual.decisionBytes(),
+            usual.effectsPerHandler(),
+            usual.waitingRequests(),
+            usual.uncommittedBytes(),
+            usual.window(),
+            0,
+            0,
+            2L * IN_BUDGET * BODY_BYTES);
+    group.shop.chargeBytes = BODY_BYTES;
+    group.destinations = List.of(destination, Destination.fenced("ship"));
+    group.newView();
+  }
+
+  private void orderAll() {
+    for (int i = 0; i < EFFECTS; i++) {
+      group.order("o" + i);
+    }
+  }
+
+  @Test
+  void aBacklogLeavesMemoryAndEachNewPrimaryDrainsItWithinTheBudget() {
+    start(Destination.fenced("pay"));
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    orderAll();
+    group.checkpoint();
+    assertThat(group.engine.counters().get(Event.EFFECT_SPILLED))
+        .isGreaterThan(EFFECTS - IN_BUDGET);
+
+    int scanned = group.rows.scanned;
+    group.newView().runSeconds(5);
+    assertThat(group.rows.scanned - scanned)
+        .as("rows read in the take-over")
+        .isLessThan(EFFECTS / 2);
+    GroupReply listed = group.ask(new GroupRequest.ListEffects("pay", false, null, 1000));
+    assertThat(((GroupReply.Effects) listed).effects()).hasSize(EFFECTS);
+
+    pay.delayMillis = _ -> 100;
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    for (int tick = 0; tick < 1000; tick++) {
+      group.run(Duration.ofMillis(10));
+      assertThat(group.report("pay").inFlight()).isLessThanOrEqualTo(IN_BUDGET);
+    }
+    assertThat(pay.actions).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void retriesLeaveMemoryAndAllComeBack() {
+    start(Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)));
+    pay.instead = _ -> FakeServices.REFUSED;
+    orderAll();
+    group.checkpoint();
+    group.runSeconds(1);
+    assertThat(group.engine.counters().get(Event.EFFECT_SPILLED))
+        .isGreaterThan(EFFECTS - IN_BUDGET);
+
+    pay.instead = _ -> null;
+    group.runSeconds(60);
+    assertThat(pay.actions).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.semel.engine.outbox;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.base.TokenBucket;
+import dev.semel.engine.outbox.limit.CallPermits;
+import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.port.Destination;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Five nodes lead 64 groups, whose service takes half of what they are offered. */
+class AdaptiveRateTest {
+  private static final int GROUPS = 64;
+  private static final int NODES = 5;
+  private static final int SECONDS = 60;
+
+  private final Random random = new Random(1);
+  private final List<Group> groups = new ArrayList<>();
+  private final long[] tickMillis = new long[NODES];
+  private long millis;
+  private long calls;
+  private long taken;
+
+  private static final class Group {
+    CallPermits permits;
+    int fresh;
+    int retries;
+    int turn;
+  }
+
+  @ParameterizedTest(name = "{0} calls a second, in bursts of up to {1} s")
+  @CsvSource({
+    "50, 0.1, 1.45",
+    "100, 1, 1.3",
+    "200, 0.1, 1.3",
+    "2000, 0.1, 1.3",
+    "2000, 1, 1.3",
+    "20000, 0.1, 1.3"
+  })
+  void aServiceGetsLittleMoreThanItsLimitAndTheBacklogThenDrains(
+      int limit, double burstSeconds, double most) {
+    List<RateLimiter> nodes =
+        Stream.generate(() -> new RateLimiter(Destination.fenced("sms"))).limit(NODES).toList();
+    for (int number = 0; number < GROUPS; number++) {
+      Group group = new Group();
+      group.permits = new CallPermits(nodes.get(number % NODES), number, GROUPS, 0);
+      groups.add(group);
+    }
+    TokenBucket service = new TokenBucket(limit, limit * burstSeconds, 0);
+    run(SECONDS, 2 * limit, service);
+    assertThat((double) calls / limit / SECONDS).as("calls, in limits").isLessThan(most);
+    assertThat((double) taken / limit / SECONDS).as("successes, in limits").isGreaterThan(0.9);
+
+    service.setRate(1e9, 1e9);
+    run(20, 0, service);
+    assertThat(groups).allMatch(group -> group.fresh + group.retries == 0);
+  }
+
+  private void run(int seconds, int offeredPerSecond, TokenBucket service) {
+    double offered = 0;
+    for (long end = millis + 1000L * seconds; millis < end; millis++) {
+      long nowNanos = MILLISECONDS.toNanos(millis);
+      service.refill(nowNanos);
+      for (offered += offeredPerSecond / 1000.0; offered >= 1; offered--) {
+        Group group = groups.get(random.nextInt(GROUPS));
+        group.fresh++;
+        group.permits.onEmit();
+      }
+      for (int node = 0; node < NODES; node++) {
+        if (millis >= tickMillis[node]) {
+          tickMillis[node] = millis + random.nextInt(8, 13); // Nodes do not tick in step.
+          for (int number = node; number < GROUPS; number += NODES) {
+            Group group = groups.get(number);
+            group.permits.tick(group.fresh + group.retries > 0, nowNanos);
+            dispatch(group, service, nowNanos);
+          }
+        }
+      }
+    }
+  }
+
+  private void dispatch(Group group, TokenBucket service, long nowNanos) {
+    int failed = 0;
+    while (group.fresh + group.retries > 0
+        && group.permits.tryAcquire(group.fresh + group.retries, group.fresh > 0, nowNanos)) {
+      boolean first = group.retries == 0 || (group.fresh > 0 && ++group.turn % 7 != 0);
+      calls++;
+      if (first) {
+        group.fresh--;
+        group.permits.onFirstAttempt();
+      } else {
+        group.retries--;
+      }
+      if (service.tryTake()) {
+        taken++;
+        group.permits.onSuccess(first);
+      } else {
+        failed++;
+        if (first) {
+          group.permits.onFirstAttemptFailed(true);
+        }
+      }
+    }
+    group.retries += failed;
+  }
+}
