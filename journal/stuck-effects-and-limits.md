@@ -12,6 +12,8 @@ and the service stays fully used in both.
 The groups of a node now share one rate for each address. They report counts once a tick, so a call to a
 healthy service takes no lock. Permits go out by tickets, because the first group to tick would empty a
 shared bucket, and booked times would outlive a change of rate.
+The rate outlives a view, so it is forgotten after 2 s without work: a node that was cut off must not take
+its groups back at the pace of probes.
 
 Calls as a multiple of the limit, in the model of five nodes and 64 groups:
 
@@ -19,7 +21,7 @@ Calls as a multiple of the limit, in the model of five nodes and 64 groups:
 |---|---|---|---|
 | Slow up to 1.6 times the shown limit, or for 10 s | 1.62 | 1.52 | 1.08 |
 | Slow until no call has failed for 5 s, by 0.5% a success | 1.50 | 1.22 | 1.05 |
-| The same, by a fixed part a step (chosen; the model's nodes no longer tick in step) | 1.42 | 1.19 | 1.12 |
+| The same, by a fixed part a step, and halving at most (chosen; the model's nodes no longer tick in step) | 1.42 | 1.19 | 1.12 |
 
 Growth for each success let the largest node take everything while the others fell to their probes. The
 shares are still uneven. At ten calls a second for each node the result stays above 1.3, since a quarter

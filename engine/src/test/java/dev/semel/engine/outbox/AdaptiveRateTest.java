@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +61,22 @@ class AdaptiveRateTest {
     service.setRate(1e9, 1e9);
     run(20, 0, service);
     assertThat(groups).allMatch(group -> group.fresh + group.retries == 0);
+  }
+
+  @Test
+  void aNodeThatTakesGroupsBackHasForgottenAnOldSlowDown() {
+    RateLimiter node = new RateLimiter(Destination.fenced("sms"));
+    CallPermits before = new CallPermits(node, 0, GROUPS, 0);
+    before.onUnreachable(0);
+    assertThat(before.tryAcquire(1, true, 0)).isFalse();
+    before.close();
+
+    long laterNanos = MILLISECONDS.toNanos(3000);
+    CallPermits after = new CallPermits(node, 0, GROUPS, laterNanos);
+    after.tick(true, laterNanos);
+    for (int call = 0; call < 1000; call++) {
+      assertThat(after.tryAcquire(1000, true, laterNanos)).isTrue();
+    }
   }
 
   private void run(int seconds, int offeredPerSecond, TokenBucket service) {

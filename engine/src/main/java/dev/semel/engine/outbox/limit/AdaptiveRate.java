@@ -37,6 +37,12 @@ final class AdaptiveRate {
   /** One group's failing fence says nothing of a service that has answered within this time. */
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * A slow-down is forgotten when nothing has waited or been called for this long. A node that lost
+   * its groups while its calls failed would otherwise take them back at two calls a second.
+   */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** What a destination queue has seen since it last reported. */
   static final class Counts {
     int emitted;
@@ -135,6 +141,14 @@ final class AdaptiveRate {
 
   /** Adds a queue's counts, and whether it has effects that wait for a call. */
   synchronized void report(Counts counts, boolean waiting, long nowNanos) {
+    if (slowed && nowNanos - stepNanos >= IDLE_NANOS) {
+      step.clear();
+      sample.clear();
+      sampleSeconds = 0;
+      careful = false;
+      slowed = false;
+      paced = false;
+    }
     if (nowNanos - stepNanos >= STEP_NANOS) {
       // Idle queues do not report, so a step can be far longer than the time that its calls took.
       endStep(Math.min(nowNanos - stepNanos, 10 * STEP_NANOS) / 1e9, nowNanos);
