@@ -78,6 +78,8 @@ public record ClusterShape(
     long uncommittedBytes = prng.scaled(2_000, 1_000_000);
     int window = (int) prng.scaled(2, 100);
     long cachedBytes = prng.oneOf(0L, 500L, 100_000L);
+    // In a third of the runs the bytes run out before the window does.
+    long effectBytes = window % 3 == 0 ? 2_000L * window : usual.effectBytes();
     return new Limits(
         retention,
         usual.bodyBytes(),
@@ -88,7 +90,7 @@ public record ClusterShape(
         window,
         cachedBytes,
         96 * cachedBytes,
-        usual.effectBytes());
+        effectBytes);
   }
 
   private static Destination drawDestination(Provider provider, Prng prng) {
