@@ -3,12 +3,18 @@ package dev.semel.engine;
 import static dev.semel.engine.TestGroup.body;
 import static dev.semel.engine.TestGroup.command;
 import static dev.semel.engine.TestGroup.get;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Application;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import dev.semel.engine.request.GroupRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +53,43 @@ class CommandsTest {
     assertThat(read).isNotDone();
     group.replicate(group.commit);
     assertThat(body(read.join())).isEqualTo("1");
+  }
+
+  @Test
+  void largeAnswersThatWaitAreBoundedInBytesAndSmallOnesStillPass() {
+    byte[] large = ('"' + "x".repeat(200_000) + '"').getBytes(UTF_8);
+    group.applications = List.of(group.shop, new Mirror());
+    group.newView();
+    GroupRequest repeat = new GroupRequest.Command("mirror", "ann", "echo", "a", large, 0);
+    GroupRequest query = new GroupRequest.Query("mirror", "ann", "large", Map.of());
+    assertThat(group.ask(repeat)).isInstanceOf(GroupReply.Done.class);
+
+    for (GroupRequest request : List.of(query, repeat, query)) {
+      group.backupsAnswer = false;
+      var replies = IntStream.range(0, 100).mapToObj(_ -> group.submit(request)).toList();
+      CompletableFuture<GroupReply> small = group.submit(group.command("add", "1"));
+      group.backupsAnswer = true;
+      group.drain();
+
+      // The 42nd answer of 200 kB takes them past 8 MiB.
+      assertThat(replies.subList(0, 42)).allMatch(it -> it.join() instanceof GroupReply.Done);
+      assertThat(replies.subList(42, 100)).allMatch(it -> problem(it.join()) == Problem.OVERLOADED);
+      assertThat(small.join()).isInstanceOf(GroupReply.Done.class);
+    }
+  }
+
+  /** Gives large answers. */
+  private static final class Mirror implements Application {
+    @Override
+    public String name() {
+      return "mirror";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      registry.command("echo", String.class, Set.of(), (_, text) -> text);
+      registry.query("large", (_, _) -> "x".repeat(200_000));
+    }
   }
 
   @Test

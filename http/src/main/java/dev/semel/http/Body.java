@@ -32,6 +32,11 @@ public final class Body {
     length += size;
   }
 
+  /** The memory that the body takes so far, which may be up to twice its length. */
+  public int capacity() {
+    return bytes.length;
+  }
+
   public int length() {
     return length;
   }

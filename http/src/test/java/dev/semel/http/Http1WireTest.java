@@ -132,14 +132,6 @@ class Http1WireTest extends Loopback {
   }
 
   @Test
-  void closesConnectionsOverTheLimit() throws Exception {
-    URI url = serve(new ServerOptions().maxConnections(1), ECHO);
-    client(url, new ClientOptions()).send(post(new byte[1]), WAIT).get();
-
-    assertThat(talk(url, "")).isEmpty();
-  }
-
-  @Test
   void theClientSkipsInterimResponsesAndReadsABodyThatEndsWithTheConnection() throws Exception {
     HttpResponse response =
         answeredWith("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.0 302 Found\r\nLocation: /b\r\n\r\nhi")

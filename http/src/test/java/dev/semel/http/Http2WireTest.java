@@ -254,18 +254,21 @@ class Http2WireTest extends Loopback {
 
   @Test
   void theServerBoundsRequestsThatAreNeverFinished() throws Exception {
-    try (Peer client = Peer.connect(serve(new ServerOptions(), ECHO))) {
-      // Each byte stands for a field of 60 bytes, so 2,300 such requests pass 64 MiB.
+    URI url = serve(new ServerOptions().memoryBytes(256 << 20), ECHO);
+    try (Peer client = Peer.connect(url)) {
+      // Each byte stands for a field of 60 bytes, so 2,300 such requests pass 64 MiB, which is
+      // half of one loop's memory.
       byte[] block = Arrays.copyOf(GET_ROOT, 503);
       Arrays.fill(block, GET_ROOT.length, block.length, ACCEPT_ENCODING);
       for (int id = 1; id <= 4601; id += 2) {
         client.write(HEADERS, END_HEADERS, id, block);
       }
-      assertThat(client.await(RST_STREAM, 4601)).isEqualTo(ints(REFUSED_STREAM));
+      assertThat(new String(client.await(DATA, 4601), UTF_8)).contains("no memory free");
 
       client.write(DATA, END_STREAM, 1, new byte[0]);
-      client.write(HEADERS, END_HEADERS | END_STREAM, 4603, GET_ROOT);
-      client.await(HEADERS, 4603);
+      client.write(HEADERS, END_HEADERS, 4603, GET_ROOT);
+      client.write(DATA, END_STREAM, 4603, "echo".getBytes(UTF_8));
+      assertThat(new String(client.await(DATA, 4603), UTF_8)).isEqualTo("echo");
     }
   }
 
@@ -310,9 +313,9 @@ class Http2WireTest extends Loopback {
     return bytes.array();
   }
 
-  private record Frame(int type, int stream, byte[] payload) {}
+  record Frame(int type, int stream, byte[] payload) {}
 
-  private static final class Peer implements AutoCloseable {
+  static final class Peer implements AutoCloseable {
     final Socket socket;
     final DataInputStream in;
     final DataOutputStream out;

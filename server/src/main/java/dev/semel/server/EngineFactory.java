@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  */
 record EngineFactory(Engine engine, List<Sender> senders, Supplier<Set<String>> unreachable) {
   static EngineFactory open(
-      NodeOptions options, Threads threads, Ports ports, Bars bars, Runnable halt) {
+      NodeOptions options, Budget budget, Threads threads, Ports ports, Bars bars, Runnable halt) {
     ClusterFile file = options.file();
     Destinations destinations =
         new Destinations(file.destinations(), file.folder(), System.getenv());
@@ -34,7 +34,8 @@ record EngineFactory(Engine engine, List<Sender> senders, Supplier<Set<String>> 
     List<Application> all = new ArrayList<>(applications.all());
     all.add(new MapAuthority());
     Engine engine =
-        new Engine(all, applications.settings(), destinations.declared(), file.limits());
+        new Engine(
+            all, applications.settings(), destinations.declared(), budget.fit(file.limits()));
     destinations.watch(threads.bulk());
     List<String> names = destinations.declared().stream().map(Destination::name).toList();
     return new EngineFactory(

@@ -14,6 +14,7 @@ import dev.semel.server.data.DataFolder;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.rocks.RocksStore;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +55,7 @@ final class HostSupervisor {
       int id,
       DataFolder folder,
       ReplicaSettings replicaSettings,
+      Budget budget,
       Threads threads,
       EngineFactory engineFactory,
       Network network,
@@ -108,7 +110,9 @@ final class HostSupervisor {
     boolean founding = current.foundsWith(parts.id(), identity);
     Bootstrap bootstrap = new Bootstrap(identity, founding ? current.firstMembers() : List.of());
     try {
-      OpenDisk opened = new OpenDisk(parts.folder(), parts.ports());
+      OpenDisk opened =
+          new OpenDisk(
+              parts.folder(), parts.budget().fit(RocksStore.Memory.DEFAULT), parts.ports());
       disk = opened;
       host =
           Host.open(
@@ -118,7 +122,7 @@ final class HostSupervisor {
               opened.origin,
               assignment(current),
               parts.engineFactory().engine(),
-              HostSettings.DEFAULTS.with(parts.replicaSettings()),
+              parts.budget().fit(HostSettings.DEFAULTS).with(parts.replicaSettings()),
               portsOn(opened));
       nextDisk = random.nextLong();
       LOG.info("node {} is up with disk identity {}", parts.id(), Long.toHexString(disk()));

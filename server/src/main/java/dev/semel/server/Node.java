@@ -56,6 +56,7 @@ public final class Node {
    */
   private static final Duration LINGER = Duration.ofMillis(300);
 
+  private final Budget budget = Budget.ofThisProcess();
   private final NodeEntry self;
   private final DataFolder folder;
   private final boolean startedBlank;
@@ -77,7 +78,7 @@ public final class Node {
     threads = Threads.start(options.file().loops());
     bars = new Bars(self.id(), ports::wallMillis);
     EngineFactory engineFactory =
-        EngineFactory.open(options, threads, ports, bars, this::haltForStuckRun);
+        EngineFactory.open(options, budget, threads, ports, bars, this::haltForStuckRun);
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self.id(), threads.channels(), tls, hostAccess);
@@ -97,6 +98,7 @@ public final class Node {
                 self.id(),
                 folder,
                 options.file().replicaSettings(),
+                budget,
                 threads,
                 engineFactory,
                 ports.network(network),
@@ -122,6 +124,12 @@ public final class Node {
         options.self().http(),
         options.self().peer(),
         options.file().credentials() == null ? "without TLS or tokens" : "with TLS and tokens");
+    LOG.info(
+        "with a heap of {} MiB and {} file descriptors, clients may have {} connections and {} MiB of requests and answers",
+        node.budget.heapBytes() >> 20,
+        node.budget.files(),
+        node.budget.connections(),
+        node.budget.requestBytes(options.file().loops()) >> 20);
     if (node.startedBlank) {
       LOG.info("{} is blank; waiting for `semel init`, or for another node's map", node.folder);
     }
@@ -190,7 +198,10 @@ public final class Node {
     HttpServer.start(
         threads.workers(),
         address,
-        Api.serverOptions().tls(credentials == null ? null : credentials.serverTls(self.id())),
+        budget
+            .fit(Api.serverOptions(), threads.loops().size())
+            .healthPath(AdminRoutes.HEALTH)
+            .tls(credentials == null ? null : credentials.serverTls(self.id())),
         monitor.watch(router));
   }
 

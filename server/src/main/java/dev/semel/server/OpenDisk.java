@@ -53,10 +53,11 @@ final class OpenDisk implements Closeable {
   final Executor highPriority = pool("store-high-priority", HIGH_PRIORITY, Thread.NORM_PRIORITY);
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
-  OpenDisk(DataFolder folder, Ports ports) throws DamagedDisk, IOException {
+  OpenDisk(DataFolder folder, RocksStore.Memory memory, Ports ports)
+      throws DamagedDisk, IOException {
     logFolder = folder.log();
     origin = FolderFingerprint.read(logFolder);
-    store = ports.store(RocksStore.open(folder.store()));
+    store = ports.store(RocksStore.open(folder.store(), memory));
     files = new FileDisk(folder.log());
     log =
         new SharedLog.Ports(

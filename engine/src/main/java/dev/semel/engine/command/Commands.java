@@ -40,6 +40,7 @@ final class Commands {
   private final Limits limits;
   private final PendingFetches fetches;
   private final SettlementWaits settlements;
+  private final LargeAnswers largeAnswers;
   private final HandlerFailures failures;
   private final MessageDigest digest = sha256();
   private long count;
@@ -48,12 +49,14 @@ final class Commands {
       AppContext context,
       PendingFetches fetches,
       SettlementWaits settlements,
+      LargeAnswers largeAnswers,
       HandlerFailures failures) {
     this.context = context;
     this.view = context.view();
     this.limits = view.limits();
     this.fetches = fetches;
     this.settlements = settlements;
+    this.largeAnswers = largeAnswers;
     this.failures = failures;
   }
 
@@ -151,8 +154,12 @@ final class Commands {
 
     private void repeat(IdempotencyRecord stored) {
       if (stored.fingerprint() == fingerprint(request.name(), body)) {
-        view.counters().count(Event.REPEATED_COMMAND);
-        answer(stored, true);
+        if (largeAnswers.hasRoomFor(stored.body())) {
+          view.counters().count(Event.REPEATED_COMMAND);
+          answer(stored, true, largeAnswers.hold(stored.body(), then));
+        } else {
+          refuse(LargeAnswers.FULL);
+        }
       } else {
         GroupReply reused =
             new GroupReply.Failure(
@@ -192,11 +199,11 @@ final class Commands {
       context.pending().write(appKey, recordRef, stored.encode(), bucket);
       count++;
       view.counters().count(Event.COMMAND);
-      answer(stored, false);
+      answer(stored, false, then);
       context.log().sealIfFull();
     }
 
-    private void answer(IdempotencyRecord stored, boolean repeated) {
+    private void answer(IdempotencyRecord stored, boolean repeated, Consumer<GroupReply> to) {
       GroupReply.Done reply =
           new GroupReply.Done(
               view.group().group(),
@@ -210,9 +217,9 @@ final class Commands {
       if (request.settleMillis() > 0 && stored.commandId() != CommandId.NONE) {
         context
             .log()
-            .await(settlements.waiter(reply, stored.commandId(), request.settleMillis(), then));
+            .await(settlements.waiter(reply, stored.commandId(), request.settleMillis(), to));
       } else {
-        context.log().await(repeated ? Waiter.ofRead(reply, then) : Waiter.ofWrite(reply, then));
+        context.log().await(repeated ? Waiter.ofRead(reply, to) : Waiter.ofWrite(reply, to));
       }
     }
   }

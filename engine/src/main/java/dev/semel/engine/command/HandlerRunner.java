@@ -30,6 +30,7 @@ public final class HandlerRunner implements OutcomeListener {
   private final PendingFetches fetches;
   private final SettlementWaits settlements;
   private final HandlerFailures failures;
+  private final LargeAnswers largeAnswers;
   private final Commands commands;
   private final Outcomes outcomes;
 
@@ -44,7 +45,8 @@ public final class HandlerRunner implements OutcomeListener {
     fetches = new PendingFetches(pending);
     settlements = new SettlementWaits(context);
     failures = new HandlerFailures(view);
-    commands = new Commands(context, fetches, settlements, failures);
+    largeAnswers = new LargeAnswers(view.limits().uncommittedBytes());
+    commands = new Commands(context, fetches, settlements, largeAnswers, failures);
     outcomes = new Outcomes(context, failures);
   }
 
@@ -125,9 +127,8 @@ public final class HandlerRunner implements OutcomeListener {
       }
       case HandlerRun.Threw(Throwable cause) ->
           answer(failures.failed(request.app(), request.name(), cause), then);
-      case HandlerRun.Refused(var refusal, byte[] reply) ->
-          answer(done(refusal.status(), reply), then);
-      case HandlerRun.Returned(byte[] reply) -> answer(done(200, reply), then);
+      case HandlerRun.Refused(var refusal, byte[] reply) -> answer(refusal.status(), reply, then);
+      case HandlerRun.Returned(byte[] reply) -> answer(200, reply, then);
     }
   }
 
@@ -142,6 +143,15 @@ public final class HandlerRunner implements OutcomeListener {
         List.of(),
         false,
         false);
+  }
+
+  private void answer(int status, byte[] body, Consumer<GroupReply> then) {
+    if (largeAnswers.hasRoomFor(body)) {
+      answer(done(status, body), largeAnswers.hold(body, then));
+    } else {
+      context.view().counters().count(Event.OVERLOAD_REFUSAL);
+      then.accept(new GroupReply.Failure(Problem.OVERLOADED, LargeAnswers.FULL));
+    }
   }
 
   private void answer(GroupReply reply, Consumer<GroupReply> then) {

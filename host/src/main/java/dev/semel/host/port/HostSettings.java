@@ -45,6 +45,22 @@ public record HostSettings(
           60_000_000,
           30_000);
 
+  /** With these sizes in bytes, which a node derives from its heap. */
+  public HostSettings withMemory(long checkpoint, long spare) {
+    return new HostSettings(
+        replica,
+        logSizes,
+        sealNanos,
+        silenceNanos,
+        checkpointNanos,
+        checkpoint,
+        spare,
+        reserveBytes,
+        snapshotChunkBytes,
+        snapshotBytesPerSecond,
+        busyCallsPerSecond);
+  }
+
   public HostSettings with(ReplicaSettings other) {
     return new HostSettings(
         other,

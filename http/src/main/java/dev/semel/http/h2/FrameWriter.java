@@ -26,6 +26,9 @@ public final class FrameWriter {
 
   private static final int BUFFER_BYTES = 32 * 1024;
 
+  /** Two frames of this size fill a buffer. With the largest size, half of each would be wasted. */
+  private static final int MAX_DATA_BYTES = BUFFER_BYTES / 2 - Http2CodecUtil.FRAME_HEADER_LENGTH;
+
   private final ChannelHandlerContext context;
   private final long lingerNanos;
   private final Runnable flush = this::flush;
@@ -85,8 +88,8 @@ public final class FrameWriter {
 
   /** Writes part of a body; the part that reaches its end also ends the stream. */
   void data(int stream, byte[] body, int from, int to) {
-    for (int at = from; at < to; at += MAX_FRAME_BYTES) {
-      int length = Math.min(to - at, MAX_FRAME_BYTES);
+    for (int at = from; at < to; at += MAX_DATA_BYTES) {
+      int length = Math.min(to - at, MAX_DATA_BYTES);
       int flags = at + length == body.length ? Http2Flags.END_STREAM : 0;
       frame(length, Http2FrameTypes.DATA, flags, stream).writeBytes(body, at, length);
     }

@@ -28,11 +28,16 @@ import org.jspecify.annotations.Nullable;
 /** The server's end of an HTTP/1.1 connection. Pipelined requests run one after another. */
 final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED = 16;
+
+  /** About what the objects of one header field take, beside its text. */
+  private static final int FIELD_BYTES = 64;
+
   private static final Pattern UP_TO_THE_PATH = Pattern.compile("(?i)^https?://[^/?]*/?");
 
   private final ChannelHandlerContext context;
   private final ServerOptions options;
   private final HttpHandler handler;
+  private final ConnectionBudget budget;
   private final Body body = new Body();
 
   /** Requests not yet answered, in order. Only the first has been started. */
@@ -41,9 +46,23 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
   /** The head of the request being read; null between requests and while one is skipped. */
   private io.netty.handler.codec.http.@Nullable HttpRequest head;
 
+  /** What the budget holds for the request being read: for its head, and in all. */
+  private int headBytes;
+
+  private int requestBytes;
+  private long headTick;
+  private boolean waitsLong;
   private boolean draining;
 
-  Http1ServerConnection(ChannelHandlerContext context, ServerOptions options, HttpHandler handler) {
+  /** The pipeline ends with a response that closes the connection, so further input is dropped. */
+  private boolean ending;
+
+  Http1ServerConnection(
+      ChannelHandlerContext context,
+      ServerOptions options,
+      HttpHandler handler,
+      ConnectionBudget budget) {
+    this.budget = budget;
     this.context = context;
     this.options = options;
     this.handler = handler;
@@ -51,6 +70,9 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   protected void channelRead0(ChannelHandlerContext unused, HttpObject part) {
+    if (ending) {
+      return;
+    }
     if (part.decoderResult().isFailure()) {
       onMalformed(part.decoderResult().cause());
     } else if (part instanceof io.netty.handler.codec.http.HttpRequest request) {
@@ -63,25 +85,57 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
   private void onHead(io.netty.handler.codec.http.HttpRequest request) {
     head = request;
     boolean asksFirst = HttpUtil.is100ContinueExpected(request);
-    if (HttpUtil.getContentLength(request, 0L) > options.maxBodyBytes) {
+    headBytes = memoryOf(request);
+    headTick = budget.tick();
+    waitsLong = options.waitsLong.test(request.method().name(), request.uri());
+    HttpResponse refusal =
+        HttpUtil.getContentLength(request, 0L) > options.maxBodyBytes
+            ? budget.refusals().tooLarge()
+            : budget.admitHead(request.uri(), headBytes, waitsLong);
+    if (refusal != null) {
       // A body already on its way is read and dropped: closing now could destroy the response.
-      refuse(HttpServer.tooLarge(handler, options), !asksFirst && HttpUtil.isKeepAlive(request));
-    } else if (asksFirst && pipeline.isEmpty()) {
+      refuse(refusal, !asksFirst && HttpUtil.isKeepAlive(request));
+      return;
+    }
+    requestBytes = headBytes;
+    if (asksFirst && pipeline.isEmpty()) {
       context.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 
+  private static int memoryOf(io.netty.handler.codec.http.HttpRequest request) {
+    int bytes = ConnectionBudget.REQUEST_BYTES + request.uri().length();
+    for (var fields = request.headers().iteratorCharSequence(); fields.hasNext(); ) {
+      var field = fields.next();
+      bytes += FIELD_BYTES + field.getKey().length() + field.getValue().length();
+    }
+    return bytes;
+  }
+
   private void onContent(io.netty.handler.codec.http.HttpRequest current, HttpContent content) {
     boolean keepAlive = HttpUtil.isKeepAlive(current);
     if (!body.append(content.content(), options.maxBodyBytes)) {
-      refuse(HttpServer.tooLarge(handler, options), keepAlive);
-    } else if (content instanceof LastHttpContent) {
+      refuse(budget.refusals().tooLarge(), keepAlive);
+      return;
+    }
+    int bytes = headBytes + body.capacity();
+    HttpResponse refusal =
+        bytes == requestBytes ? null : budget.admitMore(bytes - requestBytes, bytes, waitsLong);
+    if (refusal != null) {
+      refuse(refusal, keepAlive);
+      return;
+    }
+    requestBytes = bytes;
+    if (content instanceof LastHttpContent) {
       head = null;
       Headers headers = Http1.read(current.headers());
       HttpRequest request =
           new HttpRequest(current.method().name(), originForm(current.uri()), headers, body.take());
-      enqueue(new Exchange(request, null, keepAlive, current.protocolVersion()));
+      Exchange exchange = new Exchange(request, null, keepAlive, current.protocolVersion());
+      exchange.heldBytes = requestBytes;
+      requestBytes = 0;
+      enqueue(exchange);
     }
   }
 
@@ -96,13 +150,22 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     refuse(handler.error(status, "not a valid HTTP request: " + cause.getMessage()), false);
   }
 
+  /** Refusals are not counted in the budget, so only a few may queue before one closes. */
   private void refuse(HttpResponse refusal, boolean keepAlive) {
+    dropRequest();
+    boolean goOn = keepAlive && pipeline.size() < MAX_PIPELINED;
+    enqueue(new Exchange(null, refusal, goOn, HttpVersion.HTTP_1_1));
+  }
+
+  private void dropRequest() {
     head = null;
     body.take();
-    enqueue(new Exchange(null, refusal, keepAlive, HttpVersion.HTTP_1_1));
+    budget.release(requestBytes);
+    requestBytes = 0;
   }
 
   private void enqueue(Exchange exchange) {
+    ending = !exchange.keepAlive;
     pipeline.add(exchange);
     if (pipeline.size() == 1) {
       exchange.start();
@@ -147,11 +210,27 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public void userEventTriggered(ChannelHandlerContext unused, Object event) {
-    if (event == HttpServer.Event.DRAIN) {
+    if (event == ConnectionEvent.DROP_STALLED) {
+      // While this end does not read, the delay is not the client's.
+      if (head != null && pipeline.isEmpty() && budget.hasStalledSince(headTick)) {
+        refuse(budget.refusals().stalledRequest(), false);
+      }
+    } else if (event == ConnectionEvent.EVICT) {
+      // A client that has just sent a request takes this for the answer, which is then true.
+      refuse(budget.refusals().tooManyConnections(), false);
+    } else if (event == ConnectionEvent.DRAIN) {
       draining = true;
       if (pipeline.isEmpty()) {
         context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
       }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext unused) {
+    dropRequest();
+    while (pipeline.size() > 1) {
+      budget.release(pipeline.removeLast().heldBytes);
     }
   }
 
@@ -162,6 +241,9 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     final boolean keepAlive;
     final HttpVersion version;
     boolean answered;
+
+    /** What the budget holds for the request until it is answered. */
+    int heldBytes;
 
     Exchange(
         @Nullable HttpRequest request,
@@ -176,6 +258,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
     void start() {
       if (request != null) {
+        budget.onDispatched();
         HttpServer.dispatch(handler, request, this);
       } else if (refusal != null) {
         respond(refusal);
@@ -187,8 +270,22 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
       if (!loop().inEventLoop()) {
         HttpServer.respondOnLoop(this, response);
       } else if (!answered) {
-        write(this, response);
+        if (request == null) {
+          write(this, response);
+        } else {
+          finishRequest();
+          write(this, budget.admitResponse(request.method(), response));
+        }
         answered = true;
+      }
+    }
+
+    /** A response that cannot be written is followed by a 500, so this may be called twice. */
+    private void finishRequest() {
+      if (heldBytes > 0) {
+        budget.onAnswered();
+        budget.release(heldBytes);
+        heldBytes = 0;
       }
     }
 

@@ -20,24 +20,26 @@ import io.netty.util.AsciiString;
 
 /** The server's end of an HTTP/2 connection, from just after the client's preface. */
 final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.Stream> {
-  /** The most that the unfinished requests of one connection may hold together. */
-  private static final int MAX_PARTIAL_BYTES = 64 << 20;
-
   private final EventLoop loop;
   private final ServerOptions options;
   private final HttpHandler handler;
+  private final ConnectionBudget budget;
 
   private int lastAcceptedId;
-  private long partialBytes;
 
   /** GOAWAY has been sent: no stream is accepted, and the connection closes with the last one. */
   private boolean draining;
 
-  Http2ServerConnection(ChannelHandlerContext context, ServerOptions options, HttpHandler handler) {
+  Http2ServerConnection(
+      ChannelHandlerContext context,
+      ServerOptions options,
+      HttpHandler handler,
+      ConnectionBudget budget) {
     super(context, options.linger);
     this.loop = context.channel().eventLoop();
     this.options = options;
     this.handler = handler;
+    this.budget = budget;
     open(new Http2Settings().maxConcurrentStreams(options.maxStreams));
   }
 
@@ -53,7 +55,7 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
       }
       return;
     }
-    if (draining || streams.size() >= options.maxStreams || partialBytes > MAX_PARTIAL_BYTES) {
+    if (draining || streams.size() >= options.maxStreams) {
       writer.reset(id, Http2Error.REFUSED_STREAM);
       return;
     }
@@ -65,7 +67,12 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     }
     Stream stream = new Stream(id, method.toString(), target.toString(), headers);
     streams.put(id, stream);
-    partialBytes += stream.headerBytes;
+    HttpResponse refusal = budget.admitHead(stream.target, stream.headBytes, stream.waitsLong);
+    if (refusal != null) {
+      refuse(stream, refusal, endStream);
+      return;
+    }
+    stream.requestBytes = stream.headBytes;
     if (endStream) {
       onRequest(stream);
     }
@@ -77,18 +84,28 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
       return;
     }
     if (!stream.received.append(data, options.maxBodyBytes)) {
-      stream.takeBody();
-      stream.cutShort = !endStream;
-      stream.respond(HttpServer.tooLarge(handler, options));
+      refuse(stream, budget.refusals().tooLarge(), endStream);
       return;
     }
-    partialBytes += data.readableBytes();
+    int bytes = stream.headBytes + stream.received.capacity();
+    HttpResponse refusal =
+        bytes == stream.requestBytes
+            ? null
+            : budget.admitMore(bytes - stream.requestBytes, bytes, stream.waitsLong);
+    if (refusal != null) {
+      refuse(stream, refusal, endStream);
+      return;
+    }
+    stream.requestBytes = bytes;
     if (endStream) {
       onRequest(stream);
-    } else if (partialBytes - stream.received.length() > MAX_PARTIAL_BYTES) {
-      writer.reset(stream.id, Http2Error.REFUSED_STREAM);
-      end(stream);
     }
+  }
+
+  private void refuse(Stream stream, HttpResponse refusal, boolean endStream) {
+    stream.takeBody();
+    stream.cutShort = !endStream;
+    stream.respond(refusal);
   }
 
   private void onRequest(Stream stream) {
@@ -97,6 +114,8 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
       stream.respond(handler.error(400, "the body's length is not its content-length"));
     } else {
       HttpRequest request = new HttpRequest(stream.method, stream.target, stream.headers, body);
+      stream.inHand = true;
+      budget.onDispatched();
       HttpServer.dispatch(handler, request, stream);
     }
   }
@@ -117,6 +136,11 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
   private void end(Stream stream) {
     stream.takeBody();
     stream.answered = true;
+    if (!stream.inHand) {
+      stream.releaseRequest();
+    }
+    budget.releaseUnsent(stream.unsentBytes);
+    stream.unsentBytes = 0;
     forget(stream);
     if (draining && streams.isEmpty()) {
       writer.close();
@@ -144,13 +168,38 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-    if (event != HttpServer.Event.DRAIN) {
+    if (event == ConnectionEvent.DROP_STALLED) {
+      dropStalled();
+    } else if (event == ConnectionEvent.EVICT) {
+      // No request is in hand. Those that are still arriving have not been acted on.
+      for (Stream stream : openStreams()) {
+        if (stream.receiving) {
+          refuse(stream, budget.refusals().tooManyConnections(), false);
+        }
+      }
+      writer.goAway(lastAcceptedId, Http2Error.NO_ERROR);
+      writer.close();
+    } else if (event != ConnectionEvent.DRAIN) {
       super.userEventTriggered(context, event);
     } else if (!draining) {
       draining = true;
       writer.goAway(lastAcceptedId, Http2Error.NO_ERROR);
       if (streams.isEmpty()) {
         writer.close();
+      }
+    }
+  }
+
+  private void dropStalled() {
+    for (Stream stream : openStreams()) {
+      if (stream.inHand || !budget.hasStalledSince(stream.sinceTick)) {
+        continue;
+      }
+      if (stream.receiving) {
+        refuse(stream, budget.refusals().stalledRequest(), false);
+      } else {
+        writer.reset(stream.id, Http2Error.ENHANCE_YOUR_CALM);
+        end(stream);
       }
     }
   }
@@ -179,9 +228,21 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     final String method;
     final String target;
     final Headers headers;
-    final int headerBytes;
+    final int headBytes;
+    final boolean waitsLong;
     boolean receiving = true;
     boolean answered;
+
+    /** The handler has the request and has not answered it. A reset does not change that. */
+    boolean inHand;
+
+    /** What the budget holds for the request, and for a response that flow control holds back. */
+    int requestBytes;
+
+    int unsentBytes;
+
+    /** When the request began to arrive, and later when the response began to leave. */
+    long sinceTick = budget.tick();
 
     /** Answered before its body ended, so the client is told to stop sending it. */
     boolean cutShort;
@@ -191,11 +252,11 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
       this.method = method;
       this.target = target;
       this.headers = headers.fields;
-      this.headerBytes = headers.bytes;
+      this.waitsLong = options.waitsLong.test(method, target);
+      this.headBytes = ConnectionBudget.REQUEST_BYTES + headers.bytes;
     }
 
     byte[] takeBody() {
-      partialBytes -= receiving ? headerBytes + received.length() : 0;
       receiving = false;
       return received.take();
     }
@@ -204,11 +265,32 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     public void respond(HttpResponse response) {
       if (!loop.inEventLoop()) {
         HttpServer.respondOnLoop(this, response);
-      } else if (!answered) {
+        return;
+      }
+      if (inHand) {
+        inHand = false;
+        budget.onAnswered();
+      }
+      releaseRequest();
+      if (!answered) {
         answered = true;
-        AsciiString status = HttpResponseStatus.valueOf(response.status()).codeAsText();
-        writer.field(PseudoHeaderName.STATUS.value(), status);
-        send(this, response.headers(), method.equals("HEAD") ? Body.EMPTY : response.body());
+        write(budget.admitResponse(method, response));
+      }
+    }
+
+    void releaseRequest() {
+      budget.release(requestBytes);
+      requestBytes = 0;
+    }
+
+    private void write(HttpResponse response) {
+      AsciiString status = HttpResponseStatus.valueOf(response.status()).codeAsText();
+      writer.field(PseudoHeaderName.STATUS.value(), status);
+      send(this, response.headers(), method.equals("HEAD") ? Body.EMPTY : response.body());
+      if (!allSent()) {
+        sinceTick = budget.tick();
+        unsentBytes = headBytes + response.body().length;
+        budget.holdUnsent(unsentBytes);
       }
     }
 

@@ -11,7 +11,8 @@ public interface HttpHandler {
 
   /**
    * Builds the response to an error that the server raises by itself, such as 413 for a body over
-   * the limit.
+   * the limit. After 500 or 503 the handler may have acted on the request, and otherwise it has
+   * not. The server may send one such response many times.
    */
   default HttpResponse error(int status, String detail) {
     return HttpResponse.text(status, detail + "\n");

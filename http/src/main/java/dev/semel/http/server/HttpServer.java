@@ -12,16 +12,23 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,15 +38,15 @@ public final class HttpServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
   private static final long DRAIN_MILLIS = 1000;
 
+  /** With Netty's 16, a busy loop would leave a health check behind a long queue of newcomers. */
+  private static final int ACCEPTS_PER_TURN = 64;
+
+  /** The unit in which connections count as idle, and messages as stalled. */
+  private static final long TICK_MILLIS = 1000;
+
   /** A connection is not read from while more than this waits to be written to it. */
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(2 << 20, 4 << 20);
-
-  /** Passed down a connection's pipeline. */
-  enum Event {
-    /** Finish the requests in hand, take no more, and close. */
-    DRAIN
-  }
 
   private final Channel listener;
   private final ChannelGroup connections;
@@ -54,13 +61,21 @@ public final class HttpServer implements AutoCloseable {
       EventLoopGroup loops, InetSocketAddress address, ServerOptions options, HttpHandler handler)
       throws IOException {
     ChannelGroup connections = new DefaultChannelGroup(loops.next(), true);
+    ConnectionLimit limit = new ConnectionLimit(options.maxConnections);
+    Map<EventExecutor, LoopConnections> byLoop = new HashMap<>();
+    long loopBytes = options.memoryBytes / StreamSupport.stream(loops.spliterator(), false).count();
+    loops.forEach(loop -> byLoop.put(loop, new LoopConnections(new LoopBudget(loopBytes), limit)));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
             .channel(Transport.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
-            .childHandler(new Acceptor(connections, options, handler))
+            .handler(limit)
+            .childHandler(new Acceptor(connections, limit, byLoop, options, handler))
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -68,6 +83,13 @@ public final class HttpServer implements AutoCloseable {
       Throwable cause = bound.cause();
       throw new IOException("cannot listen on " + where + ": " + cause.getMessage(), cause);
     }
+    byLoop.forEach(
+        (loop, own) -> {
+          Future<?> ticks =
+              loop.scheduleWithFixedDelay(
+                  own::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+          bound.channel().closeFuture().addListener(closed -> ticks.cancel(false));
+        });
     return new HttpServer(bound.channel(), connections);
   }
 
@@ -85,7 +107,8 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     listener.close().awaitUninterruptibly();
-    connections.forEach(connection -> connection.pipeline().fireUserEventTriggered(Event.DRAIN));
+    connections.forEach(
+        connection -> connection.pipeline().fireUserEventTriggered(ConnectionEvent.DRAIN));
     connections.newCloseFuture().awaitUninterruptibly(DRAIN_MILLIS);
     connections.close().awaitUninterruptibly();
   }
@@ -108,17 +131,24 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  static HttpResponse tooLarge(HttpHandler handler, ServerOptions options) {
-    return handler.error(413, "the body is over the limit of " + options.maxBodyBytes + " bytes");
-  }
-
   private static final class Acceptor extends ChannelInitializer<Channel> {
     private final ChannelGroup connections;
     private final ServerOptions options;
     private final HttpHandler handler;
     private final @Nullable SslContext tls;
+    private final ConnectionLimit limit;
+    private final Map<EventExecutor, LoopConnections> byLoop;
+    private final Refusals refusals;
 
-    Acceptor(ChannelGroup connections, ServerOptions options, HttpHandler handler) {
+    Acceptor(
+        ChannelGroup connections,
+        ConnectionLimit limit,
+        Map<EventExecutor, LoopConnections> byLoop,
+        ServerOptions options,
+        HttpHandler handler) {
+      this.limit = limit;
+      this.byLoop = byLoop;
+      this.refusals = Refusals.of(handler, options);
       this.connections = connections;
       this.options = options;
       this.handler = handler;
@@ -127,19 +157,25 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     protected void initChannel(Channel channel) {
-      if (connections.size() >= options.maxConnections) {
-        LOG.debug("Refused a connection: {} are open", options.maxConnections);
-        channel.close();
-        return;
-      }
+      LoopConnections own = Objects.requireNonNull(byLoop.get(channel.eventLoop()));
+      ConnectionBudget budget =
+          new ConnectionBudget(channel, own.budget(), limit, refusals, options.healthPath);
+      own.add(budget);
+      channel
+          .closeFuture()
+          .addListener(
+              done -> {
+                own.remove(budget);
+                limit.onClosed(channel.parent());
+              });
       connections.add(channel);
       ChannelPipeline pipeline = channel.pipeline();
       if (tls != null) {
         pipeline.addLast(tls.newHandler(channel.alloc()));
       }
-      pipeline.addLast(new IdleCloser(options.idleTimeout.toMillis()), new Tail());
+      pipeline.addLast(budget, new IdleCloser(options.idleTimeout.toMillis()), new Tail());
       ChannelHandlerContext tail = pipeline.lastContext();
-      pipeline.addBefore(tail.name(), null, new ProtocolDetector(tail, options, handler));
+      pipeline.addBefore(tail.name(), null, new ProtocolDetector(tail, options, handler, budget));
     }
   }
 
@@ -151,7 +187,7 @@ public final class HttpServer implements AutoCloseable {
 
     @Override
     protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
-      context.fireUserEventTriggered(Event.DRAIN);
+      context.fireUserEventTriggered(ConnectionEvent.DRAIN);
       context.executor().schedule(() -> context.close(), DRAIN_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
@@ -160,7 +196,7 @@ public final class HttpServer implements AutoCloseable {
   private static final class Tail extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-      if (event == Event.DRAIN) {
+      if (event == ConnectionEvent.DRAIN) {
         context.close();
       }
     }

@@ -1,12 +1,10 @@
 package dev.semel.http.server;
 
-import dev.semel.http.h1.Http1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.util.List;
@@ -21,9 +19,15 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private final ChannelHandlerContext output;
   private final ServerOptions options;
   private final HttpHandler handler;
+  private final ConnectionBudget budget;
 
   /** Connections write through {@code output}, which stays behind them in the pipeline. */
-  ProtocolDetector(ChannelHandlerContext output, ServerOptions options, HttpHandler handler) {
+  ProtocolDetector(
+      ChannelHandlerContext output,
+      ServerOptions options,
+      HttpHandler handler,
+      ConnectionBudget budget) {
+    this.budget = budget;
     this.output = output;
     this.options = options;
     this.handler = handler;
@@ -34,14 +38,29 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     int length = Math.min(in.readableBytes(), PREFACE.readableBytes());
     ChannelPipeline pipeline = context.pipeline();
     if (!ByteBufUtil.equals(in, in.readerIndex(), PREFACE, 0, length)) {
-      pipeline.addBefore(output.name(), null, new HttpRequestDecoder(Http1.limits()));
-      pipeline.addBefore(output.name(), null, new HttpResponseEncoder());
-      pipeline.addBefore(output.name(), null, new Http1ServerConnection(output, options, handler));
-      pipeline.remove(this);
+      speakHttp1(pipeline);
     } else if (length == PREFACE.readableBytes()) {
       in.skipBytes(length);
-      pipeline.addBefore(output.name(), null, new Http2ServerConnection(output, options, handler));
+      pipeline.addBefore(
+          output.name(), null, new Http2ServerConnection(output, options, handler, budget));
       pipeline.remove(this);
     }
+  }
+
+  /** An HTTP/2 client speaks as soon as it connects, so a silent one is refused in HTTP/1.1. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event == ConnectionEvent.EVICT) {
+      speakHttp1(context.pipeline());
+    }
+    super.userEventTriggered(context, event);
+  }
+
+  private void speakHttp1(ChannelPipeline pipeline) {
+    pipeline.addBefore(output.name(), null, new RequestDecoder());
+    pipeline.addBefore(output.name(), null, new HttpResponseEncoder());
+    pipeline.addBefore(
+        output.name(), null, new Http1ServerConnection(output, options, handler, budget));
+    pipeline.remove(this);
   }
 }

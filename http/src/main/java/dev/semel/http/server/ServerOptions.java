@@ -2,6 +2,7 @@ package dev.semel.http.server;
 
 import dev.semel.http.Tls;
 import java.time.Duration;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Settings of an {@link HttpServer}. Do not change them once a server has them. */
@@ -9,6 +10,9 @@ public final class ServerOptions {
   @Nullable Tls tls;
   int maxBodyBytes = 1 << 20;
   int maxConnections = 10_000;
+  long memoryBytes = Long.MAX_VALUE;
+  @Nullable String healthPath;
+  BiPredicate<String, String> waitsLong = (method, target) -> false;
   int maxStreams = 65_536;
   Duration idleTimeout = Duration.ofMinutes(5);
   Duration linger = Duration.ZERO;
@@ -25,7 +29,34 @@ public final class ServerOptions {
     return this;
   }
 
-  /** Connections beyond this many are closed at once. Default 10,000. */
+  /**
+   * The memory for all requests and responses that are under way, divided evenly among the loops. A
+   * request that does not fit gets 429. By default there is no limit.
+   */
+  public ServerOptions memoryBytes(long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+    return this;
+  }
+
+  /**
+   * Tells by method and target the requests that the handler may keep for many seconds. They get
+   * none of the memory that is reserved for prompt ones.
+   */
+  public ServerOptions waitsLong(BiPredicate<String, String> waitsLong) {
+    this.waitsLong = waitsLong;
+    return this;
+  }
+
+  /** A path that is served even when the memory or the connections are at their limit. */
+  public ServerOptions healthPath(String healthPath) {
+    this.healthPath = healthPath;
+    return this;
+  }
+
+  /**
+   * Beyond this many, a new connection takes the place of an idle one, or else its requests get
+   * 429. Up to a third more, and 128 at most, are open for a moment. Default 10,000.
+   */
   public ServerOptions maxConnections(int maxConnections) {
     this.maxConnections = maxConnections;
     return this;

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
 
 /** The HTTP routes for a node's status and for the cluster map. */
 public final class AdminRoutes {
+  public static final String HEALTH = "/healthz";
+
   static final String STATUS = "/v1/status";
   static final String MAP = "/v1/cluster";
   static final String REFRESH = MAP + "/refresh";
@@ -33,7 +35,7 @@ public final class AdminRoutes {
   }
 
   public void addTo(Router router) {
-    router.add("GET", "/healthz", Access.OPEN, (_, out) -> later(out, this::health));
+    router.add("GET", HEALTH, Access.OPEN, (_, out) -> later(out, this::health));
     router.add("GET", STATUS, Access.MONITOR, (_, out) -> later(out, () -> ok(status.get())));
     router.add("GET", MAP, Access.CLIENT, this::read);
     router.add("POST", MAP, Access.OPERATOR, this::propose);

@@ -21,7 +21,14 @@ public final class Api {
 
   /** The limits of a node's HTTP server. */
   public static ServerOptions serverOptions() {
-    return new ServerOptions().maxBodyBytes(Limits.DEFAULT.bodyBytes());
+    return new ServerOptions()
+        .maxBodyBytes(Limits.DEFAULT.bodyBytes())
+        .waitsLong(Api::waitsForEffects);
+  }
+
+  /** A command takes parameters only in order to wait for its effects. */
+  private static boolean waitsForEffects(String method, String target) {
+    return target.indexOf('?') >= 0 && method.equals("POST") && target.contains(ApiNames.APPS_PATH);
   }
 
   public void addTo(Router router) {

@@ -91,6 +91,8 @@ public final class Router implements HttpHandler {
   public HttpResponse error(int status, String detail) {
     return switch (status) {
       case 413, 414, 431 -> Problem.TOO_LARGE.response(detail);
+      case 429 -> Problem.OVERLOADED.response(detail);
+      case 503 -> Problem.NOT_READY.response(detail, true);
       case 500 -> Problem.INTERNAL.response(detail, true);
       default -> Problem.MALFORMED.response(detail);
     };

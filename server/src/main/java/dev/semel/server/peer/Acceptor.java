@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.ByteReader;
 import dev.semel.host.port.Network;
+import dev.semel.http.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -12,7 +13,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -20,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits connections from this cluster's nodes, and passes their frames to the inbox. */
 final class Acceptor extends ChannelInitializer<SocketChannel> {
+  /**
+   * The most connections that may be open without having been admitted. Each takes a file
+   * descriptor, and a real node says who it is at once, so the oldest makes way for a newcomer.
+   */
+  static final int MAX_UNIDENTIFIED = 64;
+
   private final int self;
   private final Supplier<String> cluster;
   private final PeerChannels channels;
@@ -30,6 +39,9 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
   /** The latest connection for each sender and channel ID. */
   private final Map<Hello, Channel> admitted = new ConcurrentHashMap<>();
+
+  /** The connections not yet admitted, oldest first. Only the listener's loop uses it. */
+  private final SequencedSet<Channel> unidentified = new LinkedHashSet<>();
 
   /** The cluster's name is empty until this node has a map. */
   Acceptor(
@@ -51,6 +63,13 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
   @Override
   protected void initChannel(SocketChannel channel) {
+    if (unidentified.size() >= MAX_UNIDENTIFIED) {
+      warnings.warn(
+          "dropped a connection to the port for nodes",
+          "more than " + MAX_UNIDENTIFIED + " callers have not said who they are");
+      Transport.abort(unidentified.removeFirst());
+    }
+    unidentified.add(channel);
     if (tls != null) {
       channel.pipeline().addLast(tls.accepting().newHandler(channel.alloc()));
     }
@@ -117,6 +136,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
     private void admit(Hello hello) {
       sender = hello;
+      unidentified.remove(channel);
       frames.allow(Network.MAX_FRAME_BYTES);
       channel.pipeline().remove(ReadTimeoutHandler.class);
       Channel superseded = admitted.put(hello, channel);
@@ -141,8 +161,9 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      if (sender != null
-          && admitted.remove(sender, channel)
+      if (sender == null) {
+        unidentified.remove(channel);
+      } else if (admitted.remove(sender, channel)
           && sender.channelId() == Network.HEARTBEAT_CHANNEL) {
         inbox.onDisconnected(sender.from());
       }

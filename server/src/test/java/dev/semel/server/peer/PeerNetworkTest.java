@@ -3,6 +3,7 @@ package dev.semel.server.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.host.port.Network;
 import dev.semel.http.Tls;
@@ -156,6 +157,25 @@ class PeerNetworkTest {
     assertThat(answerTo(framed(newer))).contains("speaks protocol " + (Hello.PROTOCOL + 1));
     assertThat(answerTo("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8))).isEmpty();
     assertThat(two.arrivals).isEmpty();
+  }
+
+  @Test
+  void silentCallersMakeWayForANode() throws Exception {
+    End two = new End(2, null);
+    List<Socket> silent = new ArrayList<>();
+    try {
+      for (int i = 0; i <= Acceptor.MAX_UNIDENTIFIED; i++) {
+        silent.add(new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port()));
+      }
+
+      // The handshake's timeout would close the connection without a reset.
+      assertThatThrownBy(silent.getFirst().getInputStream()::read).hasMessageContaining("reset");
+      assertThat(sendUntilHeard(new End(1, null), 2, two)).containsExactly(1);
+    } finally {
+      for (Socket socket : silent) {
+        socket.close();
+      }
+    }
   }
 
   @Test

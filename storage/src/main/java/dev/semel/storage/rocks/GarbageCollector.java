@@ -25,10 +25,10 @@ final class GarbageCollector implements AutoCloseable {
    */
   static final int PATIENCE_FLUSHES = 20;
 
-  private static final long FILTER_BYTES = 512 << 20;
   private static final int SCAN_KEYS = 4096;
 
   private final Database database;
+  private final long filterBytes;
   private final Consumer<RuntimeException> onFailure;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-gc").daemon().factory());
@@ -41,9 +41,10 @@ final class GarbageCollector implements AutoCloseable {
   /** For each bucket, how many flushes in a row have found much of it dead. */
   private final Map<Long, Integer> lingered = new HashMap<>();
 
-  GarbageCollector(Database database, Consumer<RuntimeException> onFailure)
+  GarbageCollector(Database database, long filterBytes, Consumer<RuntimeException> onFailure)
       throws RocksDBException {
     this.database = database;
+    this.filterBytes = filterBytes;
     this.onFailure = onFailure;
     for (ColumnFamily family : database.families()) {
       occupants.put(family.bucket(), family.generations());
@@ -63,7 +64,7 @@ final class GarbageCollector implements AutoCloseable {
     for (ColumnFamily family : database.families()) {
       sweep(family, live.getOrDefault(family.bucket(), Set.of()));
     }
-    FilterBudget budget = FilterBudget.share(FILTER_BYTES, tables);
+    FilterBudget budget = FilterBudget.share(filterBytes, tables);
     if (queued.get() == 0) {
       rebuildFilters(budget);
     }

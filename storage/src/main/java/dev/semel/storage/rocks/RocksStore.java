@@ -28,8 +28,15 @@ import org.rocksdb.RocksDBException;
  * is free, RocksDB holds exactly what the manifest describes.
  */
 public final class RocksStore implements StateStore {
-  /** A write that takes the unflushed changes past this much heap flushes them itself. */
-  private static final long MAX_UNFLUSHED_BYTES = 384 << 20;
+  /**
+   * The heap that the store may use.
+   *
+   * @param unflushedBytes a write that takes the unflushed changes past this flushes them itself
+   * @param filterBytes for the filters that save looking for absent keys
+   */
+  public record Memory(long unflushedBytes, long filterBytes) {
+    public static final Memory DEFAULT = new Memory(384 << 20, 512 << 20);
+  }
 
   private static final String INCOMING = "incoming";
 
@@ -38,6 +45,7 @@ public final class RocksStore implements StateStore {
   }
 
   private final Path folder;
+  private final Memory memory;
   private final Database database;
   private final Staging staging;
   private final Groups groups;
@@ -52,15 +60,16 @@ public final class RocksStore implements StateStore {
   /** The first failure. Nothing is written after it, since a flush may be half done. */
   private volatile @Nullable RuntimeException failure;
 
-  private RocksStore(Path folder, Database database, Manifest manifest)
+  private RocksStore(Path folder, Memory memory, Database database, Manifest manifest)
       throws DamagedDisk, IOException, RocksDBException {
     this.folder = folder;
+    this.memory = memory;
     this.database = database;
     staging = new Staging(folder.resolve("staged"), database);
     staging.ingest(manifest.flush());
     staging.checkIngested(manifest.flush());
     groups = new Groups(database, manifest);
-    collector = new GarbageCollector(database, this::fail);
+    collector = new GarbageCollector(database, memory.filterBytes(), this::fail);
     scrubber = new Scrubber(database);
   }
 
@@ -71,11 +80,16 @@ public final class RocksStore implements StateStore {
    *     corruption may show later, as {@link CorruptStore}
    * @throws dev.semel.storage.NewerFormat if a later release wrote the store
    */
-  public static RocksStore open(Path folder) throws DamagedDisk, IOException {
-    return open(folder, Scrubber.Pace.USUAL);
+  public static RocksStore open(Path folder, Memory memory) throws DamagedDisk, IOException {
+    return open(folder, memory, Scrubber.Pace.USUAL);
   }
 
-  static RocksStore open(Path folder, Scrubber.Pace pace) throws DamagedDisk, IOException {
+  static RocksStore open(Path folder) throws DamagedDisk, IOException {
+    return open(folder, Memory.DEFAULT);
+  }
+
+  static RocksStore open(Path folder, Memory memory, Scrubber.Pace pace)
+      throws DamagedDisk, IOException {
     Manifest manifest = readManifest(folder);
     Path rocks = folder.resolve("rocksdb");
     if (manifest.flush() > 0 && !Files.exists(rocks.resolve("CURRENT"))) {
@@ -87,7 +101,7 @@ public final class RocksStore implements StateStore {
     Database database = null;
     try {
       database = Database.open(rocks, manifest.flush() == 0);
-      RocksStore store = new RocksStore(folder, database, manifest);
+      RocksStore store = new RocksStore(folder, memory, database, manifest);
       store.scrubber.checkAtBoot(pace.atBoot());
       store.tidy(store.groups.cut());
       store.scrubber.start(pace.betweenPasses(), store::fail);
@@ -227,10 +241,10 @@ public final class RocksStore implements StateStore {
   }
 
   private void flushIfFull() {
-    if (groups.unflushedBytes() > MAX_UNFLUSHED_BYTES) {
+    if (groups.unflushedBytes() > memory.unflushedBytes()) {
       synchronized (this) {
         // The flush that this thread waited for has most likely made room.
-        if (groups.unflushedBytes() > MAX_UNFLUSHED_BYTES) {
+        if (groups.unflushedBytes() > memory.unflushedBytes()) {
           flush();
         }
       }

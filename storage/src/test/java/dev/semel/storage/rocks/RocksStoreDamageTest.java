@@ -121,7 +121,8 @@ class RocksStoreDamageTest {
   @Timeout(60)
   void rotThatSetsInWhileTheStoreIsOpenIsFoundWithoutARead() throws Exception {
     Scrubber.Pace restless = new Scrubber.Pace(Duration.ZERO, Duration.ofMillis(1));
-    try (RocksStore store = RocksStore.open(folder.resolve("new"), restless)) {
+    try (RocksStore store =
+        RocksStore.open(folder.resolve("new"), RocksStore.Memory.DEFAULT, restless)) {
       fillAndRot(store, folder.resolve("new"), 2);
       assertThatThrownBy(
               () -> {
@@ -137,7 +138,7 @@ class RocksStoreDamageTest {
   @Test
   void filesThatGoWhileAPassRunsAreNotDamage() throws Exception {
     Scrubber.Pace restless = new Scrubber.Pace(Duration.ZERO, Duration.ZERO);
-    try (RocksStore store = RocksStore.open(intact, restless)) {
+    try (RocksStore store = RocksStore.open(intact, RocksStore.Memory.DEFAULT, restless)) {
       for (int i = 0; i < 100; i++) {
         model.writeNext(store, 0);
         store.flush();

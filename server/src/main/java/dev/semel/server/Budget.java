@@ -1,0 +1,87 @@
+package dev.semel.server;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.semel.engine.port.Limits;
+import dev.semel.host.port.HostSettings;
+import dev.semel.http.server.ServerOptions;
+import dev.semel.storage.rocks.RocksStore;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Divides a node's heap and file descriptors among its parts. Each part states its size for the
+ * default heap, and this is the one place that fits them all to another.
+ *
+ * @param heapBytes the most heap that the JVM will use
+ * @param files the most file descriptors that the process may have open
+ */
+record Budget(long heapBytes, long files) {
+  private static final long DEFAULT_HEAP_BYTES = 4L << 30;
+
+  /**
+   * What a node needs whatever its limits: classes, buffers, and room for the collector to work.
+   */
+  private static final long FIXED_BYTES = 256 << 20;
+
+  /** The least fraction of the default sizes, so that a tiny heap still has limits above zero. */
+  private static final double LEAST_SCALE = 1.0 / 32;
+
+  /** For clients' requests and the answers to them, with the default heap. */
+  private static final long REQUEST_BYTES = 256 << 20;
+
+  /** With less, a loop could not take the largest request or send the largest answer. */
+  private static final long LEAST_REQUEST_BYTES_A_LOOP = 4 << 20;
+
+  /** With the default heap. A connection's own buffers take up to about 128 KiB. */
+  private static final int CONNECTIONS = 10_000;
+
+  static Budget ofThisProcess() {
+    long files =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : -1;
+    return new Budget(Runtime.getRuntime().maxMemory(), files > 0 ? files : Integer.MAX_VALUE);
+  }
+
+  Limits fit(Limits usual) {
+    return usual.withMemory(
+        shrunk(usual.uncommittedBytes()),
+        scaled(usual.cachedBytes()),
+        scaled(usual.rowCacheBytes()),
+        scaled(usual.effectBytes()));
+  }
+
+  HostSettings fit(HostSettings usual) {
+    return usual.withMemory(shrunk(usual.checkpointBytes()), scaled(usual.spareBytes()));
+  }
+
+  RocksStore.Memory fit(RocksStore.Memory usual) {
+    return new RocksStore.Memory(shrunk(usual.unflushedBytes()), scaled(usual.filterBytes()));
+  }
+
+  ServerOptions fit(ServerOptions usual, int loops) {
+    return usual.memoryBytes(requestBytes(loops)).maxConnections(connections());
+  }
+
+  long requestBytes(int loops) {
+    return Math.max(scaled(REQUEST_BYTES), loops * LEAST_REQUEST_BYTES_A_LOOP);
+  }
+
+  /**
+   * Clients get three eighths of the file descriptors, which comes to half with the server's spare
+   * connections. The store, the log, other nodes and outside calls have the rest.
+   */
+  int connections() {
+    return (int) Math.min(shrunk(CONNECTIONS), files / 8 * 3);
+  }
+
+  /** For what is better the larger it is, such as a cache. */
+  private long scaled(long usual) {
+    double scale = (double) (heapBytes - FIXED_BYTES) / (DEFAULT_HEAP_BYTES - FIXED_BYTES);
+    return Math.round(usual * Math.max(LEAST_SCALE, scale));
+  }
+
+  /** For a queue, which a larger heap would only make slower to drain. */
+  private long shrunk(long usual) {
+    return Math.min(usual, scaled(usual));
+  }
+}

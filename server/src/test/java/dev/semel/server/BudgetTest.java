@@ -1,0 +1,56 @@
+package dev.semel.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.port.Limits;
+import dev.semel.host.port.HostSettings;
+import dev.semel.storage.rocks.RocksStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BudgetTest {
+  private static final long FILES = 65_536;
+
+  @Test
+  void theDefaultHeapGetsTheDefaultSizes() {
+    Budget budget = new Budget(4L << 30, FILES);
+
+    assertThat(budget.fit(Limits.DEFAULT)).isEqualTo(Limits.DEFAULT);
+    assertThat(budget.fit(HostSettings.DEFAULTS)).isEqualTo(HostSettings.DEFAULTS);
+    assertThat(budget.fit(RocksStore.Memory.DEFAULT)).isEqualTo(RocksStore.Memory.DEFAULT);
+    assertThat(budget.connections()).isEqualTo(10_000);
+  }
+
+  /** For a node that leads 13 groups on three loops, as one of five does by default. */
+  @ParameterizedTest
+  @ValueSource(longs = {256, 512, 1024, 2048, 4096, 32_768})
+  void allTheSizesTogetherFitInTheHeap(long mebibytes) {
+    Budget budget = new Budget(mebibytes << 20, FILES);
+    Limits limits = budget.fit(Limits.DEFAULT);
+    HostSettings host = budget.fit(HostSettings.DEFAULTS);
+    RocksStore.Memory store = budget.fit(RocksStore.Memory.DEFAULT);
+
+    long log = host.spareBytes() * 5 / 4 + 4 * host.checkpointBytes();
+    long engine =
+        limits.rowCacheBytes()
+            + limits.effectBytes()
+            + 13 * (limits.cachedBytes() + 2 * limits.uncommittedBytes());
+    assertThat(log + engine + store.unflushedBytes() + store.filterBytes() + budget.requestBytes(3))
+        .isBetween(budget.heapBytes() / 3, budget.heapBytes());
+  }
+
+  @Test
+  void aLargerHeapMakesCachesLargerAndQueuesNoLonger() {
+    Limits limits = new Budget(12L << 30, FILES).fit(Limits.DEFAULT);
+
+    assertThat(limits.rowCacheBytes()).isGreaterThan(3 * Limits.DEFAULT.rowCacheBytes());
+    assertThat(limits.uncommittedBytes()).isEqualTo(Limits.DEFAULT.uncommittedBytes());
+  }
+
+  @Test
+  void connectionsFollowWhicheverIsScarcerOfHeapAndFileDescriptors() {
+    assertThat(new Budget(4L << 30, 1024).connections()).isEqualTo(384);
+    assertThat(new Budget(1L << 30, FILES).connections()).isEqualTo(2000);
+  }
+}
