@@ -72,3 +72,9 @@ the first. Fenced receivers then reject the view, and a later restore cures it.
 RocksDB's Java binding has no name for the subcode "path not found", so 1.0.0 looked for the C library's English words. The
 binding reports that subcode as `Undefined`, which no other error has with the options in use. Nothing else in the node
 read an operating system's error text.
+
+## A snapshot that outran the comparison
+
+A change of timing elsewhere made a script fail: a node that had missed a restore took a snapshot, and its lost commits were
+never proved. It showed its commit point at most every 250 ms, and the first one was dropped because no heartbeat had admitted the
+node yet. The point now goes with every request whose answer may be a snapshot, in the same frame.

@@ -318,9 +318,7 @@ public final class Replica {
       return;
     }
     if (!log.holds(prepare.previousOp(), prepare.previousView())) {
-      // The primary may answer the nack with a snapshot, which would hide a lost commit, so compare
-      // commit points first.
-      detector.offer();
+      detector.offerTo(from); // The backup is about to send a nack.
     }
     if (role instanceof ViewChange) {
       // The backup needs its own nonce. A response that carried the boot's nonce would make a

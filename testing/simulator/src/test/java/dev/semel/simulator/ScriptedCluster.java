@@ -167,17 +167,21 @@ final class ScriptedCluster {
 
   /** Commits a new record of this size. */
   void store(int group, int bytes) {
-    requireDone(ask(primary(group), group, command("key " + commands, bytes)));
+    commit(group, command("key " + commands, bytes));
   }
 
-  /**
-   * Adds so much to the group's log, and nothing to its state but a receipt. If the primary has
-   * just handed over, its successor is asked.
-   */
+  /** Adds so much to the group's log, and nothing to its state but a receipt. */
   void overwrite(int group, int bytes) {
-    GroupRequest command = command("one key", bytes);
-    GroupReply reply = ask(primary(group), group, command);
-    if (reply instanceof GroupReply.NotPrimary(int node) && node != GroupReply.NotPrimary.UNKNOWN) {
+    commit(group, command("one key", bytes));
+  }
+
+  /** A status is a little old, so if its primary has just handed over, the successor is asked. */
+  private void commit(int group, GroupRequest command) {
+    Machine primary = primary(group);
+    GroupReply reply = ask(primary, group, command);
+    if (reply instanceof GroupReply.NotPrimary(int node)
+        && node != GroupReply.NotPrimary.UNKNOWN
+        && requireNonNull(primary.process()).host().status().handOvers() > 0) {
       reply = ask(cluster.machine(node), group, command);
     }
     requireDone(reply);

@@ -33,6 +33,16 @@ public final class DivergenceDetector {
     }
   }
 
+  /**
+   * Shows this replica's commit point to a member that is about to be asked for entries. Its answer
+   * may be a snapshot, which would hide a lost commit, so the point goes with every such request.
+   */
+  public void offerTo(Member source) {
+    if (log.commit() > 0) {
+      state.host.send(source, ownPoint());
+    }
+  }
+
   /** Returns the proof, if the point gives one. */
   public @Nullable Divergence onCommitPoint(Member from, CommitPoint point) {
     int self = state.self.node();

@@ -23,9 +23,8 @@ public final class EpochCatchUp {
 
   /** Asks {@code source} for the entries after the commit number, unless it has just asked. */
   public void request(Member source) {
-    // The answer may be a snapshot, which would hide a lost commit, so compare commit points first.
-    detector.offer();
     if (requests.take(state.now())) {
+      detector.offerTo(source);
       state.host.send(source, new GetCommitted(state.view(), state.log.commit()));
     }
   }
