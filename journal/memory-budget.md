@@ -50,3 +50,7 @@ Each input lasted 10 s, one after another. The bystander sent small commands to 
 
 The last two are short of processor time, which this budget does not share out. What the counting costs an ordinary
 request was not measured.
+
+Five nodes with 1 GB heaps also ran `bin/larkfield bench --rate 40000` for a minute. None died, the audit was clean, and
+19,334 orders a second settled. With the default heap 30,050 did, over 40 s. The machine's load reached 84 and 118 in
+the two runs, so they show that a small heap survives overload, and not how much slower it is.
