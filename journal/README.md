@@ -20,6 +20,8 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [Placing groups on nodes](placement.md)
 - [How a caller finds the primary](finding-the-primary.md)
 - [Hand-overs that customers do not notice](hand-overs.md)
+- [One turn for each loop, and idle groups that rest](one-turn.md)
+- [One budget of memory and file descriptors](memory-budget.md)
 - [Refusing work that a loop has no time for](overload.md)
 
 ## Storage
@@ -46,6 +48,10 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [Values that changed silently](values-that-changed.md)
 - [How Larkfield keeps an order](larkfield-records.md)
 - [One lean HTTP layer](http.md)
+- [Stuck effects, one rate and bytes](stuck-effects-and-limits.md)
+- [Effects that became unknown for no reason](needless-unknowns.md)
+- [Calls from prepared headers](prepared-calls.md)
+- [Every handler on its loop](handlers-on-the-loop.md)
 - [One hot group, and 200,000 effects in doubt](one-hot-group.md)
 
 ## Measuring and checking

@@ -151,7 +151,9 @@ class FencedOutboxTest {
     group.checkpoint();
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(19_000);
     assertThat(ship.calls).hasSizeLessThan(600);
-    assertThat(group.report("ship").unreachable() || !controlCallsFailToo).isTrue();
+    if (controlCallsFailToo) {
+      assertThat(group.report("ship").unreachable()).isTrue();
+    }
 
     ship.down = false;
     ship.instead = _ -> null;
