@@ -68,6 +68,7 @@ public final class Nemesis {
                 serviceFaults.all(),
                 badDisks.all(),
                 List.of(
+                    new Fault("lose view starts", _ -> LoseViewStarts.begin(context, clients)),
                     new Fault(
                         "restore every node", _ -> new Restore(context, budget, logs).begin())),
                 new Moves(context, budget).all())
