@@ -55,6 +55,12 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
 
   private final List<LogRecord> records = new ArrayList<>();
 
+  /**
+   * Groups that the log says were left, and that the store still holds. They are dropped only once
+   * the replayed log is durable, because until then a power cut can undo the leaving.
+   */
+  private final List<Integer> leftGroups = new ArrayList<>();
+
   /** The open log, until {@link #record} leaves it to the host. */
   private @Nullable SharedLog log;
 
@@ -102,7 +108,12 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
     onLogDurable = whenDurable;
     // Nothing else appends yet, so any position beyond the replayed log covers the boot record.
     bootRecordEnd = context.log.appended() + 1;
-    start = whenRecorded;
+    Runnable dropAndStart =
+        () -> {
+          leftGroups.forEach(ports.store()::drop);
+          whenRecorded.run();
+        };
+    start = leftGroups.isEmpty() ? whenRecorded : () -> context.writers.execute(dropAndStart);
     context.append(records);
     log = null;
   }
@@ -147,9 +158,16 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
     StateStore store = ports.store();
     // Drop the groups that only the store knows. A crash may have come after a group was stored and
     // before it was logged, or after it was left and before it was dropped.
-    List.copyOf(store.checkpoints().keySet()).stream()
-        .filter(group -> !replicas.containsKey(group))
-        .forEach(store::drop);
+    for (int group : List.copyOf(store.checkpoints().keySet())) {
+      if (replicas.containsKey(group)) {
+        continue;
+      }
+      if (replay.left().containsKey(group)) {
+        leftGroups.add(group);
+      } else {
+        store.drop(group);
+      }
+    }
     records.add(context.identity);
     boolean founding = replay.identity() == null && !bootstrap.founders().isEmpty();
     if (founding) {

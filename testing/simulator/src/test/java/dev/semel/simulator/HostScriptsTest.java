@@ -4,6 +4,7 @@ import static dev.semel.simulator.ScriptedCluster.forwardsTo;
 import static dev.semel.simulator.ScriptedCluster.status;
 import static dev.semel.simulator.world.World.MILLI;
 import static dev.semel.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.request.GroupReply;
@@ -18,6 +19,7 @@ import dev.semel.simulator.world.FakeNetwork.Hazard;
 import dev.semel.simulator.world.FakeNetwork.Route;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
+import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Stalls that whole hosts once had, each replayed as a script in simulated time. */
+/** Bugs that whole hosts once had, each replayed as a script in simulated time. */
 class HostScriptsTest {
   private static final int SPARE_BYTES = 320_000;
   private static final int SNAPSHOT_BYTES_PER_SECOND = 20_000;
@@ -233,5 +235,40 @@ class HostScriptsTest {
     leaver.start();
     semel.await("it finds its copy", () -> status(leaver, 0).isPresent());
     semel.await("it drops its copy", () -> status(leaver, 0).isEmpty());
+  }
+
+  @Test
+  void aLeaverKeepsItsDiskThroughAKillAndThenAPowerCutWhileItBoots() {
+    // At some of these times, the record of its leaving is written and not yet synced.
+    for (long killMillis = 0; killMillis < 2_000; killMillis += 50) {
+      ScriptedCluster semel = new ScriptedCluster(6, 1, SETTINGS);
+      Machine leaver = semel.cluster.machine(semel.cluster.assignment().groups().get(0).getLast());
+      Member identity = leaver.member();
+      List<Integer> others =
+          semel.cluster.machines().stream()
+              .filter(m -> !m.equals(leaver))
+              .map(Machine::node)
+              .toList();
+      leaver.kill();
+      semel.cluster.assign(List.of(others), Set.of());
+      semel.cluster.machines().forEach(machine -> machine.follow(semel.cluster.assignment()));
+      semel.run(SECOND);
+      semel.await("the reconfiguration is done", () -> semel.isWhole(0));
+
+      leaver.drive().slowBy(200 * MILLI);
+      leaver.start();
+      semel.await("it has booted", () -> requireNonNull(leaver.process()).hasBooted());
+      semel.run(killMillis * MILLI);
+      leaver.kill();
+      leaver.start();
+      semel.run(20 * MILLI);
+      leaver.cutPower();
+      leaver.drive().slowBy(0);
+      leaver.start();
+
+      semel.await("its store is empty", () -> leaver.data().store().holdsNoGroup());
+      semel.run(SECOND);
+      assertThat(leaver.member()).isEqualTo(identity);
+    }
   }
 }
