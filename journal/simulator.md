@@ -23,8 +23,8 @@ to catch known mistakes.
 
 ## The mistakes
 
-`experiments/mistakes/run` runs seeds from 1 up, so the first failing seed is also the number of seeds
-that it took. The figures are from the commit "Bind only acknowledgements from the view of the commit
+`testing/mistakes/run` runs seeds from 1 up, so the first failing seed is also the number of seeds
+that it took. [The latest table](#the-mistakes-made-again) is at the end. These figures are from the commit "Bind only acknowledgements from the view of the commit
 on"; any change to the code shifts them. Each is one sample.
 
 | | Mistake | Seeds | Caught by |
@@ -181,3 +181,64 @@ does not include the highest sequence accepted before it, raises no alarm. The f
 
 Two failures were the simulator's own. A new fault told a node to hand its groups over and never restarted it, so it stayed unfit to lead for ever.
 After all these fixes, seeds 200,000 to 205,999 were clean.
+
+## The mistakes, made again
+
+After the code was split into packages, the patches no longer applied, so each was made again. The figures are from the commit
+"Drop a group that was left only once the replayed log is durable". Each is one sample. Without a patch, seeds 1 to 42,000 are clean there.
+
+| | Mistake | First failing seed | Caught by |
+|---|---|---:|---|
+| 1 | A restarted primary resumes its view | 8 | A restored group serves in its old epoch. At 9, committed logs disagree |
+| 2 | An entry is acknowledged before it is synced | 5 | An acknowledged entry is gone |
+| 3 | A view is used before it is durable | 1,358 | A group stalls after voters change sides in a power cut. At 1,408, committed logs disagree |
+| 4 | A log is cut back to its commit number | 2 | An acknowledged entry is gone |
+| 5 | Acknowledgements below the view start count | 115 | Committed logs disagree |
+| 6 | A read has no confirmation round | 227 | A stale answer |
+| 7 | A segment is freed too soon | 1 | An intact disk's log and store do not meet. At 2, an acknowledged entry is gone |
+| 8a | A checkpoint includes uncommitted entries | 1 | It is not on the committed log |
+| 8b | A checkpoint passes the durable log | 31 | A check of that very rule |
+| 9 | A snapshot erases acknowledged entries | 10 | An acknowledged entry is gone |
+| 10a | A command follows a reconfiguration | 7 | An entry commits in the wrong epoch |
+| 10b | An epoch is entered on holding its reconfiguration | 135 | Committed logs disagree |
+| 11 | Only equal pre-votes count together | 261 | No progress with a connected majority |
+| 12 | A rolled-back disk votes | 16 | The old disk is never given up |
+| 12b | A copied data folder votes | 17 | Copies commit without an operator |
+| 12c | Three restarted replicas do not wait for a fourth | 8 | Committed logs disagree |
+| 12d | The view after a restore is not marked | 17 | A check of that very rule |
+| 13 | An effect is sent before its commit | 1 | An uncommitted effect is sent |
+| 14 | A closed effect is handled again | 3 | A node halts on an entry for an effect that is not open. At 5, an outcome handler runs twice |
+| 15 | A primary asks before it fences | 30 | A receiver admits an older view after it has answered a newer one |
+| 16a | A checkpoint lacks an idempotency record | 3 | A command runs twice |
+| 16b | A snapshot lacks one | 2 | Stored rows differ from the log |
+| 17 | A view waits only half of an unfenced lease | 399 | An old view's effect is taken |
+| 18 | A refusal is believed after a doubt | 10 | A kept refusal is not the service's verdict |
+| 23 | A call has no deadline | 111 | A call is written after the operator's word |
+| 24 | An operator need not wait for an earlier primary's calls | 760 | An effect happens twice |
+| 25 | A key is trusted at a new address | 51 | A card is charged twice |
+| 26 | A receiver closes effects that it has lost | 10 | No alarm follows a loss |
+
+A failing seed proves little until its reason is read. Patch 10b first failed at seed 1, but only because the patch itself read entries
+that had left memory; it was corrected. Patch 15 also changes the receiver, so that half was run alone, and 2,500 seeds were clean.
+
+### A fault for mistake 5
+
+Mistake 5 had once been missed by 20,000 seeds, and now fell to seed 2,819, which was luck. A backup acknowledges old entries without the
+view-start entry only if the send window separates them, so the old tail must be long. `LoseViewStarts` makes such a tail with a burst of
+requests, and then loses each new primary's view-start entry.
+
+| Faults | Seeds that caught it |
+|---|---|
+| As before | 1 of 4,500 |
+| With view starts lost | 2 of 4,000, both as stalls |
+| With frames that raise the commit number lost too | 24 of 6,000, all as a lost or contradicted entry |
+
+The first guess, that losing view starts would be enough, was wrong. Backups that had heard of the wrong commit refused the rival log, so
+the rival never committed. Mistakes 3, 17 and 24 are now the hardest, at about one seed in 500 to 1,300.
+
+### A bug that the shifted seeds found
+
+With the new fault in the list, seed 13194 failed without any patch: a node gave up an intact disk. It had written that it left a group, and was
+killed before the sync. The next boot replayed that record and dropped the group from the store at once. A power cut then undid the record, so the
+log named a group that the store lacked. A boot now drops such a group only once its own record is durable, and with it all that it replayed.
+Tolerating a missing group instead would have hidden real damage. `HostScriptsTest` has a script that failed before the fix.
