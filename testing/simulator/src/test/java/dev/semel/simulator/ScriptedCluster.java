@@ -24,6 +24,7 @@ import dev.semel.simulator.history.History;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,11 @@ final class ScriptedCluster {
   final Cluster cluster;
   private final History history = new History(world);
   private final Set<Long> restoreViews = new HashSet<>();
+
+  /** How many hand-overs a node has made, and when that count was first seen. */
+  private record HandOvers(long count, long seenNanos) {}
+
+  private final Map<Integer, HandOvers> handOvers = new HashMap<>();
   private int commands;
   private boolean mayLose;
 
@@ -181,10 +187,28 @@ final class ScriptedCluster {
     GroupReply reply = ask(primary, group, command);
     if (reply instanceof GroupReply.NotPrimary(int node)
         && node != GroupReply.NotPrimary.UNKNOWN
-        && requireNonNull(primary.process()).host().status().handOvers() > 0) {
+        && hasJustHandedOver(primary)) {
       reply = ask(cluster.machine(node), group, command);
     }
     requireDone(reply);
+  }
+
+  private boolean hasJustHandedOver(Machine machine) {
+    noteHandOvers();
+    HandOvers last = handOvers.get(machine.node());
+    return last.count() > 0 && world.now() - last.seenNanos() <= 2 * GroupStatus.PERIOD_NANOS;
+  }
+
+  private void noteHandOvers() {
+    for (Machine machine : cluster.machines()) {
+      if (!Cluster.statusOf(machine).isEmpty()) {
+        long count = requireNonNull(machine.process()).host().status().handOvers();
+        handOvers.merge(
+            machine.node(),
+            new HandOvers(count, world.now()),
+            (before, now) -> before.count() == now.count() ? before : now);
+      }
+    }
   }
 
   private GroupRequest command(String key, int bytes) {
@@ -220,6 +244,7 @@ final class ScriptedCluster {
         world.step();
         history.throwIfViolated();
       }
+      noteHandOvers();
     }
   }
 
