@@ -62,3 +62,9 @@ operator from giving up an effect that the provider rejects for good.
 
 A planned hand-over now waits up to 3 s for at-most-once calls. With calls of 300 ms, a rolling restart of
 three nodes left none of 568 effects unknown, and each stop took 1.5 to 2.1 s.
+
+## The bound was too tight for one hot group
+
+The full `in-doubt` scenario then failed: its services never came to hold 200,000 replies. One group could use only half of a
+destination's part, about 60,000 calls, while the other groups' halves stood empty. The short scenario is too small to show that.
+Calls in flight may now use the whole part. If the other groups then fill their own shares too, the part is exceeded by up to half.

@@ -47,12 +47,15 @@ public final class MemoryShare {
 
   /** Whether the queue must spill whatever it can. */
   public boolean isFull() {
-    return pool.bytes.get() + bytes - reportedBytes >= halfBudgetBytes && bytes >= ownBytes();
+    return poolBytes() >= halfBudgetBytes && bytes >= ownBytes();
   }
 
-  /** Whether another call may start. It always may when none is active. */
+  /**
+   * Whether another call may start. It always may when none is active. A hot group's calls to a
+   * slow service may also use the parts that the other queues leave empty.
+   */
   public boolean hasRoomForCall() {
-    return !isFull() || activeBytes < ownBytes();
+    return !isFull() || activeBytes < ownBytes() || poolBytes() < 2 * halfBudgetBytes;
   }
 
   /**
@@ -72,6 +75,10 @@ public final class MemoryShare {
     closed = true;
     pool.bytes.addAndGet(-reportedBytes);
     pool.queues.decrementAndGet();
+  }
+
+  private long poolBytes() {
+    return pool.bytes.get() + bytes - reportedBytes;
   }
 
   private long ownBytes() {
