@@ -37,7 +37,7 @@ that request, with no body, ID, key or credential. Twelve doctored probes still 
 
 Each ran at its full size, on a 32-core machine that other work shared. Every audit was clean, and no effect in doubt was sent again.
 
-These met every claim: `cold-drain`, `damaged-disk`, `empty-disk`, `full-disk`, `kill-two`, `old-disk`, `one-way`, `pause-primary`, `power-cut`, `split`,
+These met every claim: `cold-drain`, `damaged-disk`, `empty-disk`, `full-disk`, `kill-two`, `old-disk`, `one-way`, `pause-primary`, `power-cut`, `random`, `split`,
 `unfenced-service` and `zone-loss`. `outage` failed on 14 cores and passed on 28.
 
 The others missed a time. Where the last column has figures, the two versions ran in turn on a machine of their own, three times each:
