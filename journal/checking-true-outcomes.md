@@ -48,14 +48,15 @@ The others missed a time. Where the last column has figures, the two versions ra
 | `slow-disk` | A wait of 250 ms | 2,703 ms; 647 ms on 9fc3324 | 93 to 108 ms, against 96 to 111, on 6e169e5 |
 | `overload` | Refusals end in 5 s | It did not recover; 21 s on 9fc3324 | Both passed every run, on 6e169e5 |
 | `grow` | A p99 of 50 ms | 100 ms | Not run |
-| `in-doubt` | 200,000 close in 3 s | 4.6 s; 6.8 s on 9fc3324 | Not run |
+| `in-doubt` | 200,000 close in 3 s | 4.6 s; 6.8 s on 9fc3324 | 3.8, 6.1 and 5.2 s, against 6.5, 4.7 and 4.6 |
 
 **`slow-disk` and `overload` have no control on the final code.** Their runs in turn predate [the turn](one-turn.md) and
 [the budget](memory-budget.md). `overload` assumes that the slowed nodes hold 95% of the rate, and falls back to 80%. Here they held 88%, so
 little was left to drain with. We did not find out whether the machine or the code took the difference.
 
 **`in-doubt` first failed outright.** The new bound in bytes split a node's memory evenly between its groups, so one hot group never reached
-200,000 calls. A group may now use what the others leave empty. Three things may slow the closing, and none was tested: the bound on outcomes that
+200,000 calls. A group may now use what the others leave empty. Both versions miss the limit. The first pair of runs in turn had a busy host, and in the other two the new code was slower
+and refused 15% of the orders, against 11 to 12%. Three things may slow the closing, and none was tested: the bound on outcomes that
 wait for their handlers, the bound on rows being read, and seals that are put off.
 
 ## The simulator
