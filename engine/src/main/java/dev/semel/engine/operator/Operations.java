@@ -210,14 +210,14 @@ public final class Operations {
   private void apply(GroupRequest.EffectChange change, OpenEffect effect) {
     DestinationQueue queue = outbox.queueOf(effect);
     switch (change) {
-      case GroupRequest.RetryEffect _ -> queue.retryNow(effect);
-      case GroupRequest.RepeatEffect _ -> queue.repeat(effect);
+      case GroupRequest.RetryEffect _ -> queue.controls().retryNow(effect);
+      case GroupRequest.RepeatEffect _ -> queue.controls().repeat(effect);
       case GroupRequest.ResolveEffect resolve when effect.row.intent().hasHandler() -> {
-        queue.withdraw(effect);
-        queue.resolve(effect, resolve.answer().bounded());
+        queue.controls().withdraw(effect);
+        queue.controls().resolve(effect, resolve.answer().bounded());
       }
       case GroupRequest.ResolveEffect _, GroupRequest.DiscardEffect _ -> {
-        queue.withdraw(effect);
+        queue.controls().withdraw(effect);
         outbox.close(effect);
       }
     }
@@ -239,7 +239,7 @@ public final class Operations {
       then.accept(noDestination(request.destination()));
       return;
     }
-    queues.forEach(queue -> queue.setPaused(request.paused()));
+    queues.forEach(queue -> queue.controls().setPaused(request.paused()));
     decided((request.paused() ? "paused " : "resumed ") + request.destination(), List.of(), then);
   }
 
@@ -256,7 +256,7 @@ public final class Operations {
       GroupReply other = new GroupReply.Failure(Problem.CONFLICT, "the alarm is another: " + alarm);
       log.await(Waiter.ofRead(other, then));
     } else {
-      queue.clearAlarm();
+      queue.controls().clearAlarm();
       decided("cleared the alarm of " + queue.name() + ": " + alarm, List.of(), then);
     }
   }

@@ -16,7 +16,6 @@ import dev.semel.engine.outbox.close.KeptRefusals;
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
-import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
@@ -81,6 +80,7 @@ public final class DestinationQueue {
   private final Acknowledgements acknowledgements;
   private final RetryQueue retries;
   private final EffectLoader loader;
+  private final OperatorControls controls;
 
   /** The time of the last tick, which saves a reading of the clock for each new effect. */
   private long tickNanos;
@@ -147,7 +147,18 @@ public final class DestinationQueue {
             retries,
             acknowledgements,
             this::onCallEnded);
-
+    controls =
+        new OperatorControls(
+            context,
+            destinationState,
+            sequences,
+            fence,
+            ready,
+            retries,
+            dispatcher,
+            progress,
+            acknowledgements,
+            this::retry);
     loader =
         new EffectLoader(
             context,
@@ -207,6 +218,10 @@ public final class DestinationQueue {
 
   public DestinationState destinationState() {
     return destinationState;
+  }
+
+  public OperatorControls controls() {
+    return controls;
   }
 
   public Backlog backlog() {
@@ -357,22 +372,6 @@ public final class DestinationQueue {
         : backlog.oldestWithHandlerSeconds();
   }
 
-  public void setPaused(boolean paused) {
-    if (paused) {
-      liftUnusedMarks();
-    }
-    destinationState.update(destinationState.record().withPaused(paused));
-  }
-
-  /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
-  public void clearAlarm() {
-    destinationState.update(
-        destinationState.record().withAlarm("").withStore("").forgiving(sequences.issued(), 0));
-    if (fence != null) {
-      fence.fenceAgain();
-    }
-  }
-
   boolean finishCalls() {
     if (declared.kind() != Kind.AT_MOST_ONCE) {
       return true;
@@ -416,48 +415,6 @@ public final class DestinationQueue {
     acknowledgements.postpone(effect, answer);
     effect.detail = why;
     retries.backOff(effect, RetryPolicy.HANDLER.nanos(++effect.attempts, ports.random()));
-  }
-
-  /** Ends the back-off of a call or of a handler. */
-  public void retryNow(OpenEffect effect) {
-    if (effect.stage == Stage.BACKING_OFF) {
-      retries.release(effect);
-      retry(effect);
-    }
-  }
-
-  /**
-   * Sends an unknown effect again, because an operator says that it did not happen or may repeat.
-   */
-  public void repeat(OpenEffect effect) {
-    retries.release(effect);
-    progress.amend(effect, effect.row.repeated());
-    effect.doubt = Doubt.NONE;
-    effect.firstRefusalMillis = Long.MAX_VALUE;
-    retry(effect);
-  }
-
-  /** Removes a waiting effect from the part that holds it, so that an operator can close it. */
-  public void withdraw(OpenEffect effect) {
-    switch (effect.stage) {
-      case QUEUED -> ready.withdraw(effect);
-      case BACKING_OFF, PARKED -> retries.release(effect);
-      case CHECKING -> {} // The take-over passes over an effect that has left this stage.
-      case MARKING, IN_FLIGHT, HANDLING, CLOSED ->
-          throw new IllegalStateException("only a waiting effect is withdrawn");
-    }
-    if (fence != null && !effect.isAnswered()) {
-      destinationState.update(
-          destinationState.record().forgiving(effect.sequence, fence.acknowledged()));
-    }
-    acknowledgements.begin(effect);
-  }
-
-  /** Runs a withdrawn effect's handler with the answer that an operator has given. */
-  public void resolve(OpenEffect effect, ServiceAnswer answer) {
-    // The answer is logged first, so that it commits even if the handler has to wait for the disk.
-    progress.amend(effect, new EffectProgress.Answered(answer));
-    context.onOutcome().accept(effect, answer);
   }
 
   private void retry(OpenEffect effect) {

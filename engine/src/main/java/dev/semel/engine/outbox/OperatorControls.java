@@ -1,0 +1,116 @@
+package dev.semel.engine.outbox;
+
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.Sequences;
+import dev.semel.engine.outbox.backlog.ReadyQueues;
+import dev.semel.engine.outbox.backlog.RetryQueue;
+import dev.semel.engine.outbox.close.Acknowledgements;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.outbox.effect.OutboxContext;
+import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.send.Dispatcher;
+import dev.semel.engine.outbox.send.FencedProtocol;
+import dev.semel.engine.port.ServiceAnswer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out an operator's decisions on one destination queue. The caller has checked that each
+ * decision names the state that it finds.
+ */
+public final class OperatorControls {
+  private final OutboxContext context;
+  private final DestinationState destinationState;
+  private final Sequences sequences;
+  private final @Nullable FencedProtocol fence;
+  private final ReadyQueues ready;
+  private final RetryQueue retries;
+  private final Dispatcher dispatcher;
+  private final ProgressLog progress;
+  private final Acknowledgements acknowledgements;
+  private final Consumer<OpenEffect> retry;
+
+  OperatorControls(
+      OutboxContext context,
+      DestinationState destinationState,
+      Sequences sequences,
+      @Nullable FencedProtocol fence,
+      ReadyQueues ready,
+      RetryQueue retries,
+      Dispatcher dispatcher,
+      ProgressLog progress,
+      Acknowledgements acknowledgements,
+      Consumer<OpenEffect> retry) {
+    this.context = context;
+    this.destinationState = destinationState;
+    this.sequences = sequences;
+    this.fence = fence;
+    this.ready = ready;
+    this.retries = retries;
+    this.dispatcher = dispatcher;
+    this.progress = progress;
+    this.acknowledgements = acknowledgements;
+    this.retry = retry;
+  }
+
+  public void setPaused(boolean paused) {
+    if (paused) {
+      dispatcher.liftUnusedMarks();
+    }
+    destinationState.update(destinationState.record().withPaused(paused));
+  }
+
+  /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
+  public void clearAlarm() {
+    destinationState.update(
+        destinationState.record().withAlarm("").withStore("").forgiving(sequences.issued(), 0));
+    if (fence != null) {
+      fence.fenceAgain();
+    }
+  }
+
+  /** Ends the back-off of a call or of a handler. */
+  public void retryNow(OpenEffect effect) {
+    if (effect.stage == Stage.BACKING_OFF) {
+      retries.release(effect);
+      retry.accept(effect);
+    }
+  }
+
+  /**
+   * Sends an unknown effect again, because an operator says that it did not happen or may repeat.
+   */
+  public void repeat(OpenEffect effect) {
+    retries.release(effect);
+    progress.amend(effect, effect.row.repeated());
+    effect.doubt = Doubt.NONE;
+    effect.firstRefusalMillis = Long.MAX_VALUE;
+    retry.accept(effect);
+  }
+
+  /** Removes a waiting effect from the part that holds it, so that an operator can close it. */
+  public void withdraw(OpenEffect effect) {
+    switch (effect.stage) {
+      case QUEUED -> ready.withdraw(effect);
+      case BACKING_OFF, PARKED -> retries.release(effect);
+      case CHECKING -> {} // The take-over passes over an effect that has left this stage.
+      case MARKING, IN_FLIGHT, HANDLING, CLOSED ->
+          throw new IllegalStateException("only a waiting effect is withdrawn");
+    }
+    if (fence != null && !effect.isAnswered()) {
+      destinationState.update(
+          destinationState.record().forgiving(effect.sequence, fence.acknowledged()));
+    }
+    acknowledgements.begin(effect);
+  }
+
+  /** Runs a withdrawn effect's handler with the answer that an operator has given. */
+  public void resolve(OpenEffect effect, ServiceAnswer answer) {
+    // The answer is logged first, so that it commits even if the handler has to wait for the disk.
+    progress.amend(effect, new EffectProgress.Answered(answer));
+    context.onOutcome().accept(effect, answer);
+  }
+}
