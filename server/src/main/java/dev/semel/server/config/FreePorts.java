@@ -23,7 +23,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class FreePorts {
   private static final int FIRST = 10_000;
-  private static final int COUNT = 22_000;
+
+  /** Linux's range starts at 32,768 by default, and at 16,384 on some hosts. */
+  private static final int COUNT = 6_000;
+
   private static final AtomicInteger NEXT =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(COUNT));
 
