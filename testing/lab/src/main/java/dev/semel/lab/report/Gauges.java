@@ -9,11 +9,15 @@ import dev.semel.lab.record.WallClock;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.NodeStatus;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +28,15 @@ public final class Gauges implements AutoCloseable {
    * The use of the machines. Rates cover the time after the warm-up; peaks are of any one node.
    *
    * @param cores by process
+   * @param threadCores of all nodes together; empty unless they run on this machine
    * @param replicas of a group
    * @param handOvers planned changes of primary, from just before the measured time to just after
    */
   record Use(
       Map<String, Double> cores,
       double nodeCores,
+      double labCores,
+      Map<ThreadKind, Double> threadCores,
       double peerBytesPerSecond,
       int replicas,
       long handOvers,
@@ -67,9 +74,10 @@ public final class Gauges implements AutoCloseable {
   private final long fromMicros;
 
   private volatile long toMicros;
-  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
+  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
   private final Map<String, Meter> labCpu = new TreeMap<>();
   private final Map<Integer, Meter> nodeCpu = new TreeMap<>();
+  private final Map<ThreadKind, Meter> threadCpu = new EnumMap<>(ThreadKind.class);
   private final Map<Integer, Meter> peerBytes = new TreeMap<>();
   private final Map<Integer, Meter> handOvers = new TreeMap<>();
   private int replicas;
@@ -96,6 +104,13 @@ public final class Gauges implements AutoCloseable {
     }
   }
 
+  /** Also measures the threads of the nodes, which run on this machine under these process IDs. */
+  public void watchThreads(Supplier<LongStream> processIds) {
+    ThreadTimes times = new ThreadTimes(Path.of("/proc"), processIds);
+    timer.scheduleAtFixedRate(
+        () -> times.read().forEach((kind, micros) -> read(threadCpu, kind, micros)), 0, 1, SECONDS);
+  }
+
   /** Sets the length of the measured time, before it has passed. */
   public void endAfter(int durationSeconds) {
     toMicros = warmMicros + SECONDS.toMicros(durationSeconds);
@@ -105,9 +120,13 @@ public final class Gauges implements AutoCloseable {
     Map<String, Double> cores = new TreeMap<>();
     labCpu.forEach((name, meter) -> cores.put(name, meter.perSecond() / 1e6));
     nodeCpu.forEach((id, meter) -> cores.put("node " + id, meter.perSecond() / 1e6));
+    Map<ThreadKind, Double> threadCores = new EnumMap<>(ThreadKind.class);
+    threadCpu.forEach((kind, meter) -> threadCores.put(kind, meter.perSecond() / 1e6));
     return new Use(
         cores,
         nodeCpu.values().stream().mapToDouble(Meter::perSecond).sum() / 1e6,
+        labCpu.values().stream().mapToDouble(Meter::perSecond).sum() / 1e6,
+        threadCores,
         peerBytes.values().stream().mapToDouble(Meter::perSecond).sum(),
         replicas,
         handOvers.values().stream().mapToLong(meter -> meter.touchingMeasured).sum(),

@@ -23,6 +23,8 @@ public record Report(
     Dispatch dispatchMs,
     double refusedShare,
     double nodeCpuUsPerOrder,
+    Map<String, Double> threadCpuUsPerOrder,
+    double labCpuUsPerOrder,
     double wireBytesPerOrder,
     long maxRssBytes,
     long maxLogBytes,

@@ -6,6 +6,7 @@ import dev.semel.lab.audit.Violations;
 import dev.semel.lab.audit.Violations.Kind;
 import dev.semel.lab.record.RunDescription;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +55,9 @@ public final class Reporter {
                 verdict.clean()));
     Map<String, Double> cores = new TreeMap<>(use.cores());
     cores.replaceAll((_, value) -> round(value));
+    Map<String, Double> threadMicros = new LinkedHashMap<>();
+    use.threadCores()
+        .forEach((kind, used) -> threadMicros.put(kind.key(), round(used * 1e6 / ordersPerSecond)));
     Findings.Doubt doubt = findings.doubt();
     return new Report(
         run.seed(),
@@ -67,6 +71,8 @@ public final class Reporter {
         new Report.Dispatch(millis(dispatch, 50), millis(dispatch, 99)),
         refusedShare,
         round(use.nodeCores() * 1e6 / ordersPerSecond),
+        threadMicros,
+        round(use.labCores() * 1e6 / ordersPerSecond),
         round(use.peerBytesPerSecond() / ordersPerSecond / Math.max(1, use.replicas() - 1)),
         use.maxRssBytes(),
         use.maxLogBytes(),

@@ -55,8 +55,11 @@ public final class Summary {
     if (r.nodeCpuUsPerOrder() > 0) {
       lines.add(
           text(
-              "An order   %.0f us of the nodes' CPU, %.0f bytes to a backup",
-              r.nodeCpuUsPerOrder(), r.wireBytesPerOrder()));
+              "An order   %.0f us of the nodes' CPU, %.0f bytes to a backup; %.0f us of the lab's CPU",
+              r.nodeCpuUsPerOrder(), r.wireBytesPerOrder(), r.labCpuUsPerOrder()));
+      if (!r.threadCpuUsPerOrder().isEmpty()) {
+        lines.add("Threads    " + threads(r.threadCpuUsPerOrder()) + " us an order");
+      }
       lines.add(
           text(
               "A node     at most %,d MB of memory, %,d MB of log, %,d MB of disk",
@@ -112,6 +115,12 @@ public final class Summary {
             audit.staleViewAccepts(),
             audit.nonlinearizable()));
     return String.join("\n", lines);
+  }
+
+  private static String threads(Map<String, Double> microsByKind) {
+    return microsByKind.entrySet().stream()
+        .map(kind -> text("%s %.1f", kind.getKey().replace('_', ' '), kind.getValue()))
+        .collect(joining(", "));
   }
 
   /** Processes of one kind are summed, except a few nodes. */

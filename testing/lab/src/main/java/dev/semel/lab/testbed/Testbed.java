@@ -1,5 +1,7 @@
 package dev.semel.lab.testbed;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.semel.cli.local.JavaProcess;
 import dev.semel.cli.local.LocalCluster;
 import dev.semel.http.Tls;
@@ -25,7 +27,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +93,18 @@ public final class Testbed implements AutoCloseable {
 
   public Path folder() {
     return folder;
+  }
+
+  /** This JVM's children, apart from the services and the load. */
+  LongStream nodeProcessIds() {
+    Set<Long> lab =
+        Stream.concat(others.stream(), Stream.of(Service.values()).map(services::process))
+            .map(child -> child.process().pid())
+            .collect(toSet());
+    return ProcessHandle.current()
+        .children()
+        .mapToLong(ProcessHandle::pid)
+        .filter(id -> !lab.contains(id));
   }
 
   /** The running node that leads the most groups. */

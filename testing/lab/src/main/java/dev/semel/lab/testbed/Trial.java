@@ -58,6 +58,7 @@ public final class Trial {
         ClusterAdmin operator = new ClusterAdmin(bed.cluster().file())) {
       RunDescription run = audit.begin();
       Gauges gauges = new Gauges(run, operator, sources);
+      gauges.watchThreads(bed::nodeProcessIds);
       TrialContext trial = new TrialContext(bed, run, audit, gauges, out);
       FutureTask<TrialContext> playing =
           new FutureTask<>(

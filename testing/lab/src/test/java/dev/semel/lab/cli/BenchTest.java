@@ -35,7 +35,8 @@ class BenchTest {
         "seed offered_orders_per_s settled_orders_per_s calls_per_s wait_ms/p50 wait_ms/p99"
             + " wait_ms/p999 wait_ms/max dispatch_ms/p50 dispatch_ms/p99 node_cpu_us_per_order"
             + " wire_bytes_per_order max_rss_bytes max_log_bytes max_disk_bytes view_changes"
-            + " in_doubt/count in_doubt/settle_ms audit/orders audit/calls";
+            + " in_doubt/count in_doubt/settle_ms audit/orders audit/calls lab_cpu_us_per_order"
+            + " thread_cpu_us_per_order/loops thread_cpu_us_per_order/log_writer";
     assertThat(figures.split(" ")).allMatch(field -> report.at("/" + field).asDouble() > 0);
     assertThat(report.at("/audit/read_back")).isEqualTo(report.at("/audit/orders"));
     assertThat(report.at("/not_held_because").toString()).contains("without a hand-over");
