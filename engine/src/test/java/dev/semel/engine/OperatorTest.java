@@ -117,6 +117,24 @@ class OperatorTest {
   }
 
   @Test
+  void givingUpAnEffectDoesNotHideTheLossOfEarlierOnesThatWereAcceptedAfterwards() {
+    start(Kind.FENCED);
+    pay.down = true;
+    group.order("booked");
+    group.order("stuck");
+    ask(new GroupRequest.ResolveEffect(new EffectId(CHARGE.cluster(), 0, 1, 2), NO, null, 0));
+    pay.down = false;
+    group.runSeconds(10);
+    assertThat(pay.actions).containsExactly("booked");
+    assertThat(group.report("pay").alarm()).isNull();
+
+    pay.taken.clear();
+    pay.highest = 0;
+    group.newView().runSeconds(3);
+    assertThat(group.report("pay").alarm()).contains("has lost effects");
+  }
+
+  @Test
   void anEffectThatIsAlwaysTurnedAwayCanBeGivenUp() {
     start(Kind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(403, "{}");

@@ -54,6 +54,9 @@ public final class FencedProtocol implements CallProtocol {
 
   private long suspectNanos;
 
+  /** The highest sequence that the receiver's present store has accepted in this view, or 0. */
+  private long highestAccepted;
+
   public FencedProtocol(
       OutboxContext context,
       DestinationState destinationState,
@@ -86,6 +89,7 @@ public final class FencedProtocol implements CallProtocol {
   /** Starts again, to learn the identity of a store that an operator has accepted. */
   public void fenceAgain() {
     confirmed = false;
+    highestAccepted = 0;
     fenceDueNanos = ports.nanos();
   }
 
@@ -171,6 +175,7 @@ public final class FencedProtocol implements CallProtocol {
     switch (result) {
       case Result.Accepted accepted -> {
         destinationState.onReply();
+        highestAccepted = Math.max(highestAccepted, effect.sequence);
         return new Final(accepted.answer());
       }
       case Result.InProgress _ -> {
@@ -214,7 +219,7 @@ public final class FencedProtocol implements CallProtocol {
     long highest = sequences.highestClosed();
     return highest > destinationState.record().forgivenThrough()
         ? highest
-        : destinationState.record().accepted();
+        : Math.max(highestAccepted, destinationState.record().accepted());
   }
 
   private void suspectRestart() {
@@ -276,8 +281,8 @@ public final class FencedProtocol implements CallProtocol {
           "the receiver has taken effects that this group does not know of, up to sequence "
               + highest
               + "; declare the destination under a new name, which gives its effects new IDs");
-    } else if (highest < acknowledged
-        && (acknowledged > record.forgivenThrough() || acknowledged <= record.accepted())) {
+    } else if (highest < Math.min(acknowledged, acknowledged())) {
+      // The lesser of the two, because an operator may have accepted a loss since the call began.
       destinationState.halt(
           "the receiver has lost effects that it accepted: its highest sequence is "
               + highest
@@ -286,6 +291,9 @@ public final class FencedProtocol implements CallProtocol {
     } else if (record.store().isEmpty() || restored) {
       destinationState.update(
           record.withStore(reply.store()).withRestoredThrough(DestinationRecord.NOT_RESTORED));
+    } else if (acknowledged() > record.accepted() && acknowledged() <= record.forgivenThrough()) {
+      // A later view cannot tell from the closed effects which of them the receiver accepted.
+      destinationState.update(record.forgiving(record.forgivenThrough(), acknowledged()));
     }
   }
 }
