@@ -36,7 +36,8 @@ public final class Applications implements AutoCloseable {
     try {
       addAll(Applications.class.getClassLoader());
       jars.forEach(this::addJar);
-      (jars.isEmpty() ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
+      boolean isOutboxAlone = byName.size() == 1;
+      (isOutboxAlone ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
     } catch (RuntimeException e) {
       close();
       throw e;
