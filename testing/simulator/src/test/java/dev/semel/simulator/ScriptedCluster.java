@@ -23,6 +23,7 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.World;
+import dev.semel.vsr.message.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,6 +80,12 @@ final class ScriptedCluster {
   private record HandOvers(long count, long seenNanos) {}
 
   private final Map<Integer, HandOvers> handOvers = new HashMap<>();
+
+  private record Replica(int node, int group) {}
+
+  /** When each replica last announced a higher view, which is how a primary hands over. */
+  private final Map<Replica, Long> announcedNanos = new HashMap<>();
+
   private int commands;
   private boolean mayLose;
 
@@ -113,6 +120,9 @@ final class ScriptedCluster {
         event -> {
           if (event instanceof Event.Learnt learnt && learnt.entry().followsRestore()) {
             restoreViews.add(learnt.entry().view());
+          } else if (event instanceof Event.MessageSent sent
+              && sent.message() instanceof Message.HigherView) {
+            announcedNanos.put(new Replica(sent.member().node(), sent.group()), world.now());
           }
         });
     cluster.machines().forEach(Machine::start);
@@ -187,16 +197,19 @@ final class ScriptedCluster {
     GroupReply reply = ask(primary, group, command);
     if (reply instanceof GroupReply.NotPrimary(int node)
         && node != GroupReply.NotPrimary.UNKNOWN
-        && hasJustHandedOver(primary)) {
+        && hasJustHandedOver(primary, group)) {
       reply = ask(cluster.machine(node), group, command);
     }
     requireDone(reply);
   }
 
-  private boolean hasJustHandedOver(Machine machine) {
+  private boolean hasJustHandedOver(Machine machine, int group) {
     noteHandOvers();
     HandOvers last = handOvers.get(machine.node());
-    return last.count() > 0 && world.now() - last.seenNanos() <= 2 * GroupStatus.PERIOD_NANOS;
+    Long announced = announcedNanos.get(new Replica(machine.node(), group));
+    return last.count() > 0
+        && announced != null
+        && world.now() - Math.min(last.seenNanos(), announced) <= 2 * GroupStatus.PERIOD_NANOS;
   }
 
   private void noteHandOvers() {
