@@ -40,12 +40,14 @@ Doubt needs no new log record: a mark that a new primary inherits already means 
 |---|---|
 | Refuse nothing unless configured | Every decline would need an operator, or a setting that most users would copy blindly |
 | Distrust only HTML | Envoy and HAProxy also answer in plain text or with no body |
-| **400, 410 and 422 count only with a JSON body; 402 unless it is a page; 404 and 413 never** | API gateways send 404 and 413 as JSON too |
+| 400, 410 and 422 count only with a JSON body; 402 unless it is a page; 404 and 413 never | Our first choice. A gateway that put a request ID in its JSON 400 had 60 of 60 effects refused, since no two bodies were alike and the breaker never opened. |
+| Hold such a refusal for some seconds, and believe it if the breaker stays closed | With fewer than ten calls in that time it is still believed, and it adds a state |
+| **Only 402 and 422 count, as JSON; 402 also with no body** | Amazon's API Gateway [sends 400 by itself](https://docs.aws.amazon.com/apigateway/latest/developerguide/supported-gateway-response-types.html). We know of no gateway that sends a JSON 402 or 422 unless it is told to. The price is a rule for each provider that refuses with 400. |
 
 The same test applies to 2xx: a maintenance page is no success. It looks at the body as well as the content type,
 because PHP labels a bare `OK` as HTML.
 
-A gateway that sends a JSON 400 still passes. So each node has a breaker for each destination. After ten identical
+A gateway can be set up to send 422, and a user can list a bare 400. So each node has a breaker for each destination. After ten identical
 refusals in a row, further ones are not believed, and after ten doubts in a row new effects wait while one probes.
 The first ten are lost to it: that limit is in the manual, with the cure, a rule on a field that only the provider sends.
 402 and replies matched by such a rule are exempt, since a run of declined cards is ordinary. The breaker is per node and
@@ -55,6 +57,7 @@ not per group, or 64 groups would each spend ten effects to learn the same thing
 no such thing, and firewalls send it after inspecting the response.
 
 **A duplicate is its own class.** DoorDash's 409 is a success after a lost answer, and a clash of IDs on a first attempt.
+It is never a success once an operator has repeated the effect: a known clash, repeated into a 503, would otherwise end as "succeeded".
 
 **Refusals with no handler are kept, the latest 1,024 for each group and destination.** Keeping all of them would stop an
 application that ignores refusals on purpose, once they filled the backlog quota.

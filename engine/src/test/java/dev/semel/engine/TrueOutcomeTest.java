@@ -97,6 +97,7 @@ class TrueOutcomeTest {
           200 | <html>Sorry  | placed   | 1 | 1
           400 | <html>Bad    | placed   | 1 | 1
           400 | Bad Request  | placed   | 1 | 1
+          400 | {"no":1}     | placed   | 1 | 1
           404 | {"no":"way"} | placed   | 1 | 1
           403 | {}           | placed   | 1 | 1
           503 | ''           | placed   | 1 | 1
@@ -150,6 +151,35 @@ class TrueOutcomeTest {
   }
 
   @Test
+  void aKnownClashIsNoSuccessThoughTheRepeatMeetsAnOutage() {
+    start(Kind.IDEMPOTENCY_KEY, new Rule(Match.status(409), Meaning.DUPLICATE));
+    pay.instead = _ -> response(409, "{}");
+    group.order("clash");
+    group.runSeconds(1);
+    pay.instead = _ -> response(503, "{}");
+    group.ask(new GroupRequest.RepeatEffect(EffectId.parse("000000c0ffee-0-1-1"), 0));
+    group.runSeconds(1);
+    pay.instead = _ -> response(409, "{}");
+    group.runSeconds(10);
+    assertThat(pay.calls).hasSizeGreaterThan(2);
+    assertThat(group.read("clash")).isEqualTo(OPEN);
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
+  @Test
+  void aGatewaysJsonErrorsRefuseNothingThoughEachDiffers() {
+    start(Kind.IDEMPOTENCY_KEY);
+    pay.instead = _ -> response(400, "{\"requestId\":" + pay.calls.size() + "}");
+    IntStream.range(0, 50).forEach(i -> group.order("o" + i));
+    group.runSeconds(10);
+    assertThat(group.report("pay").breaker()).contains("HTTP 400");
+
+    pay.instead = _ -> null;
+    group.runSeconds(40);
+    IntStream.range(0, 50).forEach(i -> assertThat(group.read("o" + i)).isEqualTo(PAID));
+  }
+
+  @Test
   void aRunOfDoubtsOpensTheBreakerAndSparesLaterEffects() {
     start(Kind.AT_MOST_ONCE);
     pay.instead = _ -> response(404, "<html>");
@@ -168,10 +198,10 @@ class TrueOutcomeTest {
   @Test
   void aRunOfIdenticalRefusalsOpensTheBreakerAndIsNoLongerBelieved() {
     start(Kind.IDEMPOTENCY_KEY);
-    pay.instead = _ -> response(400, "{\"message\":\"no certificate\"}");
+    pay.instead = _ -> response(422, "{\"message\":\"unknown account\"}");
     IntStream.range(0, 30).forEach(i -> group.order("o" + i));
     group.runSeconds(2);
-    assertThat(group.report("pay").breaker()).contains("HTTP 400");
+    assertThat(group.report("pay").breaker()).contains("HTTP 422");
 
     pay.instead = _ -> null;
     group.runSeconds(20);

@@ -105,7 +105,7 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
       return new Reading(specific, true, replay);
     }
     Meaning listed = configured(false, response, json);
-    Meaning meaning = listed == null ? byDefault(response.status(), json) : listed;
+    Meaning meaning = listed == null ? byDefault(response, json) : listed;
     boolean isVerdict =
         meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
     boolean isOverruled = listed == null && hasRule(meaning, response.status());
@@ -113,7 +113,7 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
     if (isVerdict && (isOverruled || isUnreadable || isWebPage(response))) {
       meaning = Meaning.DOUBT;
     }
-    // A hosting platform sends 402 for a suspended site, but not as JSON.
+    // A run of declined cards is ordinary, and must not open the breaker.
     boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
     return new Reading(meaning, replay || isDecline, replay);
   }
@@ -141,11 +141,14 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
         .anyMatch(rule -> rule.match().field() != null && rule.match().covers(response.status()));
   }
 
-  private static Meaning byDefault(int status, JsonNode json) {
+  private static Meaning byDefault(Result.Response response, JsonNode json) {
+    int status = response.status();
+    boolean isEmpty = response.body().length == 0 && !response.truncated();
     return switch (status) {
-      case PAYMENT_REQUIRED -> Meaning.REFUSED;
-      // Gateways send these too, but as a page, as plain text or with no body.
-      case 400, 410, 422 -> json.isContainerNode() ? Meaning.REFUSED : Meaning.DOUBT;
+      // A hosting platform sends 402 with a text of its own for a suspended site.
+      case PAYMENT_REQUIRED -> json.isContainerNode() || isEmpty ? Meaning.REFUSED : Meaning.DOUBT;
+      // Gateways send 400, 404 and 413 as JSON too, but 422 takes knowledge of the business.
+      case 422 -> json.isContainerNode() ? Meaning.REFUSED : Meaning.DOUBT;
       // These turn a request away before it is applied. A firewall can send 403 afterwards.
       case 401, 425, 429 -> Meaning.RETRY;
       default -> status / 100 == 2 ? Meaning.DONE : Meaning.DOUBT;

@@ -33,9 +33,12 @@ class ReplyRulesTest {
           DONE    | 201 |                         |
           DONE    | 200 | content-type: text/html | ok
           DOUBT   | 200 | content-type: text/html | <html>Please log in
-          REFUSED | 402 |                         | declined
+          REFUSED | 402 |                         |
+          DOUBT   | 402 |                         | Payment required: deployment disabled
           DOUBT   | 402 | content-type: text/html | <html>This site is suspended
-          REFUSED | 400 |                         | {'error':'bad amount'}
+          REFUSED | 422 |                         | {'error':'bad amount'}
+          DOUBT   | 400 |                         | {'message':'Invalid request body'}
+          DOUBT   | 410 |                         | {'message':'This API is retired'}
           DOUBT   | 400 |                         | No required SSL certificate was sent
           DOUBT   | 422 |                         |
           RETRY   | 401 |                         |
@@ -89,8 +92,8 @@ class ReplyRulesTest {
   }
 
   @Test
-  void aHostingPlatformsPlainPaymentRequiredIsLeftToTheBreaker() throws IOException {
-    assertThat(read(ONCE, 402, null, "Payment required").fromService()).isFalse();
+  void aPaymentRequiredWithNoBodyIsLeftToTheBreaker() throws IOException {
+    assertThat(read(ONCE, 402, null, "").fromService()).isFalse();
     assertThat(read(ONCE, 402, null, "{'error':'declined'}").fromService()).isTrue();
   }
 

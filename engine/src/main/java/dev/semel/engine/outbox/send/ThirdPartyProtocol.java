@@ -171,15 +171,22 @@ public final class ThirdPartyProtocol implements CallProtocol {
     }
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);
-      case DUPLICATE ->
-          effect.doubt == Doubt.UNANSWERED
-              ? verdict(true, response)
-              : unknown(effect, response + " says that it was done before, but not by this effect");
+      case DUPLICATE -> judgeDuplicate(effect, response);
       case REFUSED -> judgeRefusal(effect, response, reading);
       case RETRY -> new Again(failure(response), true, response.retryAfterMillis());
       case DOUBT -> doubt(effect, response);
       case UNKNOWN -> unknown(effect, failure(response));
     };
+  }
+
+  /**
+   * A duplicate is this effect's own success only if an attempt may have acted. An effect that an
+   * operator has repeated may have clashed with another action before, so it never is.
+   */
+  private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
+    return effect.doubt == Doubt.UNANSWERED && effect.row.repeats() == 0
+        ? verdict(true, response)
+        : unknown(effect, response + " says that it was done before, perhaps by another action");
   }
 
   /**

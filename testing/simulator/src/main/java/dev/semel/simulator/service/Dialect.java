@@ -41,9 +41,10 @@ record Dialect(
   /** What someone who has read this service's manual would configure. */
   ReplyRules rules() {
     List<Rule> rules = new ArrayList<>();
+    rules.add(new Rule(result(400, "invalid"), Meaning.REFUSED));
     if (declineStatus == 200) {
-      rules.add(new Rule(result("declined"), Meaning.REFUSED));
-      rules.add(new Rule(result("done"), Meaning.DONE));
+      rules.add(new Rule(result(200, "declined"), Meaning.REFUSED));
+      rules.add(new Rule(result(200, "done"), Meaning.DONE));
     }
     if (conflictsOnDuplicate) {
       rules.add(new Rule(Match.status(409), Meaning.DUPLICATE));
@@ -51,7 +52,7 @@ record Dialect(
     return new ReplyRules(rules, ReplyRules.DEFAULT.replays());
   }
 
-  private static Match result(String value) {
-    return new Match(Set.of(200), null, "/result", Set.of(value));
+  private static Match result(int status, String value) {
+    return new Match(Set.of(status), null, "/result", Set.of(value));
   }
 }

@@ -37,8 +37,8 @@ final class Responses {
   static Response fromGateway(Prng prng) {
     return switch (prng.nextInt(3)) {
       case 0 -> page(prng.oneOf(200, 302, 400, 402, 403, 404, 409, 410, 503));
-      case 1 -> of(prng.oneOf(400, 401, 404, 405, 410, 413, 422, 429), "text/plain", "no");
-      default -> json(prng.oneOf(401, 403, 404, 429), "no route", 0);
+      case 1 -> of(prng.oneOf(400, 401, 402, 404, 405, 410, 413, 422, 429), "text/plain", "no");
+      default -> json(prng.oneOf(400, 401, 403, 404, 410, 429), "no route", 0);
     };
   }
 

@@ -54,7 +54,7 @@ final class ThirdParty {
       world.reached(Rare.GATEWAY_ANSWERED);
       reply.accept(Responses.fromGateway(prng));
     } else if (suffers.test(CallFault.SAME_REJECTION)) {
-      reply.accept(reject(call, Responses.json(400, "unknown account", 0)));
+      reply.accept(reject(call, Responses.json(422, "unknown account", 0)));
     } else {
       long lifetimeNanos = channel.destination().keyLifetime().toNanos();
       serve(
