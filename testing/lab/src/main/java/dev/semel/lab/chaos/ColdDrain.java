@@ -1,6 +1,5 @@
 package dev.semel.lab.chaos;
 
-import dev.semel.engine.report.DestinationReport;
 import dev.semel.lab.faults.FaultCounts;
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.services.Conditions;
@@ -83,6 +82,6 @@ final class ColdDrain implements Scenario {
   }
 
   private static long open(ClusterStatus clusterStatus) {
-    return Primaries.sum(clusterStatus, SERVICE.destination()::equals, DestinationReport::open);
+    return Primaries.open(clusterStatus, SERVICE);
   }
 }

@@ -1,6 +1,7 @@
 package dev.semel.lab.chaos;
 
 import dev.semel.engine.report.DestinationReport;
+import dev.semel.lab.services.Service;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import java.util.Collection;
@@ -52,6 +53,11 @@ final class Primaries {
         .filter(report -> destination.test(report.name()))
         .mapToLong(figure)
         .sum();
+  }
+
+  /** The effects for one service that are not closed yet. */
+  static long open(ClusterStatus clusterStatus, Service service) {
+    return sum(clusterStatus, service.destination()::equals, DestinationReport::open);
   }
 
   static NodeStatus.Counters counters(ClusterStatus clusterStatus, int node) {

@@ -20,6 +20,7 @@ public final class Scenarios {
     ALL.put("in-doubt", InDoubt::new);
     ALL.put("slow-disk", SlowDisk::new);
     ALL.put("outage", Outage::new);
+    ALL.put("rate-limited", RateLimited::new);
     ALL.put("cold-drain", ColdDrain::new);
     ALL.put("empty-disk", () -> new BadDisk(List.of(DiskCorruption.EMPTIED)));
     ALL.put(

@@ -11,8 +11,8 @@ import java.util.Map;
 /** The simulated services, as a script controls them. */
 final class ServiceControls {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final String WORKING =
-      "{\"outage\":\"NONE\",\"stuckRate\":0,\"holdReplies\":false}";
+  private static final Map<String, Object> WORKING =
+      Map.of("outage", "NONE", "stuckRate", 0, "callsPerSecond", 0, "holdReplies", false);
 
   private final ServiceProcesses services;
 
@@ -22,7 +22,11 @@ final class ServiceControls {
 
   /** Sets one field of a service's {@link Conditions}. */
   void set(Service service, String field, Object value) throws IOException {
-    post(service, JSON.writeValueAsString(Map.of(field, value)));
+    post(service, Map.of(field, value));
+  }
+
+  void setDelay(Service service, double medianMillis, double p99Millis) throws IOException {
+    post(service, Map.of("medianMillis", medianMillis, "p99Millis", p99Millis));
   }
 
   RunningService.Counters counters(Service service) throws IOException {
@@ -46,10 +50,12 @@ final class ServiceControls {
         restart(service);
       }
       post(service, WORKING);
+      Conditions usual = service.referenceConditions();
+      setDelay(service, usual.medianMillis(), usual.p99Millis());
     }
   }
 
-  private void post(Service service, String changes) throws IOException {
-    services.records(service).request("POST", "/v1/conditions", changes);
+  private void post(Service service, Map<String, Object> changes) throws IOException {
+    services.records(service).request("POST", "/v1/conditions", JSON.writeValueAsString(changes));
   }
 }

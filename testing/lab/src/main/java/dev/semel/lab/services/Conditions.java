@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
  * @param lostRate calls that are accepted and never answered
  * @param refusalRate orders whose card is declined, stock sold out, or courier or ticket refused
  * @param stuckRate effects that get 503 on every attempt
+ * @param callsPerSecond effect calls beyond this rate get 429; 0 for no limit
  * @param holdReplies whether effects are accepted with their replies kept back until this is unset
  */
 public record Conditions(
@@ -25,6 +26,7 @@ public record Conditions(
     double refusalRate,
     double stuckRate,
     Outage outage,
+    int callsPerSecond,
     boolean holdReplies) {
 
   /** The ways in which a service can be out of order. */
@@ -52,18 +54,21 @@ public record Conditions(
         throw new IllegalArgumentException("a rate is from 0 to 1, not " + rate);
       }
     }
+    if (callsPerSecond < 0) {
+      throw new IllegalArgumentException("callsPerSecond must not be negative");
+    }
     if (outage == null) {
       throw new IllegalArgumentException("needs an outage");
     }
   }
 
   static Conditions reference(double medianMillis, double p99Millis) {
-    return new Conditions(medianMillis, p99Millis, 0.001, 0.0002, 0, 0, Outage.NONE, false);
+    return new Conditions(medianMillis, p99Millis, 0.001, 0.0002, 0, 0, Outage.NONE, 0, false);
   }
 
   /** No delay and no faults. Cards are still declined. */
   public Conditions instant() {
-    return new Conditions(0, 0, 0, 0, refusalRate, 0, Outage.NONE, false);
+    return new Conditions(0, 0, 0, 0, refusalRate, 0, Outage.NONE, 0, false);
   }
 
   /** These conditions, with the fields of a JSON object put in place of their own. */

@@ -1,5 +1,6 @@
 package dev.semel.lab.services;
 
+import dev.semel.base.TokenBucket;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
@@ -57,6 +58,7 @@ final class ServiceHandler implements HttpHandler {
   private final TakeOvers takeOvers;
   private final SplittableRandom seeds;
   private final Map<EventLoop, LoopState> loopStates = new ConcurrentHashMap<>();
+  private final TokenBucket allowance = new TokenBucket(0, 0, System.nanoTime());
   private volatile Conditions conditions;
 
   ServiceHandler(ServiceSettings settings, Journal journal, Ledger ledger) {
@@ -149,7 +151,7 @@ final class ServiceHandler implements HttpHandler {
 
   /** The response with which the conditions turn this call away, if they do. */
   private @Nullable HttpResponse fault(Call.Effect call, Conditions now, SplittableRandom random) {
-    if (now.outage() == Outage.THROTTLED) {
+    if (now.outage() == Outage.THROTTLED || isOverLimit(now.callsPerSecond())) {
       return THROTTLED;
     }
     boolean fails =
@@ -157,6 +159,18 @@ final class ServiceHandler implements HttpHandler {
             || random.nextDouble() < now.errorRate()
             || now.isStuck(call.source().group(), call.id().sequence());
     return fails ? UNAVAILABLE : null;
+  }
+
+  /** The limit allows a burst of a tenth of a second's calls. */
+  private boolean isOverLimit(int callsPerSecond) {
+    if (callsPerSecond == 0) {
+      return false;
+    }
+    synchronized (allowance) {
+      allowance.setRate(callsPerSecond, 1 + callsPerSecond / 10.0);
+      allowance.refill(System.nanoTime());
+      return !allowance.tryTake();
+    }
   }
 
   private Answer decide(Arrival arrival, Conditions now, Consumer<Answer> reply) {
