@@ -8,7 +8,6 @@ import dev.semel.host.checkpoint.Checkpointer;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.health.FailureDetector;
 import dev.semel.host.health.HealthMonitor;
-import dev.semel.host.loop.GroupLoop;
 import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.HostContext;
@@ -87,6 +86,7 @@ final class ControlLoop {
     clock.tick();
     if (statusReads.take(clock.nanos())) {
       groups = groupLoops.status();
+      groupLoops.reviewPlacement();
       failureDetector.want(nodesSharingAGroup());
       balancer.noteArrivals(context.clusterHealth);
     }
@@ -145,7 +145,7 @@ final class ControlLoop {
             capacity.judge(clock.nanos(), balancer.load(groups), groupLoops.commonLagNanos()),
             transfers.transferTargets());
     if (context.clusterHealth.hasLostAnyOf(before)) {
-      groupLoops.forEach(GroupLoop::onNodeDown);
+      groupLoops.onNodeDown();
     }
   }
 

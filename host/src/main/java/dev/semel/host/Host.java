@@ -8,7 +8,6 @@ import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.Replay;
 import dev.semel.host.disk.RollbackDetector;
-import dev.semel.host.loop.GroupLoop;
 import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Bootstrap;
@@ -22,13 +21,9 @@ import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Provenance;
-import dev.semel.vsr.message.Message;
 import dev.semel.vsr.message.MessageCodec;
 import dev.semel.vsr.port.StoredReplica;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -38,8 +33,6 @@ import org.slf4j.LoggerFactory;
 /** All of a node's replicas, for one boot of one disk. Any thread may call it. */
 public final class Host implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Host.class);
-
-  private record Delivery(int group, Message message) {}
 
   private final HostContext context;
   private final RollbackDetector rollbackDetector;
@@ -77,7 +70,9 @@ public final class Host implements AutoCloseable {
       Boot.Result found = boot.recover(cluster, assignment, engine);
       Host host = new Host(found.context(), found.replay(), found.founding(), found.random());
       boot.record(
-          found.context(), () -> host.start(found.replicas(), found.replay()), host::onLogDurable);
+          found.context(),
+          () -> host.start(found.replicas(), found.replay()),
+          host.groupLoops::onLogDurable);
       return host;
     }
   }
@@ -114,9 +109,22 @@ public final class Host implements AutoCloseable {
     groupLoops.on(group, local -> local.resolveDivergence(keptNode, wallMillis));
   }
 
-  /** Answers exactly once: on the group's loop, or at once if too many requests wait for it. */
+  /**
+   * Answers exactly once, perhaps inside this call: on the loop that then holds the group, or at
+   * once if too many requests wait for it. On the group's own loop it needs no other thread.
+   */
   public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
-    groupLoops.of(group).submit(group, request, then);
+    groupLoops.submit(group, request, then);
+  }
+
+  /** The index of the loop that holds a group. The group may move at any moment. */
+  public int loopOf(int group) {
+    return groupLoops.loopOf(group);
+  }
+
+  /** Puts a group on a loop, from which the host's own rule may move it again. */
+  public void move(int group, int loop) {
+    groupLoops.move(group, loop);
   }
 
   /** The node that leads a group, as of the last few milliseconds, or -1 if none is known here. */
@@ -124,8 +132,11 @@ public final class Host implements AutoCloseable {
     return context.primaries.get(group);
   }
 
-  /** Takes a frame that another host gave to its network. */
-  public void receive(byte[] frame) {
+  /**
+   * Takes a frame that another host gave to its network. A loop's channel is best read on the loop
+   * with the same index, modulo the number of loops here.
+   */
+  public void receive(int channel, byte[] frame) {
     if (!started) {
       return;
     }
@@ -137,7 +148,7 @@ public final class Host implements AutoCloseable {
       } else if (envelope.toDisk() == context.self.disk()
           && rollbackDetector.admits(envelope.position())) {
         if (envelope.kind() == Envelope.Kind.REPLICATION) {
-          deliverMessages(envelope.sender(), in);
+          deliverMessages(channel, envelope.sender(), in);
         } else {
           deliverSnapshotMessage(envelope.sender(), in);
         }
@@ -182,7 +193,7 @@ public final class Host implements AutoCloseable {
   @Override
   public void close() {
     context.lifecycle.end();
-    groupLoops.forEach(GroupLoop::close);
+    groupLoops.close();
     context.log.close();
   }
 
@@ -198,29 +209,15 @@ public final class Host implements AutoCloseable {
     replay
         .left()
         .forEach((group, members) -> groupLoops.on(group, local -> local.rememberLeaving(members)));
-    groupLoops.forEach(GroupLoop::start);
+    groupLoops.start();
     control.start();
     started = true;
   }
 
-  private void onLogDurable() {
-    groupLoops.forEach(GroupLoop::onLogDurable);
-  }
-
-  private void deliverMessages(Member from, ByteReader in) {
-    Map<GroupLoop, List<Delivery>> batches = new LinkedHashMap<>();
+  private void deliverMessages(int channel, Member from, ByteReader in) {
     while (in.hasMore()) {
-      int group = readGroup(in);
-      batches
-          .computeIfAbsent(groupLoops.of(group), _ -> new ArrayList<>())
-          .add(new Delivery(group, MessageCodec.read(in)));
+      groupLoops.deliver(channel, readGroup(in), from, MessageCodec.read(in));
     }
-    batches.forEach(
-        (groupLoop, batch) ->
-            groupLoop.loop.execute(
-                () ->
-                    batch.forEach(
-                        next -> groupLoop.group(next.group()).onMessage(from, next.message()))));
   }
 
   private void deliverSnapshotMessage(Member from, ByteReader in) {

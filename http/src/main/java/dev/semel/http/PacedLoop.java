@@ -1,49 +1,137 @@
 package dev.semel.http;
 
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * An event loop that, while traffic is dense, polls its sockets at a fixed interval instead of
- * waking for each message. Each turn then handles more messages for the same system calls, and
- * senders need not wake the thread. In light traffic it reacts at once.
+ * An event loop that works in turns: it reads its sockets, runs its tasks, and ends the turn. The
+ * busier it has lately been, the longer it sleeps before the next turn, deaf to its sockets and to
+ * other threads. Each turn then handles more messages for the same system calls, and senders need
+ * not wake the thread. In light traffic it reacts at once.
  */
-final class PacedLoop extends SingleThreadIoEventLoop {
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+public final class PacedLoop extends SingleThreadIoEventLoop {
+  /** The share of its time that a loop must be working to reach its longest interval. */
+  private static final double FULL_PACE_SHARE = 0.5;
+
+  /** A sleep costs about a fifth of this in processor time, so a shorter one gains nothing. */
+  private static final long SHORTEST_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Traffic counts as dense once this many sockets have been ready in one window. */
-  private static final int DENSE_EVENTS = 200;
+  /** Tasks that keep queueing others must let the sockets be read after this long. */
+  private static final long TASKS_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private long windowStartNanos = System.nanoTime();
+  private final long longestIntervalNanos;
+  private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
+  private final Poll poll = new Poll();
+  private final long originNanos = System.nanoTime();
+
+  /**
+   * Between turns, the time spent working. During one, the complement of the time spent waiting,
+   * which is negative. One field, so that another thread never sees half of a change.
+   */
+  private volatile long timeSheet = ~0L;
+
   private long turnStartNanos;
-  private int events;
-  private boolean dense;
+  private long intervalNanos;
+  private long windowStartNanos;
+  private long windowBusyNanos;
 
-  PacedLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
+  PacedLoop(
+      IoEventLoopGroup parent,
+      Executor executor,
+      IoHandlerFactory handlers,
+      long longestIntervalNanos) {
     super(parent, executor, handlers);
+    this.longestIntervalNanos = longestIntervalNanos;
+  }
+
+  /**
+   * Runs {@code task} once the present turn's input has been handled, or that of the next turn if
+   * this one is already ending. Tasks that it queues run before the loop sleeps. It must be called
+   * on the loop.
+   */
+  public void atEndOfTurn(Runnable task) {
+    endOfTurn.add(task);
+  }
+
+  /** From any thread: the time that the loop has spent working, the present turn included. */
+  public long busyNanos() {
+    long sheet = timeSheet;
+    return sheet >= 0 ? sheet : nanos() - ~sheet;
   }
 
   @Override
   protected int runIo() {
-    long restNanos = turnStartNanos + POLL_INTERVAL_NANOS - System.nanoTime();
-    if (dense && restNanos > 0 && !hasTasks()) {
-      LockSupport.parkNanos(restNanos);
+    if (!endOfTurn.isEmpty()) {
+      for (int count = endOfTurn.size(); count > 0; count--) {
+        safeExecute(endOfTurn.remove());
+      }
+      runAllTasks(TASKS_NANOS);
     }
-    long now = System.nanoTime();
-    turnStartNanos = now;
+    long busyNanos = busyNanos();
+    timeSheet = busyNanos;
+    long now = nanos();
     if (now - windowStartNanos >= WINDOW_NANOS) {
-      // Pacing itself merges events, so it takes fewer to stay dense than to become so.
-      dense = events >= (dense ? DENSE_EVENTS / 2 : DENSE_EVENTS);
-      events = 0;
+      intervalNanos =
+          intervalFor((double) (busyNanos - windowBusyNanos) / (now - windowStartNanos));
       windowStartNanos = now;
+      windowBusyNanos = busyNanos;
     }
-    int handled = super.runIo();
-    events += handled;
+    long sleepNanos = turnStartNanos + intervalNanos - now;
+    if (sleepNanos > SHORTEST_SLEEP_NANOS && !hasTasks()) {
+      LockSupport.parkNanos(sleepNanos);
+    }
+    int handled = ioHandler().run(poll);
+    beginTurn();
     return handled;
+  }
+
+  /** The square keeps a lightly used loop prompt, where a wait would save little. */
+  private long intervalFor(double busyShare) {
+    double pace = Math.min(1, busyShare / FULL_PACE_SHARE);
+    return (long) (longestIntervalNanos * pace * pace);
+  }
+
+  private void beginTurn() {
+    long busyNanos = timeSheet;
+    if (busyNanos >= 0) {
+      turnStartNanos = nanos();
+      timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
+    }
+  }
+
+  private long nanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  private final class Poll implements IoHandlerContext {
+    @Override
+    public boolean canBlock() {
+      return endOfTurn.isEmpty() && !hasTasks() && !hasScheduledTasks();
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return PacedLoop.this.delayNanos(currentTimeNanos);
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return PacedLoop.this.deadlineNanos();
+    }
+
+    /** Netty asks this after its wait and before it reads any socket, which is when work begins. */
+    @Override
+    public boolean shouldReportActiveIoTime() {
+      beginTurn();
+      return false;
+    }
   }
 }

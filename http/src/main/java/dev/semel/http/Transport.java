@@ -26,10 +26,19 @@ import java.util.concurrent.Executor;
 public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
+  private static final Duration USUAL_INTERVAL = Duration.ofNanos(750_000);
+
   private Transport() {}
 
   /** Starts daemon event loops. Every client and server here needs loops made this way. */
   public static EventLoopGroup loops(String name, int threads) {
+    return loops(name, threads, USUAL_INTERVAL);
+  }
+
+  /**
+   * Starts {@link PacedLoop}s that, when they are busy, begin a turn only every {@code interval}.
+   */
+  public static EventLoopGroup loops(String name, int threads, Duration interval) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
@@ -37,7 +46,7 @@ public final class Transport {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory handlers, Object... unused) {
-        return new PacedLoop(this, executor, handlers);
+        return new PacedLoop(this, executor, handlers, interval.toNanos());
       }
     };
   }

@@ -197,7 +197,7 @@ final class HostSupervisor {
   private HostPorts portsOn(OpenDisk opened) {
     Threads threads = parts.threads();
     return new HostPorts(
-        threads.loops().stream().map(Threads::asLoop).toList(),
+        threads.workerLoops(),
         parts.engineFactory().senders(),
         Threads.asLoop(threads.control()),
         opened.readers,

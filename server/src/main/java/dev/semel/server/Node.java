@@ -261,10 +261,10 @@ public final class Node {
     }
 
     @Override
-    public void receive(byte[] frame) {
+    public void receive(int channel, byte[] frame) {
       Host host = supervisor.host();
       if (host != null) {
-        Halt.unlessSucceeds(() -> host.receive(frame));
+        Halt.unlessSucceeds(() -> host.receive(channel, frame));
       }
     }
 

@@ -1,6 +1,8 @@
 package dev.semel.server;
 
 import dev.semel.host.port.Loop;
+import dev.semel.host.port.WorkerLoop;
+import dev.semel.http.PacedLoop;
 import dev.semel.http.Transport;
 import dev.semel.server.peer.PeerChannels;
 import io.netty.channel.EventLoop;
@@ -8,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
@@ -21,9 +24,15 @@ import java.util.stream.StreamSupport;
  * @param maintenance opens and closes the host and stores the map, so it may wait for the disk
  */
 record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop maintenance) {
+  /**
+   * The time between two turns of a busy worker. A command waits for four turns, half of this on
+   * average for each: on its way in, at a backup before and after the sync, and for the commit.
+   */
+  private static final Duration TURN_INTERVAL = Duration.ofNanos(2_500_000);
+
   static Threads start(int workers) {
     return new Threads(
-        Transport.loops("loop", workers),
+        Transport.loops("loop", workers, TURN_INTERVAL),
         Transport.loops("control", 1).next(),
         Transport.loops("bulk", 1).next(),
         asLoop(new DefaultEventExecutor(new DefaultThreadFactory("maintenance", true))));
@@ -44,11 +53,43 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
     };
   }
 
+  List<WorkerLoop> workerLoops() {
+    return loops().stream().<WorkerLoop>map(loop -> new Worker((PacedLoop) loop)).toList();
+  }
+
   List<EventLoop> loops() {
     return StreamSupport.stream(workers.spliterator(), false).map(EventLoop.class::cast).toList();
   }
 
   PeerChannels channels() {
     return new PeerChannels(loops(), control, bulk);
+  }
+
+  /** As with {@link #asLoop}, a task's failure halts the node. */
+  private record Worker(PacedLoop loop) implements WorkerLoop {
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(() -> Halt.unlessSucceeds(task));
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      loop.schedule(() -> Halt.unlessSucceeds(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return loop.inEventLoop();
+    }
+
+    @Override
+    public void atEndOfTurn(Runnable task) {
+      loop.atEndOfTurn(() -> Halt.unlessSucceeds(task));
+    }
+
+    @Override
+    public long busyNanos() {
+      return loop.busyNanos();
+    }
   }
 }

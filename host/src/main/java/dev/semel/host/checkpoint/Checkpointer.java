@@ -6,9 +6,7 @@ import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.HostContext;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Moves the log's contents into the store, a round at a time, and frees the log behind them. Lives
@@ -65,15 +63,14 @@ public final class Checkpointer {
       context.append(List.of(new Restored(rollbackDetector.restoredMillis())));
     }
     context.append(List.of(context.identity, new PeerPositions(rollbackDetector.positions())));
-    List<CompletableFuture<Runnable>> cuts = new ArrayList<>();
-    groupLoops.forEach(groupLoop -> cuts.add(groupLoop.checkpoint()));
-    CompletableFuture.allOf(cuts.toArray(CompletableFuture<?>[]::new))
-        .thenRun(
-            () ->
+    groupLoops
+        .checkpoint()
+        .thenAccept(
+            whenFlushed ->
                 context.writers.execute(
                     () -> {
                       context.ports.store().flush();
-                      cuts.forEach(cut -> cut.join().run());
+                      whenFlushed.run();
                       loop.execute(() -> release(position));
                     }));
   }

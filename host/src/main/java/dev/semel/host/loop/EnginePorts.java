@@ -3,6 +3,8 @@ package dev.semel.host.loop;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.Urgency;
+import dev.semel.host.runtime.HostContext;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -11,50 +13,51 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a group's engine sees of its node. */
-record EnginePorts(Group group, HostedReplica replica) implements PrimaryPorts {
+record EnginePorts(
+    HostContext context,
+    GroupExecutor executor,
+    Sender sender,
+    Consumer<Urgency> onWork,
+    BooleanSupplier isShortOfRoom)
+    implements PrimaryPorts {
   private static final Logger LOG = LoggerFactory.getLogger(EnginePorts.class);
 
   @Override
   public long nanos() {
-    return group.groupLoop.context.nanoTime();
+    return context.nanoTime();
   }
 
   @Override
   public long wallMillis() {
-    return group.groupLoop.context.ports.wallMillis().getAsLong();
+    return context.ports.wallMillis().getAsLong();
   }
 
   @Override
   public RandomGenerator random() {
-    return group.groupLoop.random;
+    return executor.random;
   }
 
   @Override
   public <T> void background(Supplier<T> task, Consumer<T> then) {
-    group.groupLoop.context.primariesReads.execute(
+    context.primariesReads.execute(
         () -> {
           T result = task.get();
-          group.groupLoop.loop.execute(() -> then.accept(result));
+          executor.execute(() -> then.accept(result));
         });
   }
 
   @Override
   public void requestFlush(Urgency urgency) {
-    replica.onEngineWork(urgency);
+    onWork.accept(urgency);
   }
 
   @Override
   public boolean shortOfRoom() {
-    return replica.isShortOfRoom();
-  }
-
-  @Override
-  public Sender sender() {
-    return group.groupLoop.calls;
+    return isShortOfRoom.getAsBoolean();
   }
 
   @Override
   public void warn(String message, @Nullable Throwable cause) {
-    LOG.warn("group {}: {}", group.number, message, cause);
+    LOG.warn("group {}: {}", executor.group, message, cause);
   }
 }

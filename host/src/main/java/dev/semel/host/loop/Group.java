@@ -29,6 +29,7 @@ import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,15 @@ import org.slf4j.LoggerFactory;
  * One group on this node, whether or not the node holds a replica of it. A replica arrives by
  * snapshot, is checkpointed while it is held, and is dropped when it has left the group.
  */
-public final class Group {
+public final class Group
+    implements GroupLoop.Resident,
+        HostedReplica.Owner,
+        SnapshotSource.Owner,
+        SnapshotReceiver.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Group.class);
 
-  final GroupLoop groupLoop;
-  final int number;
+  final GroupExecutor executor;
+  private final int number;
   private final StoreQueue storeQueue;
   private final HostContext context;
   private final SnapshotSource snapshotSource;
@@ -72,16 +77,18 @@ public final class Group {
 
   private long invitedUntilNanos;
 
-  Group(GroupLoop groupLoop, int number) {
-    this.groupLoop = groupLoop;
+  private volatile @Nullable GroupStatus status;
+
+  Group(HostContext context, int number, GroupLoop firstLoop, RandomGenerator random) {
+    this.context = context;
     this.number = number;
-    context = groupLoop.context;
-    storeQueue = new StoreQueue(context.writers, groupLoop.loop);
-    snapshotSource = new SnapshotSource(this);
+    executor = new GroupExecutor(number, this, firstLoop, random);
+    storeQueue = new StoreQueue(context.writers, executor);
+    snapshotSource = new SnapshotSource(this, executor, context);
   }
 
   public void hold(StoredReplica stored) {
-    held = new HostedReplica(this, stored, provenance);
+    held = new HostedReplica(this, executor, context, stored, provenance);
   }
 
   public void rememberProvenance(Provenance stored) {
@@ -124,7 +131,7 @@ public final class Group {
 
   private void setProvenance(Provenance next) {
     provenance = next;
-    groupLoop.output.write(new Trust(number, next), _ -> {});
+    executor.write(new Trust(number, next), _ -> {});
   }
 
   public void rememberLeaving(Members members) {
@@ -137,12 +144,13 @@ public final class Group {
     }
   }
 
-  boolean serves(Member other) {
+  @Override
+  public boolean serves(Member other) {
     return held != null && held.replica.serves(other);
   }
 
-  /** The op that the store has durably reached; 0 without a replica. */
-  long checkpointOp() {
+  @Override
+  public long checkpointOp() {
     return held == null ? 0 : held.replica.log().checkpoint().op();
   }
 
@@ -153,7 +161,7 @@ public final class Group {
       then.accept(new GroupReply.NotPrimary(servingNode()));
     } else {
       List<Integer> nodes = context.assignment.groups().get(number);
-      int node = nodes.get(groupLoop.random.nextInt(nodes.size()));
+      int node = nodes.get(executor.random.nextInt(nodes.size()));
       then.accept(
           new GroupReply.NotPrimary(
               node == context.self.node() ? GroupReply.NotPrimary.UNKNOWN : node));
@@ -168,10 +176,15 @@ public final class Group {
     if (held != null) {
       return held.servingNode();
     }
-    return groupLoop.clock.nanos() < invitedUntilNanos ? inviter : GroupReply.NotPrimary.UNKNOWN;
+    return executor.nanos() < invitedUntilNanos ? inviter : GroupReply.NotPrimary.UNKNOWN;
   }
 
-  public void onMessage(Member from, Message message) {
+  /** Whether this node holds a backup whose primary is {@code member}. */
+  boolean follows(Member member) {
+    return held != null && member.equals(held.replica.primary());
+  }
+
+  void onMessage(Member from, Message message) {
     if (held != null) {
       held.onMessage(from, message);
       return;
@@ -182,9 +195,8 @@ public final class Group {
       return; // It is meant for the replica that was here.
     }
     if (leftTo != null && Members.epochOf(message.view()) < leftTo.epoch()) {
-      groupLoop.output.send(
+      executor.send(
           from,
-          number,
           new Message.RecoveryResponse(leftTo.firstView(), 0, leftTo, true, provenance.copy()));
     } else {
       // The sender takes this disk for a member or a learner, so fetch its snapshot. It refuses if
@@ -192,7 +204,7 @@ public final class Group {
       takeSnapshot(from, /* urgent= */ false);
       if (message instanceof Message.Prepare) {
         inviter = from.node();
-        invitedUntilNanos = groupLoop.clock.nanos() + context.settings.silenceNanos();
+        invitedUntilNanos = executor.nanos() + context.settings.silenceNanos();
       }
     }
   }
@@ -205,21 +217,23 @@ public final class Group {
     }
   }
 
-  void send(Member to, SnapshotMessage message) {
+  @Override
+  public void send(Member to, SnapshotMessage message) {
     ByteWriter body = new ByteWriter().varint(number);
     message.writeTo(body);
     context.send(to, Network.SNAPSHOT_CHANNEL, Envelope.Kind.SNAPSHOT, body);
   }
 
-  void takeSnapshot(Member source, boolean urgent) {
+  @Override
+  public void takeSnapshot(Member source, boolean urgent) {
     if (receiver == null && !replacingStore && context.snapshotIntake.tryBegin(source, urgent)) {
-      groupLoop.ticker.wake();
-      receiver = new SnapshotReceiver(this, source, urgent);
+      executor.wake();
+      receiver = new SnapshotReceiver(this, executor, context, source, urgent);
     }
   }
 
-  /** Whether a snapshot at this checkpoint would be both safe and of use. */
-  boolean wants(Checkpoint checkpoint) {
+  @Override
+  public boolean wants(Checkpoint checkpoint) {
     if (held == null) {
       // A snapshot of an earlier epoch is unsafe, because this disk dropped the record of its votes
       // in those epochs along with its replica.
@@ -230,7 +244,8 @@ public final class Group {
         && checkpoint.op() > held.replica.log().commit();
   }
 
-  void install(StateStore.Install install, Checkpoint checkpoint) {
+  @Override
+  public void install(StateStore.Install install, Checkpoint checkpoint) {
     HostedReplica before = held;
     replacingStore = true;
     storeQueue.add(
@@ -244,7 +259,7 @@ public final class Group {
           StoredReplica stored = StoredReplica.of(checkpoint);
           leftTo = null;
           arriving = new Entered(number, stored.view(), checkpoint.op(), checkpoint.view());
-          groupLoop.output.write(
+          executor.write(
               arriving,
               _ -> {
                 replacingStore = false;
@@ -254,8 +269,8 @@ public final class Group {
         });
   }
 
-  /** Gives up this node's copy, which the group no longer needs. */
-  void leave(HostedReplica replica, Members members) {
+  @Override
+  public void leave(HostedReplica replica, Members members) {
     if (replacingStore
         || !replica.equals(held)
         || replica.replica.members().epoch() > members.epoch()) {
@@ -272,7 +287,7 @@ public final class Group {
     context.retention.release(number);
     leftTo = members;
     replacingStore = true;
-    groupLoop.output.write(
+    executor.write(
         new Left(number, members),
         _ ->
             storeQueue.add(() -> context.ports.store().drop(number), () -> replacingStore = false));
@@ -291,9 +306,9 @@ public final class Group {
     }
     if (replica == null) {
       if (leftTo != null) {
-        groupLoop.output.write(new Left(number, leftTo), _ -> {});
+        executor.write(new Left(number, leftTo), _ -> {});
       } else if (arriving != null) {
-        groupLoop.output.write(arriving, _ -> {});
+        executor.write(arriving, _ -> {});
       }
       return CompletableFuture.completedFuture(() -> {});
     }
@@ -301,9 +316,9 @@ public final class Group {
     Checkpoint from = log.checkpoint();
     long cut = replacingStore ? from.op() : Math.min(log.commit(), log.durableOp());
     for (Entry entry : log.between(cut, log.lastOp())) {
-      groupLoop.output.write(new Appended(number, entry, cut), _ -> {});
+      executor.write(new Appended(number, entry, cut), _ -> {});
     }
-    groupLoop.output.write(
+    executor.write(
         new Entered(number, replica.replica.view(), log.commit(), log.commitView()), _ -> {});
     if (cut == from.op()) {
       return CompletableFuture.completedFuture(() -> {});
@@ -329,7 +344,8 @@ public final class Group {
     }
   }
 
-  void tick() {
+  @Override
+  public void tick() {
     if (held != null) {
       held.tick();
     }
@@ -341,17 +357,30 @@ public final class Group {
     snapshotSource.tick();
   }
 
-  /** Whether nothing here would suffer from a late tick. */
-  boolean isIdle() {
+  @Override
+  public boolean isIdle() {
     return receiver == null && (held == null || held.isIdle());
   }
 
-  @Nullable GroupStatus status() {
+  @Override
+  public void seal() {
+    executor.onSealing();
+    ifHeld(HostedReplica::seal);
+  }
+
+  @Override
+  public void report() {
     boolean fetching = receiver != null || arriving != null;
     if (held != null) {
-      return held.status(fetching);
+      status = held.status(fetching);
+    } else {
+      status = fetching ? GroupStatus.arriving(number) : null;
     }
-    return fetching ? GroupStatus.arriving(number) : null;
+  }
+
+  /** From any thread: the last report, or null if this node neither holds nor fetches a replica. */
+  @Nullable GroupStatus status() {
+    return status;
   }
 
   void close() {

@@ -1,72 +1,227 @@
 package dev.semel.host.loop;
 
-import static java.util.Comparator.comparingInt;
-
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.message.Message;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Divides the groups among the event loops, for the life of the host. */
+/**
+ * A node's groups and the event loops that they run on. Any thread may call it.
+ *
+ * <p>Every group starts on the first loop. {@link LoopPlacement} moves the primaries. A backup
+ * follows its primary, to the loop on which that primary's frames arrive, so that neither an entry
+ * nor its acknowledgement has to pass between threads.
+ */
 public final class GroupLoops {
+  private static final GroupReply BUSY =
+      new GroupReply.Failure(
+          GroupReply.Problem.OVERLOADED, "this group has more requests than its node can serve");
+
+  private static final GroupReply ENDED = new GroupReply.NotPrimary(GroupReply.NotPrimary.UNKNOWN);
+
+  private final HostContext context;
   private final List<GroupLoop> groupLoops = new ArrayList<>();
-  private final GroupLoop[] loopOfGroup;
+  private final Group[] groups;
+
+  // Only the caller of reviewPlacement uses these.
+  private final LoopPlacement placement;
+  private final long[] reviewedTasks;
+  private long reviewedBusyNanos;
+  private long reviewedNanos;
 
   public GroupLoops(HostContext context, SplittableRandom random) {
-    int loops = context.ports.loops().size();
-    for (int index = 0; index < loops; index++) {
-      groupLoops.add(new GroupLoop(context, index, random.split()));
+    this.context = context;
+    for (int index = 0; index < context.ports.loops().size(); index++) {
+      groupLoops.add(new GroupLoop(context, index));
     }
-    // Spread the groups that one node is meant to lead evenly over the loops, because primaries do
-    // most of the work. Every node computes the same mapping, so the messages in one frame are
-    // usually all for one loop.
-    List<List<Integer>> groups = context.assignment.groups();
-    Map<Integer, Integer> turns = new HashMap<>();
-    loopOfGroup = new GroupLoop[groups.size()];
-    for (int group = 0; group < groups.size(); group++) {
-      int leader = groups.get(group).getFirst();
-      loopOfGroup[group] = groupLoops.get((leader + turns.merge(leader, 1, Integer::sum)) % loops);
+    groups = new Group[context.assignment.groups().size()];
+    for (int number = 0; number < groups.length; number++) {
+      groups[number] = new Group(context, number, groupLoops.getFirst(), random.split());
     }
+    placement = new LoopPlacement(groupLoops.size(), groups.length);
+    reviewedTasks = new long[groups.length];
+    reviewedBusyNanos = busyNanos();
+    reviewedNanos = context.nanoTime();
+  }
+
+  public void start() {
+    groupLoops.forEach(groupLoop -> groupLoop.ticker.start());
   }
 
   public int groupCount() {
-    return loopOfGroup.length;
+    return groups.length;
   }
 
-  public GroupLoop of(int group) {
-    return loopOfGroup[group];
+  /** The index of the loop that holds a group. */
+  public int loopOf(int group) {
+    return groups[group].executor.loop().index;
   }
 
-  /** Acts on a group, on its loop. */
+  /** Acts on a group, in a task of its own. */
   public void on(int group, Consumer<Group> action) {
-    GroupLoop groupLoop = of(group);
-    groupLoop.loop.execute(() -> action.accept(groupLoop.group(group)));
+    groups[group].executor.execute(() -> action.accept(groups[group]));
   }
 
-  public void forEach(Consumer<GroupLoop> action) {
-    groupLoops.forEach(action);
+  public void move(int group, int loop) {
+    on(group, local -> local.executor.moveTo(groupLoops.get(loop)));
+  }
+
+  public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
+    Group local = groups[group];
+    Admission admission = local.executor.loop().admission;
+    // Count only requests for groups that this node leads. For the others, a redirect costs no more
+    // than a refusal and is more useful to the client.
+    boolean counted =
+        !(request instanceof GroupRequest.Operation)
+            && context.primaries.get(group) == context.self.node();
+    if (counted && !admission.tryEnter(group)) {
+      context.engine.counters().count(Event.OVERLOAD_REFUSAL);
+      then.accept(BUSY);
+      return;
+    }
+    local.executor.dispatch(
+        () -> local.submit(request, counted ? leaving(admission, group, request, then) : then),
+        () -> then.accept(ENDED));
   }
 
   /**
-   * The lag of the least lagging loop. A loop that lags alone has a hot group, which would lag on
-   * any node, so it says nothing about this one.
+   * Frees the request's place in {@link Admission} when it is answered. A command that waits for
+   * its effects to settle frees it at once, because that wait depends on an outside service.
+   */
+  private static Consumer<GroupReply> leaving(
+      Admission admission, int group, GroupRequest request, Consumer<GroupReply> then) {
+    if (request instanceof GroupRequest.Command command && command.settleMillis() > 0) {
+      admission.leave(group);
+      return then;
+    }
+    return reply -> {
+      admission.leave(group);
+      then.accept(reply);
+    };
+  }
+
+  /** Gives a group a message that came on the channel of one of its sender's loops. */
+  public void deliver(int channel, int group, Member from, Message message) {
+    Group local = groups[group];
+    GroupLoop reader = groupLoops.get(Math.floorMod(channel, groupLoops.size()));
+    local.executor.dispatch(
+        () -> {
+          local.onMessage(from, message);
+          if (message instanceof Message.Prepare && local.follows(from)) {
+            local.executor.moveTo(reader);
+          }
+        });
+  }
+
+  /** From the log's writer. */
+  public void onLogDurable() {
+    for (GroupLoop groupLoop : groupLoops) {
+      groupLoop.onLogDurable();
+    }
+  }
+
+  /** A node has gone down, which a resting loop must not be slow to see. */
+  public void onNodeDown() {
+    groupLoops.forEach(groupLoop -> groupLoop.execute(groupLoop.ticker::wake));
+  }
+
+  /** Moves primaries between the loops, by the work since the last call. One thread calls it. */
+  public void reviewPlacement() {
+    long nowNanos = context.nanoTime();
+    if (groupLoops.size() == 1 || nowNanos == reviewedNanos) {
+      return;
+    }
+    long busyNanos = busyNanos();
+    long[] newTasks = new long[groups.length];
+    int[] loopOf = new int[groups.length];
+    for (int group = 0; group < groups.length; group++) {
+      newTasks[group] = groups[group].executor.tasksRun() - reviewedTasks[group];
+      reviewedTasks[group] += newTasks[group];
+      boolean led = context.primaries.get(group) == context.self.node();
+      loopOf[group] = led ? loopOf(group) : LoopPlacement.NOT_LED;
+    }
+    int[] wanted =
+        placement.review(nowNanos - reviewedNanos, busyNanos - reviewedBusyNanos, newTasks, loopOf);
+    reviewedNanos = nowNanos;
+    reviewedBusyNanos = busyNanos;
+    for (int group = 0; group < groups.length; group++) {
+      if (wanted[group] != loopOf[group]) {
+        move(group, wanted[group]);
+      }
+    }
+  }
+
+  /**
+   * Plays every group's part in a checkpoint round. The result comes once the store has their
+   * changes and the log has their copies, and is to be run when the store has flushed.
+   */
+  public CompletableFuture<Runnable> checkpoint() {
+    List<CompletableFuture<Runnable>> parts = new ArrayList<>();
+    for (Group group : groups) {
+      CompletableFuture<Runnable> part = new CompletableFuture<>();
+      parts.add(part);
+      group.executor.execute(
+          () -> {
+            CompletableFuture<Runnable> stored = group.checkpoint();
+            group.executor.afterWrites(
+                _ ->
+                    stored.thenAccept(
+                        whenFlushed -> part.complete(() -> group.executor.execute(whenFlushed))));
+          });
+    }
+    groupLoops.forEach(groupLoop -> groupLoop.execute(groupLoop.output::shrink));
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> () -> parts.forEach(part -> part.join().run()));
+  }
+
+  /**
+   * The lag of the least lagging loop in use. A loop that lags alone has a hot group, which would
+   * lag on any node, so it says nothing about this one.
    */
   public long commonLagNanos() {
-    return groupLoops.stream().mapToLong(groupLoop -> groupLoop.clock.lagNanos()).min().orElse(0);
+    return groupLoops.stream()
+        .filter(groupLoop -> !groupLoop.isEmpty())
+        .mapToLong(groupLoop -> groupLoop.clock.lagNanos())
+        .min()
+        .orElse(0);
   }
 
   public boolean anyIsOverloaded() {
     return groupLoops.stream().anyMatch(GroupLoop::isOverloaded);
   }
 
+  /** The status of each replica, in the order of the groups. */
   public List<GroupStatus> status() {
-    return groupLoops.stream()
-        .flatMap(groupLoop -> groupLoop.status().stream())
-        .sorted(comparingInt(GroupStatus::group))
-        .toList();
+    List<GroupStatus> all = new ArrayList<>(groups.length);
+    for (Group group : groups) {
+      GroupStatus status = group.status();
+      if (status != null) {
+        all.add(status);
+      }
+    }
+    return all;
+  }
+
+  /** Closes every group, which answers the requests that still wait. The host has ended. */
+  public void close() {
+    for (Group group : groups) {
+      group.executor.dispatch(() -> {}, group::close);
+    }
+  }
+
+  private long busyNanos() {
+    long sum = 0;
+    for (GroupLoop groupLoop : groupLoops) {
+      sum += groupLoop.busyNanos();
+    }
+    return sum;
   }
 }

@@ -10,9 +10,6 @@ import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
-import dev.semel.host.disk.LogRecord.Appended;
-import dev.semel.host.disk.LogRecord.Entered;
-import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.host.membership.ReconfigurationCooldown;
 import dev.semel.host.membership.ReconfigurationPlanner;
 import dev.semel.host.runtime.HostContext;
@@ -29,25 +26,33 @@ import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.PrimaryLog;
 import dev.semel.vsr.port.ReplicaEvent;
-import dev.semel.vsr.port.ReplicaHost;
+import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.StoredReplica;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica wired to its loop's log and network, and to an engine while it is primary. */
-public final class HostedReplica implements ReplicaHost {
+public final class HostedReplica {
   private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
 
+  /** The group that holds the replica. */
+  interface Owner {
+    void takeSnapshot(Member source, boolean urgent);
+
+    /** Gives up this node's copy, which the group no longer needs. */
+    void leave(HostedReplica replica, Members members);
+  }
+
   final Replica replica;
-  private final Group group;
-  private final GroupLoop groupLoop;
+  private final Owner owner;
+  private final int group;
+  private final GroupExecutor executor;
+  private final EnginePorts enginePorts;
   private final HostContext context;
-  private final LongConsumer whenDurable = this::onDurable;
   private final Interval searches = new Interval(TimeUnit.SECONDS.toNanos(3));
   private final Interval membershipReviews = new Interval(GroupStatus.PERIOD_NANOS);
   private final Prewarmer prewarmer;
@@ -60,7 +65,6 @@ public final class HostedReplica implements ReplicaHost {
   private @Nullable Runnable waitingHandOver;
 
   private @Nullable GroupEngine engine;
-  private boolean awaitingSeal;
   private boolean shortOfRoom;
 
   /**
@@ -71,26 +75,33 @@ public final class HostedReplica implements ReplicaHost {
   /** Once the replica has left, events still on their way to it must write and send nothing. */
   private boolean closed;
 
-  HostedReplica(Group group, StoredReplica stored, Provenance provenance) {
-    this.group = group;
-    groupLoop = group.groupLoop;
-    context = groupLoop.context;
+  HostedReplica(
+      Owner owner,
+      GroupExecutor executor,
+      HostContext context,
+      StoredReplica stored,
+      Provenance provenance) {
+    this.owner = owner;
+    this.executor = executor;
+    this.context = context;
+    group = executor.group;
+    enginePorts =
+        new EnginePorts(
+            context, executor, new GroupCalls(executor), this::onEngineWork, () -> shortOfRoom);
     prewarmer =
         new Prewarmer(
-            () ->
-                new RecoveredState(
-                    context.ports.store().rows(group.number), new EnginePorts(group, this)),
-            groupLoop.clock);
-    pendingRequests = new PendingRequests(groupLoop.clock);
-    cooldown = new ReconfigurationCooldown(groupLoop.clock, groupLoop.random);
+            () -> new RecoveredState(context.ports.store().rows(group), enginePorts),
+            executor::nanos);
+    pendingRequests = new PendingRequests(executor::nanos);
+    cooldown = new ReconfigurationCooldown(executor::nanos, executor.random);
     replica =
         new Replica(
             context.self,
             stored,
             provenance,
-            groupLoop.random.nextLong(),
+            executor.random.nextLong(),
             context.settings.replica(),
-            this);
+            new ReplicaPorts(executor, () -> context.clusterHealth, this::onDurable));
   }
 
   void submit(GroupRequest request, Consumer<GroupReply> then) {
@@ -115,7 +126,7 @@ public final class HostedReplica implements ReplicaHost {
         primary.equals(context.self)
             ? (engine != null || pendingRequests.isOpen())
                 && context.clusterHealth.hasMajorityUp(replica.members())
-            : healthOf(primary) != Health.DOWN;
+            : context.clusterHealth.healthOf(primary) != Health.DOWN;
     return serving ? primary.node() : GroupReply.NotPrimary.UNKNOWN;
   }
 
@@ -141,25 +152,16 @@ public final class HostedReplica implements ReplicaHost {
   }
 
   /** What the engine decides may leave effects waiting for a tick, so the loop stays awake. */
-  void onEngineWork(Urgency urgency) {
+  private void onEngineWork(Urgency urgency) {
     engineIsBusy = true;
-    requestSeal(urgency);
-    groupLoop.ticker.wake();
-  }
-
-  private void requestSeal(Urgency urgency) {
-    if (!awaitingSeal) {
-      awaitingSeal = true;
-      groupLoop.addUnsealed(this);
-    }
-    groupLoop.requestSeal(urgency);
+    executor.requestSeal(urgency);
+    executor.wake();
   }
 
   /**
    * Appends the engine's open batch, and sends it. The engine may ask for the next seal meanwhile.
    */
   void seal() {
-    awaitingSeal = false;
     if (engine != null) {
       engine.flush();
     }
@@ -172,14 +174,14 @@ public final class HostedReplica implements ReplicaHost {
   void tick() {
     replica.tick();
     afterStep();
-    if (engine == null && context.clusterHealth.isTransferTarget(group.number, replica.primary())) {
+    if (engine == null && context.clusterHealth.isTransferTarget(group, replica.primary())) {
       prewarmer.expect(replica.log());
     }
     prewarmer.tick(replica.log());
     if (!pendingRequests.isOpen()) {
       pendingRequests.release(this::submit);
     }
-    if (searches.take(nowNanos())) {
+    if (searches.take(executor.nanos())) {
       searchIfStranded();
     }
     if (waitingHandOver != null) {
@@ -188,7 +190,7 @@ public final class HostedReplica implements ReplicaHost {
     Primary primaryRole = replica.primaryRole();
     if (engine != null && primaryRole != null) {
       engine.tick();
-      if (membershipReviews.take(nowNanos()) && primaryRole.isServing()) {
+      if (membershipReviews.take(executor.nanos()) && primaryRole.isServing()) {
         shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
         steer(primaryRole, engine);
       }
@@ -201,7 +203,7 @@ public final class HostedReplica implements ReplicaHost {
    * caught up. It first lets at-most-once calls end, unless it is {@code urgent}.
    */
   public void handOver(Member to, String reason, boolean urgent) {
-    groupLoop.ticker.wake();
+    executor.wake();
     waitingHandOver = null;
     Primary primaryRole = replica.primaryRole();
     if (engine != null
@@ -209,11 +211,11 @@ public final class HostedReplica implements ReplicaHost {
         && primaryRole.isServing()
         && replica.members().contains(to)
         && primaryRole.isCaughtUp(to)) {
-      if (!urgent && !callDrain.isOver(engine, nowNanos())) {
+      if (!urgent && !callDrain.isOver(engine, executor.nanos())) {
         waitingHandOver = () -> handOver(to, reason, false);
         return;
       }
-      LOG.info("group {}: handing over to node {}: {}", group.number, to.node(), reason);
+      LOG.info("group {}: handing over to node {}: {}", group, to.node(), reason);
       context.handOvers.increment();
       pendingRequests.open();
       engine.quiesce();
@@ -237,10 +239,6 @@ public final class HostedReplica implements ReplicaHost {
     closeEngine();
   }
 
-  boolean isShortOfRoom() {
-    return shortOfRoom;
-  }
-
   boolean isIdle() {
     return !engineIsBusy
         && waitingHandOver == null
@@ -251,48 +249,7 @@ public final class HostedReplica implements ReplicaHost {
   GroupStatus status(boolean takingSnapshot) {
     PrimaryReport report = engine == null ? null : engine.report();
     engineIsBusy = report != null && !report.isIdle();
-    return GroupStatus.of(group.number, replica, report, takingSnapshot, context.clusterHealth);
-  }
-
-  @Override
-  public long nowNanos() {
-    return groupLoop.clock.nanos();
-  }
-
-  @Override
-  public Health healthOf(Member member) {
-    return context.clusterHealth.healthOf(member);
-  }
-
-  @Override
-  public boolean isReplaced(Member member) {
-    ClusterHealth.Node node = context.clusterHealth.up().get(member.node());
-    return node != null && !node.member().equals(member);
-  }
-
-  @Override
-  public void send(Member to, Message message) {
-    groupLoop.output.send(to, group.number, message);
-  }
-
-  @Override
-  public long store(Entry entry, long commit) {
-    return groupLoop.output.write(new Appended(group.number, entry, commit), whenDurable);
-  }
-
-  @Override
-  public long storeView(long view, long commit, long commitView) {
-    return groupLoop.output.write(new Entered(group.number, view, commit, commitView), whenDurable);
-  }
-
-  @Override
-  public void storeProvenance(Provenance provenance) {
-    groupLoop.output.write(new Trust(group.number, provenance), whenDurable);
-  }
-
-  @Override
-  public boolean hasRoom() {
-    return context.clusterHealth.hasRoom();
+    return GroupStatus.of(group, replica, report, takingSnapshot, context.clusterHealth);
   }
 
   /** Acts on all that the replica's last step has left to do. */
@@ -300,30 +257,29 @@ public final class HostedReplica implements ReplicaHost {
     for (ReplicaEvent event = replica.nextEvent(); event != null; event = replica.nextEvent()) {
       switch (event) {
         case ReplicaEvent.EntryCommitted(Entry entry) ->
-            context.ports.listener().onCommit(group.number, entry);
+            context.ports.listener().onCommit(group, entry);
         case ReplicaEvent.ViewEntered(Member primary, String reason) ->
             onViewEntered(primary, reason);
         case ReplicaEvent.LeadStarted(PrimaryLog primaryLog) -> startEngine(primaryLog);
         case ReplicaEvent.LeadProgressed _ -> requireNonNull(engine).onProgress();
         case ReplicaEvent.LeadEnded _ -> closeEngine();
         case ReplicaEvent.SnapshotNeeded(Member source, boolean urgent) ->
-            group.takeSnapshot(source, urgent);
+            owner.takeSnapshot(source, urgent);
         // Leave in a later task, because the caller may still use this replica.
         case ReplicaEvent.Retired(Members members) ->
-            groupLoop.loop.execute(() -> group.leave(this, members));
+            executor.execute(() -> owner.leave(this, members));
         case ReplicaEvent.DivergenceProved(Divergence proof) -> onDiverged(proof);
       }
     }
     if (replica.needsFlush()) {
-      requestSeal(Urgency.PROMPT);
+      executor.requestSeal(Urgency.PROMPT);
     }
   }
 
   private void onViewEntered(Member primary, String reason) {
-    groupLoop.ticker.wake();
+    executor.wake();
     context.viewChanges.increment();
-    LOG.info(
-        "group {}: changing view, for node {} to lead: {}", group.number, primary.node(), reason);
+    LOG.info("group {}: changing view, for node {} to lead: {}", group, primary.node(), reason);
     pendingRequests.open();
     if (primary.equals(context.self)) {
       prewarmer.expect(replica.log());
@@ -333,10 +289,10 @@ public final class HostedReplica implements ReplicaHost {
   private void startEngine(PrimaryLog primaryLog) {
     engine =
         context.engine.lead(
-            new GroupId(context.cluster, group.number, context.assignment.groups().size()),
+            new GroupId(context.cluster, group, context.assignment.groups().size()),
             primaryLog,
             prewarmer.take(replica.log()),
-            new EnginePorts(group, this));
+            enginePorts);
     shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
     engineIsBusy = true;
     cooldown.afterPause(pendingRequests.size());
@@ -357,12 +313,12 @@ public final class HostedReplica implements ReplicaHost {
     LOG.error(
         "group {}: stopping, because a commit was lost: by op {}, node {} has committed entries that"
             + " node {} has replaced; see `semel status`",
-        group.number,
+        group,
         proof.op(),
         proof.olderNode(),
         proof.newerNode());
     pendingRequests.close();
-    context.ports.listener().onDiverged(group.number, proof);
+    context.ports.listener().onDiverged(group, proof);
   }
 
   /**
@@ -373,10 +329,10 @@ public final class HostedReplica implements ReplicaHost {
     if (!context.clusterHealth.upAmong(replica.members()).stream().allMatch(context.self::equals)) {
       return;
     }
-    for (int assigned : context.assignment.groups().get(group.number)) {
+    for (int assigned : context.assignment.groups().get(group)) {
       ClusterHealth.Node node = context.clusterHealth.up().get(assigned);
       if (node != null && assigned != context.self.node()) {
-        send(node.member(), new Message.RecoveryRequest(replica.view(), 0));
+        executor.send(node.member(), new Message.RecoveryRequest(replica.view(), 0));
       }
     }
   }
@@ -389,10 +345,10 @@ public final class HostedReplica implements ReplicaHost {
   }
 
   private void steer(Primary primaryRole, GroupEngine engine) {
-    List<Integer> assigned = context.assignment.groups().get(group.number);
+    List<Integer> assigned = context.assignment.groups().get(group);
     ReconfigurationPlanner planner =
         new ReconfigurationPlanner(
-            group.number, primaryRole, replica.members(), assigned, context.clusterHealth);
+            group, primaryRole, replica.members(), assigned, context.clusterHealth);
     ReconfigurationPlanner.Reconfiguration change = planner.nextReconfiguration();
     if (change == null) {
       cooldown.whileInPlace();
@@ -408,8 +364,8 @@ public final class HostedReplica implements ReplicaHost {
   }
 
   private void carryOut(ReconfigurationPlanner.Reconfiguration change, Primary primaryRole) {
-    if (engine != null && callDrain.isOver(engine, nowNanos())) {
-      LOG.info("group {}: swapping {} in for {}", group.number, change.learner(), change.leaver());
+    if (engine != null && callDrain.isOver(engine, executor.nanos())) {
+      LOG.info("group {}: swapping {} in for {}", group, change.learner(), change.leaver());
       engine.quiesce();
       primaryRole.replaceMember(change.leaver(), change.learner());
       pendingRequests.open();

@@ -34,10 +34,7 @@ final class LoopOutput {
   private final ByteWriter chunk = new ByteWriter();
   private List<LongConsumer> waiters = new ArrayList<>();
 
-  /** The number of the chunk that is being filled. */
   private long ticket;
-
-  private long bytesSent;
 
   /** The position of the oldest unsynced chunk, which the log's writer reads. */
   private volatile long awaitedPosition = NOTHING_AWAITED;
@@ -48,23 +45,22 @@ final class LoopOutput {
     this.channel = channel;
   }
 
-  /** Returns the record's ticket, with which {@code whenDurable} is called later. */
-  long write(LogRecord record, LongConsumer whenDurable) {
-    long written = ticket;
+  /** The number of the chunk that is being filled. */
+  long ticket() {
+    return ticket;
+  }
+
+  /** Adds a record to the chunk. Its writer must {@link #await} that chunk first. */
+  void write(LogRecord record) {
     record.writeTo(chunk);
-    afterWrites(whenDurable);
     if (chunk.size() >= FULL_BYTES) {
       flushChunk();
     }
-    return written;
   }
 
-  /** Calls back once all that this node has written so far is durable. */
-  @SuppressWarnings("ReferenceEquality") // Only saves calls: a group's writes come in runs.
-  void afterWrites(LongConsumer whenDurable) {
-    if (waiters.isEmpty() || waiters.getLast() != whenDurable) {
-      waiters.add(whenDurable);
-    }
+  /** Calls back with the chunk's ticket, once it and all that was appended before are durable. */
+  void await(LongConsumer whenDurable) {
+    waiters.add(whenDurable);
     requestTurn.run();
   }
 
@@ -80,10 +76,6 @@ final class LoopOutput {
   void flush() {
     flushChunk();
     frames.forEach(this::flushFrame);
-  }
-
-  long bytesSent() {
-    return bytesSent;
   }
 
   /** From any thread: whether {@link #releaseDurable} has anybody to call back. */
@@ -123,7 +115,6 @@ final class LoopOutput {
   private void flushFrame(Member to, ByteWriter frame) {
     if (frame.size() > 0) {
       context.send(to, channel, Envelope.Kind.REPLICATION, frame);
-      bytesSent += frame.size();
       frame.truncate(0);
     }
   }

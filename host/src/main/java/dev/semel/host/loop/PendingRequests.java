@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
-import dev.semel.host.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Holds a group's requests while its primary or its members change. That is quicker than a refusal,
@@ -20,16 +20,16 @@ final class PendingRequests {
 
   private record Waiting(GroupRequest request, Consumer<GroupReply> then) {}
 
-  private final RunClock clock;
+  private final LongSupplier clock;
   private List<Waiting> waiting = new ArrayList<>();
   private long closesNanos;
 
-  PendingRequests(RunClock clock) {
+  PendingRequests(LongSupplier clock) {
     this.clock = clock;
   }
 
   void open() {
-    closesNanos = clock.nanos() + OPEN_NANOS;
+    closesNanos = clock.getAsLong() + OPEN_NANOS;
   }
 
   void close() {
@@ -37,7 +37,7 @@ final class PendingRequests {
   }
 
   boolean isOpen() {
-    return clock.nanos() < closesNanos;
+    return clock.getAsLong() < closesNanos;
   }
 
   int size() {

@@ -3,8 +3,8 @@ package dev.semel.host.loop;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.engine.RecoveredState;
-import dev.semel.host.runtime.RunClock;
 import dev.semel.vsr.state.ReplicaLog;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ final class Prewarmer {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
 
   private final Supplier<RecoveredState> fresh;
-  private final RunClock clock;
+  private final LongSupplier clock;
   private @Nullable RecoveredState recovered;
 
   /** The last op that was added to {@code recovered}. */
@@ -24,7 +24,7 @@ final class Prewarmer {
 
   private long expectedUntilNanos;
 
-  Prewarmer(Supplier<RecoveredState> fresh, RunClock clock) {
+  Prewarmer(Supplier<RecoveredState> fresh, LongSupplier clock) {
     this.fresh = fresh;
     this.clock = clock;
   }
@@ -34,12 +34,12 @@ final class Prewarmer {
    * committed log has been applied.
    */
   boolean expect(ReplicaLog log) {
-    expectedUntilNanos = clock.nanos() + PATIENCE_NANOS;
+    expectedUntilNanos = clock.getAsLong() + PATIENCE_NANOS;
     return follow(log, log.commit()).isNearlyApplied();
   }
 
   void tick(ReplicaLog log) {
-    if (recovered != null && clock.nanos() < expectedUntilNanos) {
+    if (recovered != null && clock.getAsLong() < expectedUntilNanos) {
       follow(log, log.commit());
     } else {
       dismiss();

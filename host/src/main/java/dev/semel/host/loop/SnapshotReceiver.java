@@ -37,6 +37,16 @@ final class SnapshotReceiver {
 
   private static final int MOST_UNSTORED_CHUNKS = 3;
 
+  /** The group that the snapshot is for. */
+  interface Owner {
+    /** Whether a snapshot at this checkpoint would be both safe and of use. */
+    boolean wants(Checkpoint checkpoint);
+
+    void install(StateStore.Install install, Checkpoint checkpoint);
+
+    void send(Member to, SnapshotMessage message);
+  }
+
   private enum Step {
     /** Waiting, before the next request, for the rate limit or for the store to catch up. */
     PAUSING,
@@ -47,7 +57,8 @@ final class SnapshotReceiver {
   }
 
   final Member source;
-  private final Group group;
+  private final Owner group;
+  private final GroupExecutor executor;
   private final HostContext context;
   private final boolean urgent;
   private final long transfer;
@@ -71,13 +82,15 @@ final class SnapshotReceiver {
   /** When to ask next; once over, when to make way for the next attempt. */
   private long dueNanos;
 
-  SnapshotReceiver(Group group, Member source, boolean urgent) {
+  SnapshotReceiver(
+      Owner group, GroupExecutor executor, HostContext context, Member source, boolean urgent) {
     this.group = group;
     this.urgent = urgent;
     this.source = source;
-    context = group.groupLoop.context;
-    transfer = group.groupLoop.random.nextLong();
-    queue = new StoreQueue(context.copiers(urgent), group.groupLoop.loop);
+    this.executor = executor;
+    this.context = context;
+    transfer = executor.random.nextLong();
+    queue = new StoreQueue(context.copiers(urgent), executor);
     begunNanos = now();
     dueNanos = begunNanos;
     askIfDue();
@@ -136,7 +149,7 @@ final class SnapshotReceiver {
 
   private void store(Chunk chunk) {
     if (install == null) {
-      install = context.ports.store().beginInstall(group.number);
+      install = context.ports.store().beginInstall(executor.group);
     }
     install.add(chunk.rows());
   }
@@ -157,7 +170,7 @@ final class SnapshotReceiver {
     }
     LOG.info(
         "group {}: took a snapshot of {} KB from node {} in {} ms",
-        group.number,
+        executor.group,
         bytes / 1000,
         source.node(),
         NANOSECONDS.toMillis(now() - begunNanos));
@@ -170,7 +183,7 @@ final class SnapshotReceiver {
     step = Step.OVER;
     dueNanos = now() + REST_NANOS;
     if (index > 0) {
-      LOG.info("group {}: gave up node {}'s snapshot: {}", group.number, source.node(), reason);
+      LOG.info("group {}: gave up node {}'s snapshot: {}", executor.group, source.node(), reason);
       queue.add(() -> requireNonNull(install).abort(), () -> {});
     }
   }
@@ -190,6 +203,6 @@ final class SnapshotReceiver {
   }
 
   private long now() {
-    return group.groupLoop.clock.nanos();
+    return executor.nanos();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.SnapshotMessage.Chunk;
 import dev.semel.host.wire.SnapshotMessage.GetChunk;
 import dev.semel.host.wire.SnapshotMessage.Refused;
@@ -22,13 +23,25 @@ final class SnapshotSource {
    */
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
-  private final Group group;
+  /** The group whose snapshots these are. */
+  interface Owner {
+    boolean serves(Member other);
+
+    /** The op that the store has durably reached; 0 without a replica. */
+    long checkpointOp();
+
+    void send(Member to, SnapshotMessage message);
+  }
+
+  private final Owner group;
+  private final GroupExecutor executor;
   private final HostContext context;
   private final Map<Member, Transfer> transfers = new LinkedHashMap<>();
 
-  SnapshotSource(Group group) {
+  SnapshotSource(Owner group, GroupExecutor executor, HostContext context) {
     this.group = group;
-    context = group.groupLoop.context;
+    this.executor = executor;
+    this.context = context;
   }
 
   void onRequest(Member from, GetChunk request) {
@@ -63,7 +76,7 @@ final class SnapshotSource {
 
   void tick() {
     if (!transfers.isEmpty()) {
-      long idleSince = group.groupLoop.clock.nanos() - IDLE_NANOS;
+      long idleSince = executor.nanos() - IDLE_NANOS;
       transfers.values().stream().filter(t -> t.askedNanos < idleSince).forEach(Transfer::close);
       transfers.values().removeIf(t -> t.askedNanos < idleSince);
     }
@@ -93,11 +106,11 @@ final class SnapshotSource {
     Transfer(Member receiver, GetChunk first) {
       this.receiver = receiver;
       id = first.transfer();
-      queue = new StoreQueue(context.copiers(first.urgent()), group.groupLoop.loop);
+      queue = new StoreQueue(context.copiers(first.urgent()), executor);
     }
 
     void onRequest(int index) {
-      askedNanos = group.groupLoop.clock.nanos();
+      askedNanos = executor.nanos();
       askedIndex = Math.max(askedIndex, index);
       if (sent != null && sent.index() == index) {
         group.send(receiver, sent);
@@ -122,13 +135,13 @@ final class SnapshotSource {
 
     private void readChunk(int index) {
       if (index == 0) {
-        snapshot = context.ports.store().openSnapshot(group.number);
+        snapshot = context.ports.store().openSnapshot(executor.group);
       }
       // The group may have left since it was asked. It refuses the receiver's next request.
       if (snapshot != null) {
         int bytes = context.settings.snapshotChunkBytes();
         Chunk chunk = Chunk.of(id, index, snapshot.checkpoint(), snapshot.next(bytes));
-        group.groupLoop.loop.execute(() -> onRead(chunk));
+        executor.execute(() -> onRead(chunk));
       }
     }
 

@@ -2,7 +2,6 @@ package dev.semel.host.loop;
 
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.RunClock;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -11,27 +10,25 @@ import java.util.function.LongSupplier;
  * and the next tick comes later, because waking a thread costs more than an idle tick's work.
  */
 final class Ticker {
-  /** What a rest adds to the time between two ticks. */
-  static final long REST_NANOS = 4 * RunClock.TICK_NANOS;
-
   private final Loop loop;
   private final LongSupplier nanoTime;
   private final RunClock clock;
-  private final BooleanSupplier tick;
+  private final LongSupplier tick;
   private final LongConsumer onRest;
 
   /** Counts the timers that were set. A timer cannot be cancelled, so only the last one counts. */
   private long timers;
 
   private long tickedNanos;
-  private boolean resting;
+
+  /** What the present rest adds to the time between two ticks, or 0. */
+  private long restNanos;
 
   /**
-   * @param tick does a tick's work, and returns whether the loop may rest
+   * @param tick does a tick's work, and returns how long the loop may rest
    * @param onRest gets the length of each rest when it ends
    */
-  Ticker(
-      Loop loop, LongSupplier nanoTime, RunClock clock, BooleanSupplier tick, LongConsumer onRest) {
+  Ticker(Loop loop, LongSupplier nanoTime, RunClock clock, LongSupplier tick, LongConsumer onRest) {
     this.loop = loop;
     this.nanoTime = nanoTime;
     this.clock = clock;
@@ -48,28 +45,28 @@ final class Ticker {
    * none.
    */
   void wake() {
-    if (resting) {
+    if (restNanos > 0) {
       endRest();
       setTimer(RunClock.TICK_NANOS);
     }
   }
 
   private void run() {
-    if (resting) {
+    if (restNanos > 0) {
       endRest();
     }
     tickedNanos = nanoTime.getAsLong();
     clock.tick();
-    resting = tick.getAsBoolean();
-    setTimer(RunClock.TICK_NANOS + (resting ? REST_NANOS : 0));
+    restNanos = tick.getAsLong();
+    setTimer(RunClock.TICK_NANOS + restNanos);
   }
 
   private void endRest() {
-    resting = false;
-    long restNanos =
-        Math.clamp(nanoTime.getAsLong() - tickedNanos - RunClock.TICK_NANOS, 0, REST_NANOS);
-    clock.rest(restNanos);
-    onRest.accept(restNanos);
+    long restedNanos =
+        Math.clamp(nanoTime.getAsLong() - tickedNanos - RunClock.TICK_NANOS, 0, restNanos);
+    restNanos = 0;
+    clock.rest(restedNanos);
+    onRest.accept(restedNanos);
   }
 
   private void setTimer(long afterLastTickNanos) {

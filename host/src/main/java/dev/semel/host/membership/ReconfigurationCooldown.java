@@ -2,7 +2,7 @@ package dev.semel.host.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.semel.host.runtime.RunClock;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,13 +24,13 @@ public final class ReconfigurationCooldown {
    */
   private static final long STAGGER_NANOS = SECONDS.toNanos(12);
 
-  private final RunClock clock;
+  private final LongSupplier clock;
   private final RandomGenerator random;
   private long dueCommands;
   private long dueNanos;
   private long staggeredNanos;
 
-  public ReconfigurationCooldown(RunClock clock, RandomGenerator random) {
+  public ReconfigurationCooldown(LongSupplier clock, RandomGenerator random) {
     this.clock = clock;
     this.random = random;
   }
@@ -38,19 +38,19 @@ public final class ReconfigurationCooldown {
   /** Notes that a primary has started, and that {@code held} requests had to wait for it. */
   public void afterPause(int held) {
     dueCommands = (long) SERVED_FOR_EACH_HELD * held;
-    dueNanos = clock.nanos() + LONGEST_NANOS;
+    dueNanos = clock.getAsLong() + LONGEST_NANOS;
   }
 
   /** Notes that the group needs no reconfiguration now, and draws the delay for its next one. */
   public void whileInPlace() {
-    staggeredNanos = clock.nanos() + random.nextLong(STAGGER_NANOS);
+    staggeredNanos = clock.getAsLong() + random.nextLong(STAGGER_NANOS);
   }
 
   /**
    * Whether the next reconfiguration may begin, given the commands that this primary has served.
    */
   public boolean isOver(long commands) {
-    return (commands >= dueCommands || clock.nanos() >= dueNanos)
-        && (commands == 0 || clock.nanos() >= staggeredNanos);
+    return (commands >= dueCommands || clock.getAsLong() >= dueNanos)
+        && (commands == 0 || clock.getAsLong() >= staggeredNanos);
   }
 }

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /**
  * The threads, network, disk and clocks that a host is given. The host closes none of them.
  *
- * @param loops each replica lives on one of them
+ * @param loops each group is on one of them at a time
  * @param senders one for each loop, in the same order
  * @param control a loop of its own for heartbeats, so that busy replicas never look dead
  * @param readers for short reads of the store, which requests wait for
@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * @param unreachable the destinations to which this node has no connection
  */
 public record HostPorts(
-    List<Loop> loops,
+    List<WorkerLoop> loops,
     List<Sender> senders,
     Loop control,
     Executor readers,

@@ -9,7 +9,6 @@ import dev.semel.vsr.port.ReplicaSettings;
 /**
  * A host's sizes and intervals. None bears on safety.
  *
- * @param sealNanos the time between two batches of a busy loop; a quiet loop does not wait
  * @param silenceNanos how long a node may miss heartbeats before it counts as down
  * @param checkpointBytes a checkpoint is due after this much log, or after {@code checkpointNanos}.
  *     At three times as much, commands are refused; at four, backups take no more entries.
@@ -17,62 +16,53 @@ import dev.semel.vsr.port.ReplicaSettings;
  *     Backups may keep a quarter as much again.
  * @param reserveBytes with less disk free than this, commands are refused
  * @param snapshotBytesPerSecond what a node may take in to repair groups; moves get a quarter
- * @param busyCallsPerSecond a loop with more outside calls than this may pass them to quieter loops
  */
 public record HostSettings(
     ReplicaSettings replica,
     SharedLog.Sizes logSizes,
-    long sealNanos,
     long silenceNanos,
     long checkpointNanos,
     long checkpointBytes,
     long spareBytes,
     long reserveBytes,
     int snapshotChunkBytes,
-    long snapshotBytesPerSecond,
-    int busyCallsPerSecond) {
+    long snapshotBytesPerSecond) {
   public static final HostSettings DEFAULTS =
       new HostSettings(
           ReplicaSettings.DEFAULTS,
           SharedLog.Sizes.DEFAULT,
-          MILLISECONDS.toNanos(5),
           MILLISECONDS.toNanos(300),
           SECONDS.toNanos(4),
           192 << 20,
           640 << 20,
           512 << 20,
           1 << 20,
-          60_000_000,
-          30_000);
+          60_000_000);
 
   /** With these sizes in bytes, which a node derives from its heap. */
   public HostSettings withMemory(long checkpoint, long spare) {
     return new HostSettings(
         replica,
         logSizes,
-        sealNanos,
         silenceNanos,
         checkpointNanos,
         checkpoint,
         spare,
         reserveBytes,
         snapshotChunkBytes,
-        snapshotBytesPerSecond,
-        busyCallsPerSecond);
+        snapshotBytesPerSecond);
   }
 
   public HostSettings with(ReplicaSettings other) {
     return new HostSettings(
         other,
         logSizes,
-        sealNanos,
         silenceNanos,
         checkpointNanos,
         checkpointBytes,
         spareBytes,
         reserveBytes,
         snapshotChunkBytes,
-        snapshotBytesPerSecond,
-        busyCallsPerSecond);
+        snapshotBytesPerSecond);
   }
 }

@@ -38,8 +38,6 @@ public final class HostContext {
   /** For each group, the node that is believed to lead it, or -1. */
   public final AtomicIntegerArray primaries;
 
-  public final AtomicIntegerArray recentCallsByLoop;
-
   public volatile Assignment assignment;
 
   /** Written by the control loop alone. */
@@ -74,7 +72,6 @@ public final class HostContext {
     int[] unknown = new int[assignment.groups().size()];
     Arrays.fill(unknown, -1);
     primaries = new AtomicIntegerArray(unknown);
-    recentCallsByLoop = new AtomicIntegerArray(ports.loops().size());
   }
 
   /**

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Channels whether a host has ended. Its threads outlive it, so every task checks this before it
+ * Records whether a host has ended. Its threads outlive it, so every task checks this before it
  * runs.
  */
 public final class Lifecycle {
@@ -40,15 +40,17 @@ public final class Lifecycle {
     }
   }
 
-  /** Runs a task unless the host has ended, and ends the host if it throws. */
-  public void run(Runnable task) {
-    if (!isOver()) {
-      try {
-        task.run();
-      } catch (RuntimeException | Error failure) {
-        endWith(failure);
-      }
+  /** Runs a task unless the host has ended, and ends the host if it throws. Says if it began. */
+  public boolean run(Runnable task) {
+    if (isOver()) {
+      return false;
     }
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      endWith(failure);
+    }
+    return true;
   }
 
   Executor bind(Executor executor) {

@@ -76,9 +76,9 @@ class TickerTest implements Loop {
     timers.add(new Timer(nanos + delayNanos, task));
   }
 
-  private boolean tick() {
+  private long tick() {
     tickMillis.add(NANOSECONDS.toMillis(nanos));
-    return idle;
+    return idle ? MILLISECONDS.toNanos(40) : 0;
   }
 
   private void runUntil(long millis) {

@@ -103,7 +103,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
         return;
       }
       if (sender != null) {
-        inbox.receive(frame);
+        inbox.receive(sender.channelId(), frame);
         return;
       }
       try {

@@ -2,7 +2,7 @@ package dev.semel.server.peer;
 
 /** Hears what other nodes send. Called on event loops, so it must not block. */
 public interface Inbox {
-  void receive(byte[] frame);
+  void receive(int channel, byte[] frame);
 
   /** The connection that carried a node's heartbeats has closed, after its last frame. */
   void onDisconnected(int node);

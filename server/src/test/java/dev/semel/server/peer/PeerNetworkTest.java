@@ -66,7 +66,7 @@ class PeerNetworkTest {
     }
 
     @Override
-    public void receive(byte[] frame) {
+    public void receive(int channel, byte[] frame) {
       arrivals.add(new Arrival(frame, Thread.currentThread()));
     }
 

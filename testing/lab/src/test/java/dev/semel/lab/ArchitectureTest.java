@@ -51,7 +51,6 @@ class ArchitectureTest {
           "ClientConnection PendingRequest TimingWheel",
           "DevCommand NodeCommand Semel",
           "EngineFactory Halt HostSupervisor Node OpenDisk StatusReporter Threads",
-          "EnginePorts Group GroupLoop HostedReplica SnapshotReceiver SnapshotSource",
           "FencedMessages TakenPage",
           "Http1ServerConnection Http2ServerConnection HttpServer ProtocolDetector",
           "LeaseChecks ReceiverChecks",

@@ -39,15 +39,13 @@ class HostScriptsTest {
     return new HostSettings(
         ReplicaSettings.DEFAULTS,
         ClusterShape.draw(new Prng(1)).host().logSizes(),
-        MILLI,
         300 * MILLI,
         SECOND,
         1 << 20,
         spareBytes,
         1 << 20,
         4_000,
-        snapshotBytesPerSecond,
-        10);
+        snapshotBytesPerSecond);
   }
 
   @Test

@@ -27,15 +27,13 @@ class LossScriptsTest {
       new HostSettings(
           ReplicaSettings.DEFAULTS,
           ClusterShape.draw(new Prng(1)).host().logSizes(),
-          MILLI,
           300 * MILLI,
           SECOND,
           1 << 20,
           0,
           1 << 20,
           4_000,
-          1_000_000,
-          10);
+          1_000_000);
 
   private final ScriptedCluster semel = new ScriptedCluster(5, 1, SETTINGS).allowingLoss();
   private final List<Machine> all = semel.cluster.machines();

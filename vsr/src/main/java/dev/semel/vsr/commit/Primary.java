@@ -53,7 +53,7 @@ public final class Primary implements Role, PrimaryLog {
 
   private final long[] votes;
 
-  /** When the last round started. */
+  /** When the last round started, by the shared clock. */
   private long roundNanos;
 
   /** The last round started. Every prepare carries it. */
@@ -254,7 +254,7 @@ public final class Primary implements Role, PrimaryLog {
     if (roundWanted) {
       roundWanted = false;
       round++;
-      roundNanos = state.now();
+      roundNanos = state.host.sharedNanos();
     }
     for (BackupProgress progress : backups) {
       progress.flush(round);
@@ -288,7 +288,7 @@ public final class Primary implements Role, PrimaryLog {
    * clock therefore start their rounds together, and share a frame.
    */
   private boolean hasPeriodEnded(long periodNanos) {
-    return state.now() / periodNanos > roundNanos / periodNanos;
+    return state.host.sharedNanos() / periodNanos != roundNanos / periodNanos;
   }
 
   /** Whether a round would tell nobody anything. A node that is down would not hear it. */

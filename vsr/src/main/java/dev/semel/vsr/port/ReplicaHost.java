@@ -14,6 +14,14 @@ public interface ReplicaHost {
   /** Time that this replica has been running. It stands still while the node is paused. */
   long nowNanos();
 
+  /**
+   * A clock that the replicas whose messages share frames have in common. It may jump, so it only
+   * serves to make them act together.
+   */
+  default long sharedNanos() {
+    return nowNanos();
+  }
+
   /** How a member's node looks from here. The replica asks about itself too. */
   Health healthOf(Member member);
 

@@ -146,7 +146,10 @@ public final class Cluster {
     if (channel != Network.HEARTBEAT_CHANNEL) {
       world.trace(() -> from + " -> " + to + " " + FrameInspector.read(frame));
     }
-    call(machine(to), host -> host.receive(frame));
+    NodeProcess process = machine(to).process();
+    if (process != null) {
+      process.receive(channel, frame);
+    }
   }
 
   private static void call(Machine machine, Consumer<Host> action) {

@@ -35,7 +35,7 @@ public record ClusterShape(
     return new ClusterShape(
         prng.oneOf(3, 5, 5, 5, 5, 5, 6, 6, 6, 7, 8),
         prng.oneOf(1, 1, 1, 2, 2, 3),
-        prng.oneOf(1, 1, 2),
+        prng.oneOf(1, 2, 2, 3),
         prng.millis(0.05, 5),
         prng.millis(0.2, 30),
         prng.oneOf(0.0, 0.05, 0.5, 1.0),
@@ -60,15 +60,13 @@ public record ClusterShape(
         new ReplicaSettings(
             prng.millis(400, 1000), (int) prng.scaled(400, 100_000), prng.millis(4_000, 30_000)),
         new SharedLog.Sizes(LogImage.BLOCK_BYTES, 1024, 8192, (int) prng.scaled(256, 8192)),
-        prng.millis(0.1, 20),
         prng.between(150, 400) * MILLI,
         prng.millis(100, 3000),
         prng.scaled(8_000, 200_000),
         prng.oneOf(0L, 0L, 10_000L, 1_000_000L),
         1 << 20,
         (int) prng.scaled(500, 20_000),
-        prng.scaled(200_000, 100_000_000),
-        10);
+        prng.scaled(200_000, 100_000_000));
   }
 
   private static Limits drawLimits(Prng prng) {

@@ -62,7 +62,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
 
   @Override
   public boolean withHandler(Consumer<FakeClient.Handler> submit) {
-    return process != null && process.withHost(host -> submit.accept(host::submit));
+    return process != null && process.withHostOnALoop(host -> submit.accept(host::submit));
   }
 
   /** The identity that its data has, or will get. */

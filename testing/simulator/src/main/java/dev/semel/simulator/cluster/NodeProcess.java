@@ -12,6 +12,7 @@ import dev.semel.host.port.HostListener;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.Loop;
 import dev.semel.host.port.Network;
+import dev.semel.host.port.WorkerLoop;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.FakeProcess;
@@ -43,6 +44,7 @@ public final class NodeProcess implements HostListener {
   /** Stands for the threads that read sockets. */
   private final Loop sockets;
 
+  private final List<WorkerLoop> loops;
   private final Map<Integer, byte[]> lastHeartbeats = new HashMap<>();
   private @Nullable Host host;
 
@@ -53,6 +55,9 @@ public final class NodeProcess implements HostListener {
     prng = world.prng();
     fakeProcess = new FakeProcess(world, this::onFatal);
     sockets = newLoop();
+    // The nodes of one cluster need not have equally many loops.
+    int loopCount = prng.chance(0.8) ? cluster.shape.loops() : prng.between(1, 3);
+    loops = Stream.generate(this::newLoop).limit(loopCount).toList();
     sockets.execute(() -> open(bootstrap, assignment));
   }
 
@@ -90,6 +95,24 @@ public final class NodeProcess implements HostListener {
     Host running = host;
     if (running != null) {
       sockets.execute(() -> action.accept(running));
+    }
+    return running != null;
+  }
+
+  /** Gives the host a frame, on the thread that would read its channel. */
+  void receive(int channel, byte[] frame) {
+    Host running = host;
+    if (running != null) {
+      Loop reader = channel < 0 ? sockets : loops.get(channel % loops.size());
+      reader.execute(() -> running.receive(channel, frame));
+    }
+  }
+
+  /** Like {@link #withHost}, on any loop, since a client's connection may be on any. */
+  boolean withHostOnALoop(Consumer<Host> action) {
+    Host running = host;
+    if (running != null) {
+      prng.pick(loops).execute(() -> action.accept(running));
     }
     return running != null;
   }
@@ -148,6 +171,9 @@ public final class NodeProcess implements HostListener {
               cluster.shape.host(),
               ports());
       host.follow(machine.assignment());
+      if (loops.size() > 1) {
+        keepMovingGroups(host, prng.millis(20, 2000));
+      }
     } catch (DamagedDisk damage) {
       onBadDisk(String.valueOf(damage.getMessage()));
     } catch (IOException failure) {
@@ -155,9 +181,18 @@ public final class NodeProcess implements HostListener {
     }
   }
 
+  /** The simulator's load would seldom make the host move a group, so chance does it. */
+  private void keepMovingGroups(Host running, long longestGapNanos) {
+    sockets.schedule(
+        prng.nextLong(longestGapNanos),
+        () -> {
+          running.move(prng.nextInt(cluster.shape.groups()), prng.nextInt(loops.size()));
+          keepMovingGroups(running, longestGapNanos);
+        });
+  }
+
   private HostPorts ports() {
     int node = machine.node();
-    List<Loop> loops = Stream.generate(this::newLoop).limit(cluster.shape.loops()).toList();
     List<Sender> senders = loops.stream().map(loop -> cluster.services.sender(node, loop)).toList();
     return new HostPorts(
         loops,
@@ -193,13 +228,13 @@ public final class NodeProcess implements HostListener {
   }
 
   /** A thread that is usually prompt, and now and then loses its core for a while. */
-  private Loop newLoop() {
+  private WorkerLoop newLoop() {
     return fakeProcess.thread(() -> prng.nextLong(prng.chance(0.002) ? 15 * MILLI : 50 * MICRO));
   }
 
   /** Threads that wait for the drive, and so finish their tasks in any order. */
   private Executor newPool() {
-    List<Loop> threads =
+    List<WorkerLoop> threads =
         Stream.generate(() -> fakeProcess.thread(machine.drive()::syncNanos)).limit(3).toList();
     return task -> prng.pick(threads).execute(task);
   }

@@ -1,11 +1,12 @@
 package dev.semel.simulator.world;
 
-import dev.semel.host.port.Loop;
+import dev.semel.host.port.WorkerLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a process, from its start to its end: its threads and its monotonic clock. */
 public final class FakeProcess {
@@ -21,19 +22,22 @@ public final class FakeProcess {
   private final World world;
   private final Consumer<RuntimeException> onUncaught;
   private final long clockOriginNanos;
+  private final long turnIntervalNanos;
   private final List<FakeThread> threads = new ArrayList<>();
   private boolean alive = true;
   private long pausedUntilNanos;
+  private @Nullable FakeThread running;
 
   public FakeProcess(World world, Consumer<RuntimeException> onUncaught) {
     this.world = world;
     this.onUncaught = onUncaught;
     // As with System.nanoTime, the origin means nothing and may be negative.
     this.clockOriginNanos = world.prng().nextLong() >> 8;
+    this.turnIntervalNanos = world.prng().oneOf(0L, World.MILLI, 5 * World.MILLI);
   }
 
   /** A new thread, which takes {@code lagNanos} to come back to its queue each time. */
-  public Loop thread(LongSupplier lagNanos) {
+  public WorkerLoop thread(LongSupplier lagNanos) {
     FakeThread thread = new FakeThread(lagNanos);
     threads.add(thread);
     return thread;
@@ -74,11 +78,13 @@ public final class FakeProcess {
     }
   }
 
-  private final class FakeThread implements Loop {
+  private final class FakeThread implements WorkerLoop {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final LongSupplier lagNanos;
     private final Runnable wake = this::wake;
     private boolean waking;
+    private long turnEndNanos;
+    private long busyNanos;
 
     FakeThread(LongSupplier lagNanos) {
       this.lagNanos = lagNanos;
@@ -97,10 +103,34 @@ public final class FakeProcess {
       world.after(delayNanos, () -> execute(task));
     }
 
+    @Override
+    public boolean isCurrent() {
+      return equals(running);
+    }
+
+    /** A real loop's turns are further apart the busier it is. Here that is a matter of chance. */
+    @Override
+    public void atEndOfTurn(Runnable task) {
+      long waitNanos = turnEndNanos + world.prng().nextLong(turnIntervalNanos + 1) - world.now();
+      turnEndNanos = world.now() + Math.max(0, waitNanos);
+      if (waitNanos > 0) {
+        schedule(waitNanos, task);
+      } else {
+        execute(task);
+      }
+    }
+
+    @Override
+    public long busyNanos() {
+      return busyNanos;
+    }
+
     private void wakeLater(long delayNanos) {
       if (!waking) {
         waking = true;
-        world.after(delayNanos + lagNanos.getAsLong(), wake);
+        long lateNanos = lagNanos.getAsLong();
+        busyNanos += lateNanos;
+        world.after(delayNanos + lateNanos, wake);
       }
     }
 
@@ -118,6 +148,7 @@ public final class FakeProcess {
     }
 
     private void run(Runnable task) {
+      running = this;
       try {
         task.run();
       } catch (Killed expected) {
@@ -125,6 +156,7 @@ public final class FakeProcess {
       } catch (RuntimeException uncaught) {
         onUncaught.accept(uncaught);
       }
+      running = null;
     }
   }
 }

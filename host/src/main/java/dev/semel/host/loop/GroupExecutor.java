@@ -1,0 +1,235 @@
+package dev.semel.host.loop;
+
+import dev.semel.engine.port.Sender;
+import dev.semel.engine.port.Urgency;
+import dev.semel.host.disk.LogRecord;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.message.Message;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one group's tasks on whichever loop holds the group, and hides its moves from it: tasks keep
+ * their order, its clock runs on, and its writes' tickets go on rising.
+ *
+ * <p>Methods that do not say "from any thread" must be called from one of the group's tasks.
+ */
+final class GroupExecutor implements Executor {
+  private record Task(Runnable work, @Nullable Runnable ifEnded) {}
+
+  private record Waiter(long ticket, LongConsumer whenDurable) {}
+
+  final int group;
+  final RandomGenerator random;
+
+  private final GroupLoop.Resident resident;
+  private final Queue<Task> mailbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainComing = new AtomicBoolean();
+  private final AtomicLong tasksRun = new AtomicLong();
+
+  /** The writes that are not durable yet, oldest first. */
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  /** The group's present stay, or its last one while it is on its way to another loop. */
+  private Stay stay;
+
+  /** The loop that holds the group, or that it is on its way to. */
+  private volatile GroupLoop loop;
+
+  /** The loop that may touch the group. It is null while the group is on its way. */
+  private volatile @Nullable GroupLoop holder;
+
+  private long lastTicket;
+  private boolean unsealed;
+
+  GroupExecutor(int group, GroupLoop.Resident resident, GroupLoop first, RandomGenerator random) {
+    this.group = group;
+    this.resident = resident;
+    this.random = random;
+    loop = first;
+    holder = first;
+    stay = new Stay(first, 0, 0);
+    first.add(resident);
+  }
+
+  /** From any thread. It may be out of date by the time that it is used. */
+  GroupLoop loop() {
+    return loop;
+  }
+
+  /** From any thread: how many tasks the group has run, as a measure of its share of the work. */
+  long tasksRun() {
+    return tasksRun.getOpaque();
+  }
+
+  /** From any thread: queues a task, which is dropped if the host ends first. */
+  @Override
+  public void execute(Runnable task) {
+    post(new Task(task, null));
+  }
+
+  /** From any thread: whether {@link #dispatch} would run a task before it returns. */
+  boolean isCurrent() {
+    GroupLoop present = holder;
+    return present != null && present.isFree() && mailbox.isEmpty();
+  }
+
+  /** From any thread: runs a task at once if that is safe, and otherwise queues it. */
+  void dispatch(Runnable task) {
+    dispatch(task, null);
+  }
+
+  /** Like {@link #dispatch(Runnable)}, but runs {@code ifEnded} instead if the host has ended. */
+  void dispatch(Runnable task, @Nullable Runnable ifEnded) {
+    if (isCurrent()) {
+      run(task, ifEnded);
+    } else {
+      post(new Task(task, ifEnded));
+    }
+  }
+
+  /** Moves the group to another loop. The task that calls this must not touch the group again. */
+  void moveTo(GroupLoop target) {
+    Stay ending = stay;
+    if (target.equals(ending.loop)) {
+      return;
+    }
+    long nanos = nanos();
+    ending.loop.remove(resident);
+    ending.over = true;
+    holder = null;
+    loop = target;
+    target.executeAlways(() -> arrive(target, nanos));
+  }
+
+  /** The group's clock, which advances with its loop's ticks and leaves out that loop's pauses. */
+  long nanos() {
+    return stay.loop.clock.nanos() + stay.clockOffsetNanos;
+  }
+
+  /** The clock of the present loop, which all of its groups share. It jumps at a move. */
+  long loopNanos() {
+    return stay.loop.clock.nanos();
+  }
+
+  /** The sender of the present loop. Its results come back on that loop, wherever the group is. */
+  Sender sender() {
+    return stay.loop.sender;
+  }
+
+  /** Ends the loop's rest, because the group needs its ticks. */
+  void wake() {
+    stay.loop.ticker.wake();
+  }
+
+  void requestSeal(Urgency urgency) {
+    if (!unsealed) {
+      unsealed = true;
+      stay.loop.addUnsealed(resident);
+    }
+    stay.loop.requestSeal(urgency);
+  }
+
+  /** The loop has taken the group from those that wait for a seal. */
+  void onSealing() {
+    unsealed = false;
+  }
+
+  void send(Member to, Message message) {
+    stay.loop.output.send(to, group, message);
+  }
+
+  /** Returns the record's ticket, with which {@code whenDurable} is called later. */
+  long write(LogRecord record, LongConsumer whenDurable) {
+    afterWrites(whenDurable);
+    stay.loop.output.write(record);
+    return lastTicket;
+  }
+
+  /** Calls back once all that this node has written so far is durable. */
+  @SuppressWarnings("ReferenceEquality") // Only saves calls: a group's writes come in runs.
+  void afterWrites(LongConsumer whenDurable) {
+    LoopOutput output = stay.loop.output;
+    lastTicket = output.ticket() + stay.ticketOffset;
+    Waiter last = waiters.peekLast();
+    if (last == null || last.ticket() != lastTicket || last.whenDurable() != whenDurable) {
+      waiters.add(new Waiter(lastTicket, whenDurable));
+      output.await(stay);
+    }
+  }
+
+  private void post(Task task) {
+    mailbox.add(task);
+    if (!drainComing.getAndSet(true)) {
+      GroupLoop present = loop;
+      present.executeAlways(() -> drain(present));
+    }
+  }
+
+  /** If the group is not on this loop, it does nothing, because every arrival drains too. */
+  private void drain(GroupLoop current) {
+    if (current.equals(holder)) {
+      drainComing.set(false);
+    }
+    while (current.equals(holder) && !mailbox.isEmpty()) {
+      Task task = mailbox.remove();
+      run(task.work(), task.ifEnded());
+    }
+  }
+
+  private void run(Runnable task, @Nullable Runnable ifEnded) {
+    tasksRun.setOpaque(tasksRun.getPlain() + 1);
+    if (!stay.loop.run(task) && ifEnded != null) {
+      ifEnded.run();
+    }
+  }
+
+  private void arrive(GroupLoop target, long nanos) {
+    target.ticker.wake();
+    stay = new Stay(target, nanos - target.clock.nanos(), lastTicket + 1 - target.output.ticket());
+    target.add(resident);
+    if (!waiters.isEmpty()) {
+      // The last loop has appended these writes, so this loop's next chunk comes after them.
+      target.output.await(stay);
+    }
+    if (unsealed) {
+      target.addUnsealed(resident);
+      target.requestSeal(Urgency.PROMPT);
+    }
+    holder = target;
+    drain(target);
+  }
+
+  /** The group's time on one loop. It hears which of that loop's chunks are durable. */
+  private final class Stay implements LongConsumer {
+    final GroupLoop loop;
+    final long clockOffsetNanos;
+    final long ticketOffset;
+
+    /** Only this stay's loop uses it. */
+    boolean over;
+
+    Stay(GroupLoop loop, long clockOffsetNanos, long ticketOffset) {
+      this.loop = loop;
+      this.clockOffsetNanos = clockOffsetNanos;
+      this.ticketOffset = ticketOffset;
+    }
+
+    @Override
+    public void accept(long chunkTicket) {
+      while (!over
+          && !waiters.isEmpty()
+          && waiters.element().ticket() <= chunkTicket + ticketOffset) {
+        Waiter waiter = waiters.remove();
+        waiter.whenDurable().accept(waiter.ticket());
+      }
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.semel.host.loop;
+
+import dev.semel.host.disk.LogRecord.Appended;
+import dev.semel.host.disk.LogRecord.Entered;
+import dev.semel.host.disk.LogRecord.Trust;
+import dev.semel.host.status.ClusterHealth;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.message.Message;
+import dev.semel.vsr.port.ReplicaHost;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * What a group's replica sees of its node.
+ *
+ * @param whenDurable gets the ticket of each of the replica's writes
+ */
+record ReplicaPorts(
+    GroupExecutor executor, Supplier<ClusterHealth> clusterHealth, LongConsumer whenDurable)
+    implements ReplicaHost {
+  @Override
+  public long nowNanos() {
+    return executor.nanos();
+  }
+
+  @Override
+  public long sharedNanos() {
+    return executor.loopNanos();
+  }
+
+  @Override
+  public Health healthOf(Member member) {
+    return clusterHealth.get().healthOf(member);
+  }
+
+  @Override
+  public boolean isReplaced(Member member) {
+    ClusterHealth.Node node = clusterHealth.get().up().get(member.node());
+    return node != null && !node.member().equals(member);
+  }
+
+  @Override
+  public void send(Member to, Message message) {
+    executor.send(to, message);
+  }
+
+  @Override
+  public long store(Entry entry, long commit) {
+    return executor.write(new Appended(executor.group, entry, commit), whenDurable);
+  }
+
+  @Override
+  public long storeView(long view, long commit, long commitView) {
+    return executor.write(new Entered(executor.group, view, commit, commitView), whenDurable);
+  }
+
+  @Override
+  public void storeProvenance(Provenance provenance) {
+    executor.write(new Trust(executor.group, provenance), whenDurable);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return clusterHealth.get().hasRoom();
+  }
+}

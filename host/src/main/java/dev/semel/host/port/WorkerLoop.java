@@ -1,0 +1,19 @@
+package dev.semel.host.port;
+
+/**
+ * A loop that holds groups. It works in turns: it reads its sockets, runs its tasks, and ends the
+ * turn. The busier it is, the longer it lets input gather before the next turn.
+ */
+public interface WorkerLoop extends Loop {
+  /** Whether the caller is on this loop. */
+  boolean isCurrent();
+
+  /**
+   * Runs {@code task} once the present turn's input has been handled, or that of the next turn if
+   * this one is already ending. It must be called on the loop.
+   */
+  void atEndOfTurn(Runnable task);
+
+  /** From any thread: the time that the loop has spent working, the present turn included. */
+  long busyNanos();
+}
