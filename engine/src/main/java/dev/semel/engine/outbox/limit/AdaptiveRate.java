@@ -5,9 +5,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * How fast one node calls one address of a destination, across all its groups. Calls to a healthy
  * service are not paced. When a quarter of first attempts fail, the rate falls to that of the
- * successes, or to a few probes a second. Successes raise it again, up to twice the rate of new
- * effects plus the drain rate. Retries never count as failures, so effects that always fail do not
- * look like an outage. Thread-safe.
+ * successes, or to a few probes a second. Successes raise it again as in TCP: quickly in <i>slow
+ * start</i>, after an outage, and gently in <i>congestion avoidance</i>, while the service shows a
+ * limit. It rises to twice the rate of new effects plus the drain rate. Retries never count as
+ * failures, so effects that always fail do not look like an outage. Thread-safe.
  */
 final class AdaptiveRate {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -17,22 +18,22 @@ final class AdaptiveRate {
   /** How many calls a second a node spends on a backlog, on top of new effects. */
   private static final double DRAIN_PER_SECOND = 30_000;
 
-  private static final double GROWTH_PER_STEP = 1.25;
+  private static final double SLOW_START_GROWTH = 1.25;
 
   /**
    * A service that took some calls while it failed others has shown its limit. The rate then grows
    * slowly, so that failures can show before it is far too high. The part that is the same for
    * every node evens out the nodes' shares.
    */
-  private static final double CAREFUL_GROWTH_PER_STEP = 1.005;
+  private static final double AVOIDANCE_GROWTH = 1.005;
 
-  private static final double CAREFUL_CALLS_PER_STEP = 0.03;
+  private static final double AVOIDANCE_CALLS_PER_STEP = 0.03;
 
   /** The limit is taken to be gone after this many successes in a row. */
-  private static final int CAREFUL_SUCCESSES = 256;
+  private static final int SUCCESSES_WITHOUT_LIMIT = 256;
 
   /** It is also taken to be gone when no first attempt has failed for this long. */
-  private static final long CAREFUL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long LIMIT_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** One group's failing fence says nothing of a service that has answered within this time. */
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -83,7 +84,7 @@ final class AdaptiveRate {
   private double callsPerSecond;
   private double emittedPerSecond;
 
-  private boolean careful;
+  private boolean avoidsCongestion;
   private long successesInRow;
   private long failureNanos;
   private long liveFailureNanos;
@@ -103,8 +104,8 @@ final class AdaptiveRate {
     permits = new PermitQueue(nowNanos);
     stepNanos = nowNanos;
     successNanos = nowNanos - SILENCE_NANOS;
-    liveSuccessNanos = nowNanos - CAREFUL_NANOS;
-    liveFailureNanos = nowNanos - CAREFUL_NANOS;
+    liveSuccessNanos = nowNanos - LIMIT_MEMORY_NANOS;
+    liveFailureNanos = nowNanos - LIMIT_MEMORY_NANOS;
   }
 
   /** Whether calls need permits. */
@@ -145,7 +146,7 @@ final class AdaptiveRate {
       step.clear();
       sample.clear();
       sampleSeconds = 0;
-      careful = false;
+      avoidsCongestion = false;
       slowed = false;
       paced = false;
     }
@@ -179,7 +180,7 @@ final class AdaptiveRate {
       // A single success may be luck, and shows no limit.
       double shown = sample.successes > 1 ? sample.successes / sampleSeconds : 0;
       // Near a limit that other nodes share, one sample may be unlucky, so it halves at most.
-      slowTo(careful ? Math.max(shown, callsPerSecond / 2) : shown, nowNanos);
+      slowTo(avoidsCongestion ? Math.max(shown, callsPerSecond / 2) : shown, nowNanos);
     } else if (paced && step.successes > 0) {
       speedUp(nowNanos);
     }
@@ -195,7 +196,7 @@ final class AdaptiveRate {
   }
 
   private void slowTo(double perSecond, long nowNanos) {
-    careful = perSecond > PROBES_PER_SECOND / 2;
+    avoidsCongestion = perSecond > PROBES_PER_SECOND / 2;
     callsPerSecond = Math.max(PROBES_PER_SECOND, perSecond);
     permits.restart(callsPerSecond, 0, nowNanos);
     slowed = true;
@@ -203,17 +204,11 @@ final class AdaptiveRate {
   }
 
   private void speedUp(long nowNanos) {
-    // A limit fails all effects alike. If live traffic succeeds, the failing ones are at fault.
-    boolean onlyOthersFail =
-        nowNanos - liveSuccessNanos < CAREFUL_NANOS && nowNanos - liveFailureNanos >= CAREFUL_NANOS;
-    careful &=
-        !onlyOthersFail
-            && nowNanos - failureNanos < CAREFUL_NANOS
-            && successesInRow < CAREFUL_SUCCESSES;
-    if (careful) {
-      callsPerSecond = callsPerSecond * CAREFUL_GROWTH_PER_STEP + CAREFUL_CALLS_PER_STEP;
+    avoidsCongestion &= showsLimit(nowNanos);
+    if (avoidsCongestion) {
+      callsPerSecond = callsPerSecond * AVOIDANCE_GROWTH + AVOIDANCE_CALLS_PER_STEP;
     } else {
-      callsPerSecond = callsPerSecond * GROWTH_PER_STEP + 4 * PROBES_PER_SECOND;
+      callsPerSecond = callsPerSecond * SLOW_START_GROWTH + 4 * PROBES_PER_SECOND;
       paced = effectsWaited;
     }
     if (!paced || callsPerSecond >= ceiling()) {
@@ -221,6 +216,16 @@ final class AdaptiveRate {
       slowed = false;
     }
     permits.setRate(callsPerSecond, nowNanos);
+  }
+
+  /**
+   * Whether calls still fail as they do at a limit, which fails all effects alike. So while live
+   * traffic gets through, only its failures count; other failing effects are themselves at fault.
+   */
+  private boolean showsLimit(long nowNanos) {
+    boolean liveGetsThrough = nowNanos - liveSuccessNanos < LIMIT_MEMORY_NANOS;
+    return nowNanos - (liveGetsThrough ? liveFailureNanos : failureNanos) < LIMIT_MEMORY_NANOS
+        && successesInRow < SUCCESSES_WITHOUT_LIMIT;
   }
 
   private double ceiling() {
