@@ -65,3 +65,10 @@ Seeds 2,000,001 to 2,050,000 were clean on f108fa6. Only the sharing of memory h
 
 A script may follow one redirect within 200 ms of a hand-over, since the status that named the primary is up to 100 ms old. At first any of the
 node's hand-overs would do, and a reviewer found that looser than before. Now the node must also have announced a higher view of that very group.
+
+## A full disk that no write reached
+
+The short `random` scenario once failed with "node 3 halts". Its replay passed, because flipping bits drew from the scenario's generator once
+for each block of the files, whose length varies. It now draws once. Of nine hands that we then dealt by hand, one failed in the same way:
+a disk that stalls, and then fills. The node was right, since it learns of a full disk from a write, and makes none while its sync hangs.
+So a disk that fills now ends its stall and stays slow. The node must still halt.

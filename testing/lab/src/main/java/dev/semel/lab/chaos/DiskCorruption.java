@@ -77,7 +77,9 @@ enum DiskCorruption {
   }
 
   /** One bit in each block, since most of a recycled segment holds nothing that counts. */
-  private static void flipBits(List<Path> files, Random random) throws IOException {
+  private static void flipBits(List<Path> files, Random seeds) throws IOException {
+    // One draw, however long the files are, so that a replay draws the same faults afterwards.
+    Random random = new Random(seeds.nextLong());
     for (Path file : files) {
       try (FileChannel channel =
               FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);

@@ -119,7 +119,7 @@ final class RandomMix implements Scenario {
       case SLOW_DISK -> nodes.inject(node, faults -> faults.syncMillis = Faults.SLOW_SYNC_MILLIS);
       case STALLED_DISK -> nodes.inject(node, faults -> faults.syncMillis = Faults.STALLED);
       case FULL_DISK -> {
-        nodes.inject(node, faults -> faults.freeBytes = 0);
+        nodes.inject(node, RandomMix::runOutOfSpace);
         nodes.awaitExit(node);
       }
       case CLOCK_JUMP -> {
@@ -137,6 +137,12 @@ final class RandomMix implements Scenario {
       case POWER_CUT -> PowerCut.strike(context);
       case BAD_DISK -> {}
     }
+  }
+
+  /** A node learns of a full disk from a write, and makes none while a sync is stalled. */
+  private static void runOutOfSpace(Faults faults) {
+    faults.freeBytes = 0;
+    faults.syncMillis = Math.min(faults.syncMillis, Faults.SLOW_SYNC_MILLIS);
   }
 
   private static void strikeService(ScenarioContext context, Fault fault, Service service)
