@@ -7,18 +7,23 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ChaosTest {
+  private static final int SCENARIOS_A_RUN = 4;
+
   private final StringWriter output = new StringWriter();
 
-  /** Starting eleven JVMs is most of a short run, so the scenarios that can share one do. */
+  /** Starting eleven JVMs is much of a short run, so the scenarios that can share one do. */
   static Stream<List<String>> everyScenario() {
     List<String> shared = new ArrayList<>();
-    List<List<String>> runs = new ArrayList<>(List.of(shared));
+    List<List<String>> runs = new ArrayList<>();
     for (String name : new Scenarios.Names()) {
       if (Scenarios.named(List.of(name)).get(name).sharesItsRun()) {
         shared.add(name);
@@ -26,10 +31,12 @@ class ChaosTest {
         runs.add(List.of(name));
       }
     }
-    return runs.stream();
+    return Stream.concat(
+        shared.stream().gather(Gatherers.windowFixed(SCENARIOS_A_RUN)), runs.stream());
   }
 
   @ParameterizedTest
+  @Execution(ExecutionMode.CONCURRENT)
   @MethodSource("everyScenario")
   void shortRunShowsItsClaimsWithACleanAudit(List<String> scenarios) throws Exception {
     Chaos.Outcome outcome = run(scenarios);
