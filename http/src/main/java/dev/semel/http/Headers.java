@@ -13,8 +13,18 @@ import org.jspecify.annotations.Nullable;
  * connection. Other values are sent in full each time they change, which suits IDs.
  */
 public final class Headers {
-  private CharSequence[] fields = new CharSequence[16];
+  private CharSequence[] fields;
   private int size;
+  private boolean shared;
+
+  public Headers() {
+    this(6);
+  }
+
+  /** Makes an empty list with room for so many fields. It grows if it is given more. */
+  public Headers(int capacity) {
+    fields = new CharSequence[2 * capacity];
+  }
 
   /** Makes a list from alternating names and values. */
   public static Headers of(CharSequence... namesAndValues) {
@@ -26,8 +36,11 @@ public final class Headers {
   }
 
   public Headers add(CharSequence name, CharSequence value) {
+    if (shared) {
+      throw new IllegalStateException("a shared list of headers cannot change");
+    }
     if (2 * size == fields.length) {
-      fields = Arrays.copyOf(fields, 2 * fields.length);
+      fields = Arrays.copyOf(fields, 2 * fields.length + 4);
     }
     fields[2 * size] = name;
     fields[2 * size + 1] = value;
@@ -40,6 +53,19 @@ public final class Headers {
       add(other.name(i), other.value(i));
     }
     return this;
+  }
+
+  /**
+   * Marks a list that many messages will carry. It can no longer change, and HTTP/2 encodes it once
+   * a connection.
+   */
+  public Headers shared() {
+    shared = true;
+    return this;
+  }
+
+  public boolean isShared() {
+    return shared;
   }
 
   /** The first value under a lower-case name. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Settings of an {@link HttpClient}. Do not change them once a client has them. */
-public final class ClientOptions {
+public final class ClientOptions implements Cloneable {
   boolean http2 = true;
   Tls tls = new Tls(null, null, null);
   int maxConnections = 256;
@@ -18,6 +18,7 @@ public final class ClientOptions {
   Duration connectTimeout = Duration.ofSeconds(3);
   Duration silenceTimeout = Duration.ofSeconds(10);
   Duration linger = Duration.ZERO;
+  int serverLoop = -1;
 
   /** How often a name with open connections is looked up again. The JDK caches the answers. */
   Duration addressReview = Duration.ofSeconds(2);
@@ -95,5 +96,19 @@ public final class ClientOptions {
   public ClientOptions linger(Duration linger) {
     this.linger = linger;
     return this;
+  }
+
+  /**
+   * A copy that asks a Semel server, over HTTP/2, to serve the connections on the event loop with
+   * this index. By default the server chooses.
+   */
+  public ClientOptions forServerLoop(int index) {
+    try {
+      ClientOptions copy = (ClientOptions) clone();
+      copy.serverLoop = index;
+      return copy;
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
   }
 }

@@ -1,13 +1,12 @@
 package dev.semel.http.client;
 
+import dev.semel.http.Body;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
 import dev.semel.http.h2.Http2Connection;
-import dev.semel.http.h2.Http2Stream;
 import dev.semel.http.h2.ReceivedHeaders;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,6 +18,8 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The client's end of an HTTP/2 connection. It takes no request before the server's settings have
  * come, so none is ever in doubt on a connection that never worked.
  */
-final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.Stream>
-    implements ClientConnection {
+final class Http2ClientConnection extends Http2Connection implements ClientConnection {
   /**
    * The silence timeout is counted in periodic checks. A pause of this process then counts as one
    * check, and does not drop a healthy connection.
@@ -37,8 +37,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   /** How long a server has to show that it has read a request that has timed out. */
   private static final long DELIVERY_PROOF_MILLIS = 750;
 
-  private static final Headers NO_MORE_FIELDS = new Headers();
-
+  private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
   private final Channel channel;
   private final Origin origin;
   private final ClientOptions options;
@@ -84,7 +83,11 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   @Override
   public void channelActive(ChannelHandlerContext context) {
     writer.clientPreface();
-    open(new Http2Settings().pushEnabled(false));
+    Http2Settings settings = new Http2Settings().pushEnabled(false);
+    if (options.serverLoop >= 0) {
+      settings.put(LOOP_SETTING, Long.valueOf(options.serverLoop));
+    }
+    open(settings);
     scheduleSilenceCheck();
   }
 
@@ -141,16 +144,32 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
           .number(HttpHeaderNames.CONTENT_LENGTH, AsciiString.EMPTY_STRING, request.body().length);
     }
     request.writeFields(writer.fields());
-    send(stream, NO_MORE_FIELDS, request.body());
+    send(stream.id, request.body(), 0, request.body().length);
     flushIfLimited(pending);
   }
 
   @Override
-  public void resume(Stream stream) {
-    if (stream.pending.mayContinue()) {
-      super.resume(stream);
-      flushIfLimited(stream.pending);
-    }
+  public boolean isOpen(int id) {
+    return streams.containsKey(id);
+  }
+
+  @Override
+  public boolean mayResume(int id) {
+    return streams.get(id).pending.mayContinue();
+  }
+
+  @Override
+  public void onResumed(int id) {
+    flushIfLimited(streams.get(id).pending);
+  }
+
+  private List<Stream> openStreams() {
+    return List.copyOf(streams.values());
+  }
+
+  private void forget(Stream stream) {
+    streams.remove(stream.id);
+    forget(stream.id);
   }
 
   /** The clocks have just been read for a request with a deadline, so it must not linger. */
@@ -177,7 +196,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   }
 
   @Override
-  public void onSent(Stream stream) {
+  public void onSent(int id) {
     // The stream lives on until its response ends.
   }
 
@@ -188,9 +207,12 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
       return;
     }
     if (stream.headers == null) {
-      stream.status = status(id, headers.status);
+      if (headers.status < 0) {
+        throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "bad status");
+      }
+      stream.status = headers.status;
       if (stream.status >= 200) {
-        stream.headers = headers.fields;
+        stream.headers = headers.toHeaders();
       }
     }
     if (endStream) {
@@ -198,18 +220,13 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     }
   }
 
-  private static int status(int id, @Nullable AsciiString status) throws Http2Exception {
-    try {
-      return status == null ? 0 : status.parseInt();
-    } catch (NumberFormatException e) {
-      throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, e, "bad status");
-    }
-  }
-
   @Override
-  public void onData(Stream stream, ByteBuf data, boolean endStream) {
-    if (!stream.received.append(data, options.maxBodyBytes)) {
-      stream.received.fill(data, options.maxBodyBytes);
+  public void onData(int id, byte[] bytes, int offset, int length, boolean endStream) {
+    Stream stream = streams.get(id);
+    if (stream == null) {
+      return;
+    }
+    if (!stream.received.fill(bytes, offset, length, options.maxBodyBytes)) {
       cancel(stream);
       finish(stream, true);
     } else if (endStream) {
@@ -218,7 +235,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   }
 
   private void complete(Stream stream) {
-    if (stream.allSent()) {
+    if (!isSending(stream.id)) {
       end(stream);
     } else {
       cancel(stream);
@@ -274,7 +291,11 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   }
 
   @Override
-  public void onAborted(Stream stream, boolean refused, String why) {
+  public void onAborted(int id, boolean refused, String why) {
+    Stream stream = streams.get(id);
+    if (stream == null) {
+      return;
+    }
     end(stream);
     stream.pending.fail(new HttpFailure(Kind.BROKEN, !refused, why));
   }
@@ -387,7 +408,9 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
   }
 
   /** One request that awaits its response. */
-  static final class Stream extends Http2Stream {
+  static final class Stream {
+    final int id;
+    final Body received = new Body();
     final PendingRequest pending;
     int status;
 
@@ -395,7 +418,7 @@ final class Http2ClientConnection extends Http2Connection<Http2ClientConnection.
     @Nullable Headers headers;
 
     Stream(int id, PendingRequest pending) {
-      super(id);
+      this.id = id;
       this.pending = pending;
     }
   }

@@ -1,7 +1,6 @@
 package dev.semel.http.h2;
 
 import dev.semel.http.FieldWriter;
-import dev.semel.http.Headers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +11,9 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Settings;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ public final class FrameWriter {
 
   /** Two frames of this size fill a buffer. With the largest size, half of each would be wasted. */
   private static final int MAX_DATA_BYTES = BUFFER_BYTES / 2 - Http2CodecUtil.FRAME_HEADER_LENGTH;
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final ChannelHandlerContext context;
   private final long lingerNanos;
@@ -62,9 +67,14 @@ public final class FrameWriter {
     frame(0, Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0);
   }
 
-  /** Adds a field to the block that the next call of {@link #headers} completes. */
+  /** Adds a field to the block of the next message. */
   public void field(CharSequence name, CharSequence value) {
     hpack.field(name, value);
+  }
+
+  /** Begins the block of a response. */
+  public void status(int status) {
+    hpack.status(status);
   }
 
   /** Takes further fields for that block. */
@@ -72,25 +82,47 @@ public final class FrameWriter {
     return hpack;
   }
 
-  void headers(int stream, Headers headers, boolean endStream) {
-    hpack.fields(headers);
+  /** Ends the header block, and writes it with a whole body. */
+  void message(int stream, byte[] body, int offset, int length) {
+    int blockBytes = hpack.length();
+    int headBytes = blockBytes + (length == 0 ? 1 : 2) * Http2CodecUtil.FRAME_HEADER_LENGTH;
+    if (headBytes + length > MAX_DATA_BYTES) {
+      headers(stream, length == 0);
+      data(stream, body, offset, offset + length, true);
+      return;
+    }
+    // The frames' headers are put around the block, since each write to a buffer has a fixed cost.
+    byte[] head = hpack.block();
+    int flags = Http2Flags.END_HEADERS | (length == 0 ? Http2Flags.END_STREAM : 0);
+    putFrameHeader(head, 0, blockBytes, Http2FrameTypes.HEADERS, flags, stream);
+    int dataAt = HeaderEncoder.MARGIN + blockBytes;
+    putFrameHeader(head, dataAt, length, Http2FrameTypes.DATA, Http2Flags.END_STREAM, stream);
+    ByteBuf out = room(headBytes + length).writeBytes(head, 0, headBytes);
+    if (length > 0) {
+      out.writeBytes(body, offset, length);
+    }
+    hpack.startNextBlock();
+  }
+
+  /** Ends the header block, and writes it. */
+  void headers(int stream, boolean endStream) {
     byte type = Http2FrameTypes.HEADERS;
     int flags = endStream ? Http2Flags.END_STREAM : 0;
     for (int at = 0; at < hpack.length(); at += MAX_FRAME_BYTES) {
       int length = Math.min(hpack.length() - at, MAX_FRAME_BYTES);
       flags |= at + length == hpack.length() ? Http2Flags.END_HEADERS : 0;
-      frame(length, type, flags, stream).writeBytes(hpack.block(), at, length);
+      frame(length, type, flags, stream)
+          .writeBytes(hpack.block(), HeaderEncoder.MARGIN + at, length);
       type = Http2FrameTypes.CONTINUATION;
       flags = 0;
     }
     hpack.startNextBlock();
   }
 
-  /** Writes part of a body; the part that reaches its end also ends the stream. */
-  void data(int stream, byte[] body, int from, int to) {
+  void data(int stream, byte[] body, int from, int to, boolean endStream) {
     for (int at = from; at < to; at += MAX_DATA_BYTES) {
       int length = Math.min(to - at, MAX_DATA_BYTES);
-      int flags = at + length == body.length ? Http2Flags.END_STREAM : 0;
+      int flags = endStream && at + length == to ? Http2Flags.END_STREAM : 0;
       frame(length, Http2FrameTypes.DATA, flags, stream).writeBytes(body, at, length);
     }
   }
@@ -120,6 +152,13 @@ public final class FrameWriter {
   /** Closes the connection once everything written so far has left. */
   public void close() {
     flushNow().addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static void putFrameHeader(
+      byte[] bytes, int at, int length, byte type, int flags, int stream) {
+    INT.set(bytes, at, length << 8 | type);
+    bytes[at + 4] = (byte) flags;
+    INT.set(bytes, at + 5, stream);
   }
 
   private ByteBuf frame(int length, byte type, int flags, int stream) {

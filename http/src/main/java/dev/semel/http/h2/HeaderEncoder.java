@@ -2,7 +2,9 @@ package dev.semel.http.h2;
 
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -13,10 +15,13 @@ import java.util.Map;
  * and never evicts, which needs no hashing, and IDs cannot push out what is worth keeping.
  */
 final class HeaderEncoder implements FieldWriter {
-  private static final int FIRST_DYNAMIC_INDEX = 62;
-  private static final int ENTRY_OVERHEAD_BYTES = 32;
+  /** The room for a frame's header that the array has before the block, and again after it. */
+  static final int MARGIN = Http2CodecUtil.FRAME_HEADER_LENGTH;
 
-  /** The table is searched from end to end for each field, so it stays short. */
+  private static final int STATUS_200_INDEX = 8;
+  private static final int FIRST_DYNAMIC_INDEX = 62;
+
+  /** The table is searched from end to end for a field that is not shared, so it stays short. */
   private static final int MAX_ENTRIES = 40;
 
   /** A sender replaces its shared lists now and then, so all are forgotten at this many. */
@@ -34,10 +39,12 @@ final class HeaderEncoder implements FieldWriter {
   private int freeTableBytes = Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE;
 
   private byte[] block = new byte[256];
-  private int length;
 
-  static int entryBytes(CharSequence name, CharSequence value) {
-    return name.length() + value.length() + ENTRY_OVERHEAD_BYTES;
+  /** Where the block so far ends in its array. */
+  private int end = MARGIN;
+
+  private static int entryBytes(CharSequence name, CharSequence value) {
+    return name.length() + value.length() + HeaderField.OVERHEAD_BYTES;
   }
 
   /**
@@ -49,8 +56,17 @@ final class HeaderEncoder implements FieldWriter {
       entries = 0;
       encoded.clear();
       freeTableBytes = 0;
-      block[0] = 0x20;
-      length = 1;
+      block[MARGIN] = 0x20;
+      end = MARGIN + 1;
+    }
+  }
+
+  void status(int status) {
+    if (status == 200) {
+      reserve(1);
+      integer(0x80, 7, STATUS_200_INDEX);
+    } else {
+      field(PseudoHeaderName.STATUS.value(), HttpResponseStatus.valueOf(status).codeAsText());
     }
   }
 
@@ -88,11 +104,8 @@ final class HeaderEncoder implements FieldWriter {
 
   @Override
   public void number(AsciiString name, AsciiString prefix, long number) {
-    int entry = 0;
-    while (entry < entries && !Headers.same(names[entry], name)) {
-      entry++;
-    }
-    if (entry == entries) {
+    int nameIndex = indexOf(name);
+    if (nameIndex == 0) {
       FieldWriter.super.number(name, prefix, number);
       return;
     }
@@ -101,13 +114,36 @@ final class HeaderEncoder implements FieldWriter {
       digits++;
     }
     reserve(entryBytes(name, prefix) + MAX_DIGITS);
-    integer(0x00, 4, FIRST_DYNAMIC_INDEX + entries - 1 - entry);
+    integer(0x00, 4, nameIndex);
     integer(0x00, 7, prefix.length() + digits);
-    prefix.copy(0, block, length, prefix.length());
-    length += prefix.length() + digits;
+    prefix.copy(0, block, end, prefix.length());
+    end += prefix.length() + digits;
     long rest = number;
     for (int i = 1; i <= digits; i++, rest /= 10) {
-      block[length - i] = (byte) ('0' + rest % 10);
+      block[end - i] = (byte) ('0' + rest % 10);
+    }
+  }
+
+  @Override
+  public void bytes(AsciiString name, byte[] value, int offset, int size) {
+    int nameIndex = indexOf(name);
+    if (nameIndex == 0) {
+      FieldWriter.super.bytes(name, value, offset, size);
+      return;
+    }
+    reserve(size + HeaderField.OVERHEAD_BYTES);
+    integer(0x00, 4, nameIndex);
+    integer(0x00, 7, size);
+    System.arraycopy(value, offset, block, end, size);
+    end += size;
+  }
+
+  @Override
+  public void fields(Headers headers) {
+    if (headers.isShared()) {
+      sharedFields(headers);
+    } else {
+      FieldWriter.super.fields(headers);
     }
   }
 
@@ -116,59 +152,84 @@ final class HeaderEncoder implements FieldWriter {
     byte[] bytes = encoded.get(headers);
     if (bytes != null) {
       reserve(bytes.length);
-      System.arraycopy(bytes, 0, block, length, bytes.length);
-      length += bytes.length;
+      System.arraycopy(bytes, 0, block, end, bytes.length);
+      end += bytes.length;
       return;
     }
-    int start = length;
+    int start = end;
     int entriesBefore = entries;
-    fields(headers);
+    for (int i = 0; i < headers.size(); i++) {
+      field(headers.name(i), headers.value(i));
+    }
     // Bytes that add to the peer's table must not be sent twice.
     if (entries == entriesBefore) {
       if (encoded.size() == MAX_SHARED_LISTS) {
         encoded.clear();
       }
-      encoded.put(headers, Arrays.copyOfRange(block, start, length));
+      encoded.put(headers, Arrays.copyOfRange(block, start, end));
     }
   }
 
-  /** The block so far is the first {@link #length} of these bytes. */
+  /** The block so far is {@link #length} of these bytes, after the {@link #MARGIN}. */
   byte[] block() {
     return block;
   }
 
   int length() {
-    return length;
+    return end - MARGIN;
   }
 
   void startNextBlock() {
-    length = 0;
+    end = MARGIN;
+  }
+
+  /**
+   * The index of an entry with this name, or 0. Names are mostly constants, so identity is tried
+   * first.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private int indexOf(AsciiString name) {
+    int entry = 0;
+    while (entry < entries && names[entry] != name) {
+      entry++;
+    }
+    if (entry == entries) {
+      entry = 0;
+      while (entry < entries && !Headers.same(names[entry], name)) {
+        entry++;
+      }
+    }
+    return entry == entries ? 0 : FIRST_DYNAMIC_INDEX + entries - 1 - entry;
   }
 
   private void string(CharSequence text) {
     int size = text.length();
     integer(0x00, 7, size);
-    for (int i = 0; i < size; i++) {
-      block[length + i] = AsciiString.c2b(text.charAt(i));
+    if (text instanceof AsciiString ascii) {
+      ascii.copy(0, block, end, size);
+    } else {
+      for (int i = 0; i < size; i++) {
+        block[end + i] = AsciiString.c2b(text.charAt(i));
+      }
     }
-    length += size;
+    end += size;
   }
 
   private void integer(int pattern, int prefixBits, int value) {
     int most = (1 << prefixBits) - 1;
-    block[length++] = (byte) (pattern | Math.min(value, most));
+    block[end++] = (byte) (pattern | Math.min(value, most));
     if (value >= most) {
       int rest = value - most;
       for (; rest >= 0x80; rest >>>= 7) {
-        block[length++] = (byte) (0x80 | rest);
+        block[end++] = (byte) (0x80 | rest);
       }
-      block[length++] = (byte) rest;
+      block[end++] = (byte) rest;
     }
   }
 
   private void reserve(int bytes) {
-    if (length + bytes > block.length) {
-      block = Arrays.copyOf(block, 2 * (length + bytes));
+    if (end + bytes + MARGIN > block.length) {
+      block = Arrays.copyOf(block, 2 * (end + bytes + MARGIN));
     }
   }
 }

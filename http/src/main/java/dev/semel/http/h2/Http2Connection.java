@@ -3,42 +3,50 @@ package dev.semel.http.h2;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 
 import dev.semel.http.Body;
-import dev.semel.http.Headers;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.collection.IntObjectHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
- * The half of an HTTP/2 connection that client and server share: settings, pings, the table of
- * streams and flow control (RFC 9113). Netty parses the frames.
+ * The half of an HTTP/2 connection that client and server share: settings, pings and flow control
+ * (RFC 9113). It knows streams by their IDs, and keeps nothing about one unless flow control
+ * concerns it. Frames may come for a stream that has ended, since they were in flight at the time.
  *
  * <p>Bodies are held whole, so the limit on their size is what protects memory, and the receive
  * windows are simply kept wide open.
  */
-public abstract class Http2Connection<S extends Http2Stream> extends ByteToMessageDecoder {
+public abstract class Http2Connection extends ChannelInboundHandlerAdapter {
+  /**
+   * A setting of our own, by which a client names the server's event loop that should serve the
+   * connection. Other servers and proxies ignore settings that they do not know.
+   */
+  public static final char LOOP_SETTING = 0xf53e;
+
   private static final int RECEIVE_WINDOW = 1 << 30;
 
   public final FrameWriter writer;
-  public final IntObjectHashMap<S> streams = new IntObjectHashMap<>();
 
-  private final ReceivedHeaders received = new ReceivedHeaders();
-  private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader(received.decoder());
+  private final ChannelHandlerContext context;
   private final Listener listener = new Listener();
+  private final FrameReader reader = new FrameReader(listener);
+  private final DefaultHttp2FrameReader controlReader = new DefaultHttp2FrameReader(false);
+
+  /** The streams whose windows the peer has widened, or whose bodies have been held back. */
+  private final IntObjectHashMap<Flow> flows = new IntObjectHashMap<>();
 
   /** Streams with some body left that the peer's windows do not admit yet, oldest first. */
-  private final Set<S> blocked = new LinkedHashSet<>();
+  private final Set<Flow> blocked = new LinkedHashSet<>();
 
   private long sendWindow = DEFAULT_WINDOW_SIZE;
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
@@ -47,31 +55,40 @@ public abstract class Http2Connection<S extends Http2Stream> extends ByteToMessa
   private int receivedBytes;
 
   public Http2Connection(ChannelHandlerContext context, Duration linger) {
+    this.context = context;
     writer = new FrameWriter(context, linger);
   }
 
   public abstract void onSettings(Http2Settings settings);
 
+  /** The headers are valid only during the call. */
   public abstract void onHeaders(int id, ReceivedHeaders headers, boolean endStream)
       throws Http2Exception;
 
-  public abstract void onData(S stream, ByteBuf data, boolean endStream);
+  /** The bytes are valid only during the call. */
+  public abstract void onData(int id, byte[] bytes, int offset, int length, boolean endStream);
 
-  /** The last byte of the stream's outgoing body has been written. */
-  public abstract void onSent(S stream);
+  /** Whether the stream has begun, and {@link #forget} has not been called for it. */
+  public abstract boolean isOpen(int id);
+
+  /** The last byte of a body that had been held back has been written. */
+  public abstract void onSent(int id);
 
   /** The stream ended early; {@code refused} means that the peer did nothing with it. */
-  public abstract void onAborted(S stream, boolean refused, String why);
+  public abstract void onAborted(int id, boolean refused, String why);
 
   public abstract void onGoAway(int lastStream);
 
   /** The peer broke the protocol, so the connection cannot go on. */
   public abstract void onBroken(Http2Exception cause);
 
-  /** Writes more of a body that the peer's windows had held back. */
-  public void resume(S stream) {
-    sendBody(stream);
+  /** Whether more of a body that has been held back may be written now. */
+  public boolean mayResume(int id) {
+    return true;
   }
+
+  /** More of a body that had been held back has been written. */
+  public void onResumed(int id) {}
 
   public void onPingAnswered(long payload) {}
 
@@ -81,122 +98,148 @@ public abstract class Http2Connection<S extends Http2Stream> extends ByteToMessa
     writer.growConnectionWindow(RECEIVE_WINDOW - DEFAULT_WINDOW_SIZE);
   }
 
-  /** Sends the header block begun with the writer, and as much of the body as the peer admits. */
-  public final void send(S stream, Headers headers, byte[] body) {
-    writer.headers(stream.id, headers, body.length == 0);
-    stream.sending = body;
-    sendBody(stream);
+  /**
+   * Sends the header block begun with the writer, and as much of the body as the peer admits.
+   * Returns whether that was all of it. If not, the array is kept, and must not change, until
+   * {@link #onSent} or {@link #forget}.
+   */
+  public final boolean send(int id, byte[] body, int offset, int length) {
+    if (length == 0 || (length <= sendWindow && length <= initialStreamWindow)) {
+      writer.message(id, body, offset, length);
+      sendWindow -= length;
+      return true;
+    }
+    writer.headers(id, false);
+    Flow flow = flowOf(id);
+    flow.body = body;
+    flow.next = offset;
+    flow.end = offset + length;
+    if (sendAdmitted(flow)) {
+      forget(id);
+      return true;
+    }
+    blocked.add(flow);
+    return false;
   }
 
-  public final void forget(S stream) {
-    streams.remove(stream.id);
-    if (!stream.allSent()) {
-      blocked.remove(stream);
+  /** Whether some of the stream's body is still held back. */
+  public final boolean isSending(int id) {
+    Flow flow = blocked.isEmpty() ? null : flows.get(id);
+    return flow != null && flow.next < flow.end;
+  }
+
+  /** Must be called for each stream that ends. */
+  public final void forget(int id) {
+    Flow flow = flows.isEmpty() ? null : flows.remove(id);
+    if (flow != null) {
+      blocked.remove(flow);
     }
   }
 
-  public final List<S> openStreams() {
-    return new ArrayList<>(streams.values());
-  }
-
   @Override
-  protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+  public void channelRead(ChannelHandlerContext unused, Object message) throws Exception {
+    ByteBuf in = (ByteBuf) message;
     try {
-      reader.readFrame(context, in, listener);
-    } catch (Http2Exception.StreamException e) {
-      writer.reset(e.streamId(), e.error());
-      abort(e.streamId(), false, String.valueOf(e.getMessage()));
+      reader.read(in);
     } catch (Http2Exception e) {
-      in.skipBytes(in.readableBytes());
       onBroken(e);
+    } finally {
+      in.release();
     }
   }
 
-  @Override
-  protected void handlerRemoved0(ChannelHandlerContext context) {
-    reader.close();
+  private Flow flowOf(int id) {
+    return flows.computeIfAbsent(id, Flow::new);
   }
 
-  private void sendBody(S stream) {
-    long streamWindow = initialStreamWindow + stream.grantedBytes - stream.sentBytes;
-    long admitted = Math.max(0, Math.min(sendWindow, streamWindow));
-    int length = (int) Math.min(admitted, stream.sending.length - stream.sentBytes);
-    writer.data(stream.id, stream.sending, stream.sentBytes, stream.sentBytes + length);
-    stream.sentBytes += length;
+  /** Returns whether the whole body has now been written. */
+  private boolean sendAdmitted(Flow flow) {
+    long admitted = Math.max(0, Math.min(sendWindow, initialStreamWindow + flow.extraWindow));
+    int length = (int) Math.min(admitted, flow.end - flow.next);
+    writer.data(flow.id, flow.body, flow.next, flow.next + length, flow.next + length == flow.end);
+    flow.next += length;
+    flow.extraWindow -= length;
     sendWindow -= length;
-    if (!stream.allSent()) {
-      blocked.add(stream);
+    return flow.next == flow.end;
+  }
+
+  private void resume(Flow flow) {
+    if (!blocked.contains(flow) || !mayResume(flow.id)) {
       return;
     }
-    if (!blocked.isEmpty()) {
-      blocked.remove(stream);
+    boolean all = sendAdmitted(flow);
+    if (all) {
+      forget(flow.id);
     }
-    onSent(stream);
+    onResumed(flow.id);
+    if (all) {
+      onSent(flow.id);
+    }
   }
 
   private void resumeBlocked() {
-    for (S stream : new ArrayList<>(blocked)) {
+    for (Flow flow : new ArrayList<>(blocked)) {
       if (sendWindow <= 0) {
         return;
       }
-      resume(stream);
+      resume(flow);
     }
   }
 
-  private void abort(int id, boolean refused, String why) {
-    S stream = streams.get(id);
-    if (stream != null) {
-      onAborted(stream, refused, why);
+  /** One stream's window, and what is left to send of its body. */
+  private static final class Flow {
+    final int id;
+
+    /** The stream's window, less the initial window of the peer's settings. */
+    long extraWindow;
+
+    byte[] body = Body.EMPTY;
+    int next;
+    int end;
+
+    Flow(int id) {
+      this.id = id;
     }
   }
 
-  /** Frames for a stream that is not in the table were in flight when it ended, and are dropped. */
-  private final class Listener extends Http2FrameAdapter {
+  /** Netty checks and reads the frames that carry no message, which are rare. */
+  private final class Listener extends Http2FrameAdapter implements FrameReader.Listener {
     @Override
-    public int onDataRead(
-        ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean endStream) {
-      int length = data.readableBytes() + padding;
-      receivedBytes += length;
+    public void onHeaders(int id, ReceivedHeaders headers, boolean endStream)
+        throws Http2Exception {
+      Http2Connection.this.onHeaders(id, headers, endStream);
+    }
+
+    @Override
+    public void onData(
+        int id, byte[] bytes, int offset, int length, int windowBytes, boolean endStream) {
+      receivedBytes += windowBytes;
       if (receivedBytes > RECEIVE_WINDOW / 2) {
         writer.growConnectionWindow(receivedBytes);
         receivedBytes = 0;
       }
-      S stream = streams.get(id);
-      if (stream != null) {
-        onData(stream, data, endStream);
-      }
-      return length;
+      Http2Connection.this.onData(id, bytes, offset, length, endStream);
     }
 
     @Override
-    public void onHeadersRead(
-        ChannelHandlerContext context, int id, Http2Headers headers, int padding, boolean endStream)
-        throws Http2Exception {
-      onHeaders(id, received, endStream);
+    public void onControlFrame(byte[] bytes, int offset, int length) throws Http2Exception {
+      controlReader.readFrame(context, Unpooled.wrappedBuffer(bytes, offset, length), this);
     }
 
     @Override
-    public void onHeadersRead(
-        ChannelHandlerContext context,
-        int id,
-        Http2Headers headers,
-        int dependency,
-        short weight,
-        boolean exclusive,
-        int padding,
-        boolean endStream)
-        throws Http2Exception {
-      onHeaders(id, received, endStream);
+    public void onStreamError(Http2Exception.StreamException cause) {
+      writer.reset(cause.streamId(), cause.error());
+      onAborted(cause.streamId(), false, String.valueOf(cause.getMessage()));
     }
 
     @Override
-    public void onRstStreamRead(ChannelHandlerContext context, int id, long code) {
+    public void onRstStreamRead(ChannelHandlerContext unused, int id, long code) {
       Http2Error error = Http2Error.valueOf(code);
-      abort(id, error == Http2Error.REFUSED_STREAM, "the stream was reset with " + error);
+      onAborted(id, error == Http2Error.REFUSED_STREAM, "the stream was reset with " + error);
     }
 
     @Override
-    public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) {
+    public void onSettingsRead(ChannelHandlerContext unused, Http2Settings settings) {
       writer.acknowledgeSettings(settings);
       Integer window = settings.initialWindowSize();
       if (window != null) {
@@ -207,41 +250,30 @@ public abstract class Http2Connection<S extends Http2Stream> extends ByteToMessa
     }
 
     @Override
-    public void onWindowUpdateRead(ChannelHandlerContext context, int id, int bytes) {
+    public void onWindowUpdateRead(ChannelHandlerContext unused, int id, int bytes) {
       if (id == 0) {
         sendWindow += bytes;
         resumeBlocked();
-        return;
-      }
-      S stream = streams.get(id);
-      if (stream != null) {
-        stream.grantedBytes += bytes;
-        if (!stream.allSent()) {
-          resume(stream);
-        }
+      } else if (isOpen(id)) {
+        Flow flow = flowOf(id);
+        flow.extraWindow += bytes;
+        resume(flow);
       }
     }
 
     @Override
-    public void onPingRead(ChannelHandlerContext context, long payload) {
+    public void onPingRead(ChannelHandlerContext unused, long payload) {
       writer.ping(true, payload);
     }
 
     @Override
-    public void onPingAckRead(ChannelHandlerContext context, long payload) {
+    public void onPingAckRead(ChannelHandlerContext unused, long payload) {
       onPingAnswered(payload);
     }
 
     @Override
-    public void onGoAwayRead(ChannelHandlerContext context, int last, long code, ByteBuf debug) {
+    public void onGoAwayRead(ChannelHandlerContext unused, int last, long code, ByteBuf debug) {
       onGoAway(last);
-    }
-
-    @Override
-    public void onPushPromiseRead(
-        ChannelHandlerContext context, int id, int promised, Http2Headers headers, int padding)
-        throws Http2Exception {
-      throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "push is not enabled");
     }
   }
 }

@@ -2,73 +2,156 @@ package dev.semel.http.h2;
 
 import dev.semel.http.Body;
 import dev.semel.http.Headers;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
-import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2HeadersDecoder;
 import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header block that a connection read last. Netty decodes it straight into a flat list: its own
- * hash map, and its checks of each constant field on each arrival, would cost more than the rest of
- * a call.
+ * A view of the header block that a thread read last. It is valid only during the call that is
+ * given it, and makes objects only for the values that are asked for.
  */
 public final class ReceivedHeaders {
-  private static final AsciiString METHOD = Http2Headers.PseudoHeaderName.METHOD.value();
-  private static final AsciiString PATH = Http2Headers.PseudoHeaderName.PATH.value();
-  private static final AsciiString STATUS = Http2Headers.PseudoHeaderName.STATUS.value();
+  private static final int MAX_FIELDS = Body.MAX_HEAD_BYTES / HeaderField.OVERHEAD_BYTES;
 
-  /** Without the pseudo-headers. A new list for each block. */
-  public Headers fields = new Headers();
+  /** In place of a value's offset in the block: the value is that of the table's entry. */
+  private static final int IN_TABLE = -1;
+
+  /** The status, or 0 if there is none, or -1 if it is not three digits. */
+  public int status;
 
   /** The block's size as HPACK counts it, which is about what it takes to hold. */
   public int bytes;
 
-  public @Nullable AsciiString method;
-  public @Nullable AsciiString path;
-  public @Nullable AsciiString status;
+  /** For each field, an entry that has its name, and where its value is. */
+  private final HeaderField[] fields = new HeaderField[MAX_FIELDS];
 
-  private final Http2Headers sink =
-      new DefaultHttp2Headers(false) {
-        @Override
-        public Http2Headers add(CharSequence name, CharSequence value) {
-          onField((AsciiString) name, (AsciiString) value);
-          return this;
-        }
-      };
+  private final int[] offsets = new int[MAX_FIELDS];
+  private final int[] lengths = new int[MAX_FIELDS];
+  private byte[] block = Body.EMPTY;
+  private int size;
+  private int ordinary;
+  private int methodIndex;
+  private int pathIndex;
+  private @Nullable String fault;
 
-  Http2HeadersDecoder decoder() {
-    return new DefaultHttp2HeadersDecoder(false, Body.MAX_HEAD_BYTES) {
-      @Override
-      protected Http2Headers newHeaders() {
-        fields = new Headers();
-        bytes = 0;
-        method = null;
-        path = null;
-        status = null;
-        return sink;
-      }
-    };
+  public @Nullable String method() {
+    return methodIndex < 0 ? null : value(methodIndex).toString();
   }
 
-  private void onField(AsciiString name, AsciiString value) {
-    bytes += HeaderEncoder.entryBytes(name, value);
-    byte[] text = value.array();
-    for (int i = value.arrayOffset(); i < value.arrayOffset() + value.length(); i++) {
-      if (text[i] == 0 || text[i] == '\r' || text[i] == '\n') {
-        // Netty turns this into an error of the one stream.
-        throw new IllegalArgumentException("a header has a line break or a NUL");
+  public @Nullable String path() {
+    return pathIndex < 0 ? null : value(pathIndex).toString();
+  }
+
+  public boolean contains(CharSequence name) {
+    return indexOf(name) >= 0;
+  }
+
+  /** The first value under a lower-case name. It may be kept. */
+  public @Nullable CharSequence find(CharSequence name) {
+    int index = indexOf(name);
+    return index < 0 ? null : value(index);
+  }
+
+  /** The same value as {@link #find}, as a string. */
+  public @Nullable String get(CharSequence name) {
+    int index = indexOf(name);
+    return index < 0 ? null : value(index).toString();
+  }
+
+  /** The first value under a name if it is up to eighteen digits, or else {@code otherwise}. */
+  public long getLong(CharSequence name, long otherwise) {
+    int index = indexOf(name);
+    if (index < 0) {
+      return otherwise;
+    }
+    AsciiString entry = fields[index].value();
+    long number =
+        offsets[index] == IN_TABLE
+            ? HeaderField.parseDigits(entry.array(), entry.arrayOffset(), entry.length())
+            : HeaderField.parseDigits(block, offsets[index], lengths[index]);
+    return number < 0 ? otherwise : number;
+  }
+
+  /** Copies the fields, without the pseudo-headers, to a list that may be kept. */
+  public Headers toHeaders() {
+    Headers headers = new Headers(ordinary);
+    for (int i = 0; i < size; i++) {
+      if (fields[i].kind() == HeaderField.Kind.ORDINARY) {
+        headers.add(fields[i].name(), value(i));
       }
     }
-    if (name.isEmpty() || name.byteAt(0) != ':') {
-      fields.add(name, value);
-    } else if (Headers.same(name, PATH)) {
-      path = value;
-    } else if (Headers.same(name, METHOD)) {
-      method = value;
-    } else if (Headers.same(name, STATUS)) {
-      status = value;
+    return headers;
+  }
+
+  /** Why the block is unacceptable, or null if it is not. */
+  @Nullable String fault() {
+    return fault;
+  }
+
+  void start(byte[] block) {
+    this.block = block;
+    status = 0;
+    bytes = 0;
+    size = 0;
+    ordinary = 0;
+    methodIndex = -1;
+    pathIndex = -1;
+    fault = null;
+  }
+
+  void add(HeaderField field) {
+    if (field.kind() == HeaderField.Kind.STATUS) {
+      status = field.status();
     }
+    add(field, IN_TABLE, field.bytes(), field.valid());
+  }
+
+  /** Adds a field that has the name of an entry, and a value in the block. */
+  void add(HeaderField named, int offset, int length) {
+    if (named.kind() == HeaderField.Kind.STATUS) {
+      status = HeaderField.parseStatus(block, offset, length);
+    }
+    int fieldBytes = named.name().length() + length + HeaderField.OVERHEAD_BYTES;
+    if (add(named, offset, fieldBytes, HeaderField.isValid(block, offset, length))) {
+      lengths[size - 1] = length;
+    }
+  }
+
+  private boolean add(HeaderField field, int offset, int fieldBytes, boolean valid) {
+    if (!valid) {
+      fault = "a header has a line break or a NUL";
+      return false;
+    }
+    if (fieldBytes > Body.MAX_HEAD_BYTES - bytes) {
+      fault = "the headers are over the limit of " + Body.MAX_HEAD_BYTES + " bytes";
+      return false;
+    }
+    HeaderField.Kind kind = field.kind();
+    if (kind == HeaderField.Kind.ORDINARY) {
+      ordinary++;
+    } else if (kind == HeaderField.Kind.PATH) {
+      pathIndex = size;
+    } else if (kind == HeaderField.Kind.METHOD) {
+      methodIndex = size;
+    }
+    bytes += fieldBytes;
+    fields[size] = field;
+    offsets[size++] = offset;
+    return true;
+  }
+
+  private CharSequence value(int index) {
+    return offsets[index] == IN_TABLE
+        ? fields[index].value()
+        : new String(block, offsets[index], lengths[index], StandardCharsets.ISO_8859_1);
+  }
+
+  private int indexOf(CharSequence name) {
+    for (int i = 0; i < size; i++) {
+      if (Headers.same(fields[i].name(), name)) {
+        return i;
+      }
+    }
+    return -1;
   }
 }

@@ -5,25 +5,26 @@ import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.h2.Http2Connection;
-import dev.semel.http.h2.Http2Stream;
 import dev.semel.http.h2.ReceivedHeaders;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.util.AsciiString;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The server's end of an HTTP/2 connection, from just after the client's preface. */
-final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.Stream> {
+final class Http2ServerConnection extends Http2Connection {
   private final EventLoop loop;
   private final ServerOptions options;
   private final HttpHandler handler;
   private final ConnectionBudget budget;
+
+  private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
 
   private int lastAcceptedId;
 
@@ -51,7 +52,7 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     if (id <= lastAcceptedId) {
       Stream trailed = streams.get(id);
       if (trailed != null && trailed.receiving && endStream) {
-        onRequest(trailed);
+        onRequest(trailed, trailed.takeBody());
       }
       return;
     }
@@ -60,12 +61,12 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
       return;
     }
     lastAcceptedId = id;
-    CharSequence method = headers.method;
-    CharSequence target = headers.path;
+    String method = headers.method();
+    String target = headers.path();
     if (method == null || target == null) {
       throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "no method or path");
     }
-    Stream stream = new Stream(id, method.toString(), target.toString(), headers);
+    Stream stream = new Stream(id, method, target, headers);
     streams.put(id, stream);
     HttpResponse refusal = budget.admitHead(stream.target, stream.headBytes, stream.waitsLong);
     if (refusal != null) {
@@ -74,32 +75,44 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     }
     stream.requestBytes = stream.headBytes;
     if (endStream) {
-      onRequest(stream);
+      onRequest(stream, Body.EMPTY);
     }
   }
 
   @Override
-  public void onData(Stream stream, ByteBuf data, boolean endStream) {
-    if (!stream.receiving) {
+  public void onData(int id, byte[] bytes, int offset, int length, boolean endStream) {
+    Stream stream = streams.get(id);
+    if (stream == null || !stream.receiving) {
       return;
     }
-    if (!stream.received.append(data, options.maxBodyBytes)) {
+    if (endStream && stream.pieces == null && length <= options.maxBodyBytes) {
+      if (admitBody(stream, length, true)) {
+        onRequest(stream, Arrays.copyOfRange(bytes, offset, offset + length));
+      }
+      return;
+    }
+    Body pieces = stream.pieces == null ? new Body() : stream.pieces;
+    stream.pieces = pieces;
+    if (!pieces.fill(bytes, offset, length, options.maxBodyBytes)) {
       refuse(stream, budget.refusals().tooLarge(), endStream);
-      return;
+    } else if (admitBody(stream, pieces.capacity(), endStream) && endStream) {
+      onRequest(stream, stream.takeBody());
     }
-    int bytes = stream.headBytes + stream.received.capacity();
+  }
+
+  /** Holds the memory for a body that has grown to this size, or else refuses the request. */
+  private boolean admitBody(Stream stream, int bodyBytes, boolean endStream) {
+    int bytes = stream.headBytes + bodyBytes;
     HttpResponse refusal =
         bytes == stream.requestBytes
             ? null
             : budget.admitMore(bytes - stream.requestBytes, bytes, stream.waitsLong);
     if (refusal != null) {
       refuse(stream, refusal, endStream);
-      return;
+      return false;
     }
     stream.requestBytes = bytes;
-    if (endStream) {
-      onRequest(stream);
-    }
+    return true;
   }
 
   private void refuse(Stream stream, HttpResponse refusal, boolean endStream) {
@@ -108,9 +121,9 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     stream.respond(refusal);
   }
 
-  private void onRequest(Stream stream) {
-    byte[] body = stream.takeBody();
-    if (stream.headers.getLong(HttpHeaderNames.CONTENT_LENGTH, body.length) != body.length) {
+  private void onRequest(Stream stream, byte[] body) {
+    stream.receiving = false;
+    if (stream.contentLength >= 0 && stream.contentLength != body.length) {
       stream.respond(handler.error(400, "the body's length is not its content-length"));
     } else {
       HttpRequest request = new HttpRequest(stream.method, stream.target, stream.headers, body);
@@ -121,7 +134,16 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
   }
 
   @Override
-  public void onSent(Stream stream) {
+  public boolean isOpen(int id) {
+    return streams.containsKey(id);
+  }
+
+  @Override
+  public void onSent(int id) {
+    onSent(streams.get(id));
+  }
+
+  private void onSent(Stream stream) {
     if (stream.cutShort) {
       writer.reset(stream.id, Http2Error.NO_ERROR);
     }
@@ -129,8 +151,15 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
   }
 
   @Override
-  public void onAborted(Stream stream, boolean refused, String why) {
-    end(stream);
+  public void onAborted(int id, boolean refused, String why) {
+    Stream stream = streams.get(id);
+    if (stream != null) {
+      end(stream);
+    }
+  }
+
+  private List<Stream> openStreams() {
+    return List.copyOf(streams.values());
   }
 
   private void end(Stream stream) {
@@ -141,7 +170,8 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     }
     budget.releaseUnsent(stream.unsentBytes);
     stream.unsentBytes = 0;
-    forget(stream);
+    streams.remove(stream.id);
+    forget(stream.id);
     if (draining && streams.isEmpty()) {
       writer.close();
     }
@@ -210,12 +240,6 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     context.channel().config().setAutoRead(context.channel().isWritable());
   }
 
-  /** ByteToMessageDecoder would ask for more here, since it never sees a decoded message. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    discardSomeReadBytes();
-  }
-
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
@@ -224,12 +248,21 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
   }
 
   /** One request, and the way back to its sender. */
-  final class Stream extends Http2Stream implements Responder {
+  final class Stream implements Responder {
+    final int id;
     final String method;
     final String target;
     final Headers headers;
     final int headBytes;
     final boolean waitsLong;
+    final boolean headOnly;
+
+    /** Negative if the request gave none. */
+    final long contentLength;
+
+    /** The body so far, if it comes in more than one frame. */
+    @Nullable Body pieces;
+
     boolean receiving = true;
     boolean answered;
 
@@ -248,17 +281,21 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     boolean cutShort;
 
     Stream(int id, String method, String target, ReceivedHeaders headers) {
-      super(id);
+      this.id = id;
       this.method = method;
       this.target = target;
-      this.headers = headers.fields;
+      this.headOnly = method.equals("HEAD");
+      this.headers = headers.toHeaders();
+      this.contentLength = headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
       this.waitsLong = options.waitsLong.test(method, target);
       this.headBytes = ConnectionBudget.REQUEST_BYTES + headers.bytes;
     }
 
     byte[] takeBody() {
       receiving = false;
-      return received.take();
+      byte[] body = pieces == null ? Body.EMPTY : pieces.take();
+      pieces = null;
+      return body;
     }
 
     @Override
@@ -284,10 +321,11 @@ final class Http2ServerConnection extends Http2Connection<Http2ServerConnection.
     }
 
     private void write(HttpResponse response) {
-      AsciiString status = HttpResponseStatus.valueOf(response.status()).codeAsText();
-      writer.field(PseudoHeaderName.STATUS.value(), status);
-      send(this, response.headers(), method.equals("HEAD") ? Body.EMPTY : response.body());
-      if (!allSent()) {
+      writer.status(response.status());
+      writer.fields().fields(response.headers());
+      if (send(id, response.body(), 0, headOnly ? 0 : response.body().length)) {
+        onSent(this);
+      } else {
         sinceTick = budget.tick();
         unsentBytes = headBytes + response.body().length;
         budget.holdUnsent(unsentBytes);

@@ -38,6 +38,11 @@ class HeaderEncoderTest {
             encoder.number(AsciiString.of(name), AsciiString.of(value), number);
             written.add(name + "=" + value + number);
           }
+          if (random.nextInt(4) == 0) {
+            encoder.bytes(
+                AsciiString.of(name), AsciiString.of("-" + value).array(), 1, value.length());
+            written.add(name + "=" + value);
+          }
           if (random.nextInt(20) == 0) {
             shared = Headers.of(name, AsciiString.of(value), "lease", "l" + block);
           }
@@ -51,7 +56,8 @@ class HeaderEncoderTest {
 
         List<String> read = new ArrayList<>();
         decoder
-            .decodeHeaders(1, Unpooled.wrappedBuffer(encoder.block(), 0, encoder.length()))
+            .decodeHeaders(
+                1, Unpooled.wrappedBuffer(encoder.block(), HeaderEncoder.MARGIN, encoder.length()))
             .forEach(field -> read.add(field.getKey() + "=" + field.getValue()));
         encoder.startNextBlock();
         assertThat(read).as("seed %d", seed).isEqualTo(written);
