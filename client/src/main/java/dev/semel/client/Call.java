@@ -91,8 +91,12 @@ public record Call(
   }
 
   private static void checkWellFormed(String what, String text) {
-    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-      throw new IllegalArgumentException(what + " has half of a surrogate pair");
+    for (int at = 0; at < text.length(); ) {
+      int point = text.codePointAt(at);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        throw new IllegalArgumentException(what + " has half of a surrogate pair");
+      }
+      at += Character.charCount(point);
     }
   }
 }

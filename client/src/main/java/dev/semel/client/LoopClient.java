@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a client that lives on one event loop. It shares no state with the other loops. */
 final class LoopClient {
+  /** The longest wait is short, so that the retries of an overload end soon after it does. */
   private static final Backoff BACKOFF =
-      Backoff.exponential(Duration.ofMillis(50), Duration.ofMillis(1_600));
+      Backoff.exponential(Duration.ofMillis(50), Duration.ofMillis(400));
 
   /**
    * A call that the retry budget turns down waits again, unless it has waited more often than this.
@@ -66,7 +67,7 @@ final class LoopClient {
     this.options = options;
     this.maxCalls = maxCalls;
     this.credentials = credentials;
-    this.direct = Headers.of(ApiNames.DIRECT, ApiNames.TRUE).addAll(credentials);
+    this.direct = Headers.of(ApiNames.DIRECT, ApiNames.TRUE).addAll(credentials).shared();
     this.fetcher = new RoutingFetcher(seeds, this::node, credentials, this::follow);
     // A bad URL or certificate file then fails the builder, and not some later call.
     seeds.forEach(this::node);

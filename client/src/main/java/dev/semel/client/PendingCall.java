@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /** One call, across all its attempts. */
 final class PendingCall {
-  private static final Logger LOG = LoggerFactory.getLogger(SemelClient.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PendingCall.class);
 
   final Call call;
   final long deadlineNanos;

@@ -78,6 +78,9 @@ final class ScriptedCluster implements AutoCloseable {
     /** It keeps its answers to calls here, but still answers questions. */
     volatile Queue<Runnable> held;
 
+    /** It names itself as the primary, whoever that is. */
+    volatile boolean deluded;
+
     Node(int id) throws IOException {
       this.id = id;
       InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -117,7 +120,7 @@ final class ScriptedCluster implements AutoCloseable {
     }
 
     private HttpResponse pointing(HttpResponse response) {
-      response.headers().add("semel-primary", Integer.toString(primary));
+      response.headers().add("semel-primary", Integer.toString(deluded ? id : primary));
       response.headers().add("semel-map", Long.toString(routing.version()));
       return response;
     }

@@ -111,6 +111,37 @@ class SemelClientTest {
   }
 
   @Test
+  void movesReadsAndCommandsFromADeposedPrimaryThatStillAnswersProbes() throws Exception {
+    node(0).held = new LinkedBlockingQueue<>();
+    node(0).deluded = true;
+    var read = client.send(Call.query("app", "key", "read"));
+    var order = client.send(ORDER);
+    node(0).calls.take();
+    node(0).calls.take();
+
+    cluster.primary = 2;
+
+    assertThat(read.join().view()).isEqualTo(2);
+    assertThat(order.join().view()).isEqualTo(2);
+  }
+
+  @Test
+  void aGroupThatRefusesEverythingGetsEachCallTwiceAndThenOneAtATime() throws Exception {
+    node(0).script.addAll(Collections.nCopies(100_000, problem(503, "no-majority", "no")));
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      answers.add(client.send(ORDER));
+    }
+    // The client asks who leads at most once a tick, so the questions count its ticks.
+    awaitQuestions(node(1), 15);
+    int sent = node(0).calls.size();
+    node(0).script.clear();
+
+    assertThat(sent).isLessThan(3000);
+    assertThat(answers).allMatch(answer -> answer.join().status() == 200);
+  }
+
+  @Test
   void followsTheMapToANodeThatItNeverHeardOf() {
     cluster.place(2, 3, 1, 2);
     cluster.primary = 3;

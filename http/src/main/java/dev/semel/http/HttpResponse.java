@@ -28,6 +28,12 @@ public record HttpResponse(int status, Headers headers, byte[] body, boolean tru
         status, new Headers().add(HttpHeaderNames.CONTENT_TYPE, contentType), body);
   }
 
+  /** A copy with one more header field. */
+  public HttpResponse with(CharSequence name, CharSequence value) {
+    return new HttpResponse(
+        status, new Headers().addAll(headers).add(name, value), body, truncated);
+  }
+
   public String bodyText() {
     return new String(body, UTF_8);
   }

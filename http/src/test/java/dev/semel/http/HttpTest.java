@@ -174,4 +174,9 @@ class HttpTest extends Loopback {
   private static byte[] bytes(String text) {
     return text.getBytes(UTF_8);
   }
+
+  @Test
+  void servesAConnectionOnTheLoopThatItsClientNames() throws Exception {
+    assertEachLoopCanBeNamed(new ServerOptions(), new ClientOptions(), "http");
+  }
 }

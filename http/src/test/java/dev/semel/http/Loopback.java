@@ -11,16 +11,20 @@ import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 
@@ -56,6 +60,20 @@ abstract class Loopback {
 
   HttpClient client(URI url, ClientOptions options) {
     return new HttpClient(loops.next(), url, options);
+  }
+
+  /** Connects often enough to be accepted on each loop, and asks for each. */
+  void assertEachLoopCanBeNamed(ServerOptions server, ClientOptions client, String scheme)
+      throws Exception {
+    List<EventExecutor> all = StreamSupport.stream(loops.spliterator(), false).toList();
+    HttpHandler handler =
+        (request, out) -> out.respond(HttpResponse.text(200, "on " + all.indexOf(out.loop())));
+    URI url = URI.create(scheme + "://localhost:" + start(server, handler).address().getPort());
+    for (int wanted : new int[] {0, 0, 1, 1, 0, 1, 1, 0, 2, 2, 3, 3}) {
+      HttpClient aimed = new HttpClient((EventLoop) all.get(0), url, client.forServerLoop(wanted));
+      assertThat(aimed.send(post(new byte[100_000]), WAIT).get().bodyText())
+          .isEqualTo("on " + wanted % all.size());
+    }
   }
 
   static ServerSocket listen() throws IOException {

@@ -29,11 +29,13 @@ import dev.semel.server.peer.PeerTls;
 import dev.semel.server.security.Credentials;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.storage.DamagedDisk;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -61,6 +63,7 @@ public final class Node {
   private final DataFolder folder;
   private final boolean startedBlank;
   private final Threads threads;
+  private final List<EventLoop> loops;
   private final PeerNetwork network;
   private final HostSupervisor supervisor;
   private final MapKeeper maps;
@@ -76,6 +79,7 @@ public final class Node {
     Credentials credentials = options.file().credentials();
     PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
     threads = Threads.start(options.file().loops());
+    loops = threads.loops();
     bars = new Bars(self.id(), ports::wallMillis);
     EngineFactory engineFactory =
         EngineFactory.open(options, budget, threads, ports, bars, this::haltForStuckRun);
@@ -237,6 +241,13 @@ public final class Node {
     public int primary(int group) {
       Host host = supervisor.host();
       return host == null ? GroupReply.NotPrimary.UNKNOWN : host.primary(group);
+    }
+
+    @Override
+    public int otherLoop(int group) {
+      Host host = supervisor.host();
+      int index = host == null ? -1 : host.loopOf(group);
+      return index < 0 || loops.get(index).inEventLoop() ? -1 : index;
     }
 
     @Override

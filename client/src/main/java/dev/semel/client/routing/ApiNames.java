@@ -22,6 +22,12 @@ public final class ApiNames {
   /** The node that the sender takes for the primary. Absent if it knows of none. */
   public static final AsciiString PRIMARY = AsciiString.cached("semel-primary");
 
+  /**
+   * On the answer to a direct request that came on another event loop than its group's: the index
+   * of the group's loop, for {@code ClientOptions.forServerLoop}.
+   */
+  public static final AsciiString LOOP = AsciiString.cached("semel-loop");
+
   /** The version of the sender's cluster map. */
   public static final AsciiString MAP = AsciiString.cached("semel-map");
 

@@ -20,6 +20,14 @@ public abstract class Delivery {
   /** The node that has the latest attempt; null while the delivery is parked. */
   @Nullable NodeLink link;
 
+  /** The route's tick at which the latest attempt started. */
+  long attemptTick;
+
+  // Its place among the route's sent deliveries.
+  boolean listed;
+  @Nullable Delivery older;
+  @Nullable Delivery newer;
+
   int attempts;
   long notBeforeNanos;
   boolean inDoubt;

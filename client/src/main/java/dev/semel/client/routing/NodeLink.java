@@ -3,12 +3,17 @@ package dev.semel.client.routing;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
+import io.netty.channel.EventLoop;
 import java.net.URI;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections to one node, with a failure detector for it. A request may rightly take long, so
@@ -22,8 +27,15 @@ final class NodeLink {
   private static final long SUSPECT_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long QUESTION_TIMEOUT_MILLIS = 500;
 
+  /** A group on a loop beyond these is reached through the first, with a hop inside the node. */
+  static final int MAX_SERVER_LOOPS = 64;
+
   final URI url;
-  private final HttpClient http;
+  private final EventLoop loop;
+  private final ClientOptions options;
+
+  /** For each of the node's event loops, the client whose connections that loop serves. */
+  private final @Nullable HttpClient[] clients = new HttpClient[MAX_SERVER_LOOPS];
 
   private int outstanding;
 
@@ -34,9 +46,11 @@ final class NodeLink {
   private boolean suspect;
   private boolean retired;
 
-  NodeLink(URI url, HttpClient http) {
+  NodeLink(URI url, EventLoop loop, ClientOptions options) {
     this.url = url;
-    this.http = http;
+    this.loop = loop;
+    this.options = options;
+    clients[0] = new HttpClient(loop, url, options.forServerLoop(0));
   }
 
   boolean isSuspect() {
@@ -47,35 +61,38 @@ final class NodeLink {
     return outstanding > 0;
   }
 
-  void send(HttpRequest request, long timeoutMillis, ResponseHandler handler) {
+  void send(int serverLoop, HttpRequest request, long timeoutMillis, ResponseHandler handler) {
     if (outstanding++ == 0) {
       quietSinceNanos = System.nanoTime();
     }
-    http.send(
-        request,
-        timeoutMillis,
-        new ResponseHandler() {
-          @Override
-          public void onResponse(HttpResponse response) {
-            outstanding--;
-            quietSinceNanos = System.nanoTime();
-            suspect = false;
-            handler.onResponse(response);
-          }
+    // A retired link opens nothing new: its first client is closed, and fails the request.
+    client(retired ? 0 : serverLoop)
+        .send(
+            request,
+            timeoutMillis,
+            new ResponseHandler() {
+              @Override
+              public void onResponse(HttpResponse response) {
+                outstanding--;
+                quietSinceNanos = System.nanoTime();
+                suspect = false;
+                handler.onResponse(response);
+              }
 
-          @Override
-          public void onFailure(HttpFailure failure) {
-            outstanding--;
-            suspect |= failure.kind() == HttpFailure.Kind.UNREACHABLE;
-            suspect |= failure.kind() == HttpFailure.Kind.BROKEN;
-            handler.onFailure(failure);
-          }
-        });
+              @Override
+              public void onFailure(HttpFailure failure) {
+                outstanding--;
+                suspect |= failure.kind() == HttpFailure.Kind.UNREACHABLE;
+                suspect |= failure.kind() == HttpFailure.Kind.BROKEN;
+                handler.onFailure(failure);
+              }
+            });
   }
 
   /** Asks which node is a group's primary. The callback does not run if the request fails. */
   void askForPrimary(int group, Consumer<HttpResponse> onAnswer) {
     send(
+        0,
         HttpRequest.get(ApiNames.ROUTING_PATH + "/" + group, new Headers()),
         QUESTION_TIMEOUT_MILLIS,
         new ResponseHandler() {
@@ -110,6 +127,15 @@ final class NodeLink {
 
   void close() {
     retired = true;
-    http.close();
+    Arrays.stream(clients).filter(Objects::nonNull).forEach(HttpClient::close);
+  }
+
+  private HttpClient client(int serverLoop) {
+    HttpClient client = clients[serverLoop];
+    if (client == null) {
+      client = new HttpClient(loop, url, options.forServerLoop(serverLoop));
+      clients[serverLoop] = client;
+    }
+    return client;
   }
 }

@@ -1,15 +1,11 @@
 package dev.semel.client.routing;
 
-import dev.semel.http.HttpResponse;
 import dev.semel.http.client.ClientOptions;
-import dev.semel.http.client.HttpClient;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,11 +16,9 @@ public final class RequestRouter {
   private static final long TICK_MILLIS = 10;
 
   private final EventLoop loop;
-  private final ClientOptions options;
-  private final Consumer<@Nullable URI> onStale;
+  private final NodeLinks links;
   private final List<Route> routes = new ArrayList<>();
 
-  private Map<Integer, NodeLink> links = new HashMap<>();
   private Routing routing;
   private boolean ticking;
 
@@ -37,8 +31,7 @@ public final class RequestRouter {
   public RequestRouter(
       EventLoop loop, ClientOptions options, Routing routing, Consumer<@Nullable URI> onStale) {
     this.loop = loop;
-    this.options = options;
-    this.onStale = onStale;
+    this.links = new NodeLinks(loop, options, onStale);
     this.routing = routing;
     link();
   }
@@ -76,33 +69,11 @@ public final class RequestRouter {
   /** Gives up every delivery and closes the connections. */
   public void close() {
     routes.forEach(route -> route.abandonAll("the client was closed"));
-    links.values().forEach(NodeLink::close);
-  }
-
-  @Nullable NodeLink primaryNamedIn(HttpResponse response, NodeLink sender) {
-    if (response.headers().getLong(ApiNames.MAP, 0) > routing.version()) {
-      onStale.accept(sender.url);
-    }
-    return links.get((int) response.headers().getLong(ApiNames.PRIMARY, -1));
-  }
-
-  void onNoMemberAlive() {
-    onStale.accept(null);
+    links.all().forEach(NodeLink::close);
   }
 
   private void link() {
-    Map<Integer, NodeLink> old = links;
-    links = new HashMap<>();
-    for (Routing.Node node : routing.nodes()) {
-      NodeLink link = old.get(node.id());
-      if (link != null && link.url.equals(node.url())) {
-        old.remove(node.id());
-      } else {
-        link = new NodeLink(node.url(), new HttpClient(loop, node.url(), options));
-      }
-      links.put(node.id(), link);
-    }
-    old.values().forEach(NodeLink::close);
+    links.follow(routing);
     for (int group = 0; group < groups(); group++) {
       List<NodeLink> members =
           routing.groups().get(group).stream()
@@ -111,7 +82,7 @@ public final class RequestRouter {
       if (group < routes.size()) {
         routes.get(group).setMembers(members);
       } else {
-        routes.add(new Route(group, members, this));
+        routes.add(new Route(group, members, links));
       }
     }
   }
@@ -119,7 +90,7 @@ public final class RequestRouter {
   private void tick() {
     long nowNanos = System.nanoTime();
     boolean anyStranded = false;
-    for (NodeLink link : links.values()) {
+    for (NodeLink link : links.all()) {
       if (link.isBusy()) {
         link.watch(nowNanos);
         anyStranded |= link.isSuspect();

@@ -6,9 +6,7 @@ import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,24 +14,48 @@ import org.jspecify.annotations.Nullable;
  * Tracks one group's primary and the deliveries bound for it. While no primary is known, deliveries
  * are parked and the members are asked in turn. A view change therefore costs the cluster one
  * question a tick, however many requests are waiting.
+ *
+ * <p>A delivery is sent twice as a matter of course, since primaries change. After that it is
+ * rationed: one such delivery goes each tick, and two more for each answer. A group that refuses
+ * everything thus gets few repeats, and one that has recovered gets them all in a few round trips.
  */
 final class Route {
   private static final Backoff BACKOFF =
       Backoff.linear(Duration.ofMillis(4), Duration.ofMillis(48));
 
+  private static final int REPEATS_FOR_AN_ANSWER = 2;
+
+  /** After this many ticks without an answer, another member is asked who leads the group. */
+  private static final int OVERDUE_TICKS = 15;
+
+  private static final int TICKS_BETWEEN_OVERDUE_QUESTIONS = 5;
+
   private final int group;
-  private final RequestRouter router;
-  private final Set<Delivery> sent = new LinkedHashSet<>();
+  private final NodeLinks links;
+  private final SentDeliveries sent = new SentDeliveries();
+
+  /** Deliveries that go as soon as a primary is known. */
   private final ArrayDeque<Delivery> parked = new ArrayDeque<>();
+
+  /** Deliveries that have failed at least twice, in the order of their failures. */
+  private final ArrayDeque<Delivery> rationed = new ArrayDeque<>();
 
   private List<NodeLink> members;
   private @Nullable NodeLink primary;
   private int nextMember;
 
-  Route(int group, List<NodeLink> members, RequestRouter router) {
+  /** The event loop on which the primary last said that it holds the group. */
+  private int serverLoop;
+
+  /** Time is counted in ticks, so that a pause of this process makes nothing overdue. */
+  private long ticks;
+
+  private long answeredTick;
+
+  Route(int group, List<NodeLink> members, NodeLinks links) {
     this.group = group;
     this.members = members;
-    this.router = router;
+    this.links = links;
     this.primary = members.get(0);
   }
 
@@ -60,12 +82,13 @@ final class Route {
     if (primary != null && !primary.isSuspect()) {
       attempt(delivery, primary);
     } else {
-      park(delivery, 0);
+      delivery.link = null;
+      parked.add(delivery);
     }
   }
 
   boolean isBusy() {
-    return !sent.isEmpty() || !parked.isEmpty();
+    return sent.oldest() != null || !parked.isEmpty() || !rationed.isEmpty();
   }
 
   /** {@code anyStranded} is whether some suspect node has requests outstanding. */
@@ -73,20 +96,54 @@ final class Route {
     if (primary != null && primary.isSuspect()) {
       primary = null;
     }
+    ticks++;
     boolean stranded = anyStranded && moveStranded(nowNanos);
-    releaseParked(nowNanos);
-    if (primary == null && (stranded || !parked.isEmpty())) {
+    moveOverdue(nowNanos);
+    giveUpLate(parked, nowNanos);
+    giveUpLate(rationed, nowNanos);
+    releaseParked();
+    releaseRationed(1, nowNanos);
+    boolean waiting = stranded || !parked.isEmpty() || !rationed.isEmpty();
+    if (primary == null ? waiting || isOverdue(sent.oldest()) : shouldDoubtPrimary()) {
       askNextMember(nowNanos);
     }
   }
 
   void abandonAll(String why) {
-    for (Delivery delivery : List.copyOf(sent)) {
+    for (Delivery delivery : sent.copy()) {
       delivery.inDoubt = true;
       giveUp(delivery, why);
     }
-    while (!parked.isEmpty()) {
-      giveUp(parked.remove(), why);
+    while (!parked.isEmpty() || !rationed.isEmpty()) {
+      giveUp(parked.isEmpty() ? rationed.remove() : parked.remove(), why);
+    }
+  }
+
+  private boolean isOverdue(@Nullable Delivery delivery) {
+    return delivery != null && ticks - delivery.attemptTick >= OVERDUE_TICKS;
+  }
+
+  /** A node may answer its probes although the group's loop is stuck, or the group has left it. */
+  private boolean shouldDoubtPrimary() {
+    return ticks % TICKS_BETWEEN_OVERDUE_QUESTIONS == 0
+        && ticks - answeredTick >= OVERDUE_TICKS
+        && isOverdue(sent.oldest());
+  }
+
+  /** Resends the overdue deliveries that an earlier primary still has. They are the oldest. */
+  private void moveOverdue(long nowNanos) {
+    Delivery oldest;
+    while ((oldest = sent.oldest()) != null
+        && primary != null
+        && isOverdue(oldest)
+        && !primary.equals(oldest.link)) {
+      oldest.inDoubt = true;
+      if (nowNanos - oldest.patienceNanos >= 0) {
+        oldest.refusal = null;
+        giveUp(oldest, "the primary changed while it had the request");
+      } else {
+        attempt(oldest, primary);
+      }
     }
   }
 
@@ -96,7 +153,7 @@ final class Route {
    */
   private boolean moveStranded(long nowNanos) {
     boolean waiting = false;
-    for (Delivery delivery : List.copyOf(sent)) {
+    for (Delivery delivery : sent.copy()) {
       NodeLink link = delivery.link;
       if (link == null || !link.isSuspect()) {
         continue;
@@ -115,19 +172,41 @@ final class Route {
     return waiting;
   }
 
-  private void releaseParked(long nowNanos) {
-    for (int left = parked.size(); left > 0 && !parked.isEmpty(); left--) {
-      Delivery delivery = parked.remove();
-      if (delivery.ended) {
-        continue;
-      }
+  private void giveUpLate(ArrayDeque<Delivery> waiting, long nowNanos) {
+    for (int left = waiting.size(); left > 0 && !waiting.isEmpty(); left--) {
+      Delivery delivery = waiting.remove();
       if (nowNanos - delivery.patienceNanos >= 0) {
         giveUp(delivery, delivery.trouble);
-      } else if (primary != null && nowNanos - delivery.notBeforeNanos >= 0) {
-        attempt(delivery, primary);
-      } else {
-        parked.add(delivery);
+      } else if (!delivery.ended) {
+        waiting.add(delivery);
       }
+    }
+  }
+
+  private void releaseParked() {
+    for (int left = parked.size(); left > 0 && primary != null && !parked.isEmpty(); left--) {
+      release(parked.remove(), primary);
+    }
+  }
+
+  private void releaseRationed(int most, long nowNanos) {
+    for (int left = most; left > 0 && primary != null && !rationed.isEmpty(); left--) {
+      if (nowNanos - rationed.getFirst().notBeforeNanos < 0) {
+        return;
+      }
+      release(rationed.remove(), primary);
+    }
+  }
+
+  /** A waiting delivery may have been ended by a late answer to an earlier attempt. */
+  private void release(Delivery delivery, NodeLink link) {
+    if (delivery.ended) {
+      return;
+    }
+    if (System.nanoTime() - delivery.patienceNanos >= 0) {
+      giveUp(delivery, delivery.trouble);
+    } else {
+      attempt(delivery, link);
     }
   }
 
@@ -135,21 +214,45 @@ final class Route {
     for (int tried = 0; tried < members.size(); tried++) {
       nextMember = (nextMember + 1) % members.size();
       NodeLink member = members.get(nextMember);
+      if (member.equals(primary)) {
+        continue;
+      }
       if (!member.isSuspect()) {
         member.askForPrimary(group, response -> onPrimaryNamed(member, response));
         return;
       }
       member.probe(nowNanos);
     }
-    router.onNoMemberAlive();
+    if (primary == null) {
+      links.onNoMemberAlive();
+    }
   }
 
   private void onPrimaryNamed(NodeLink member, HttpResponse response) {
-    NodeLink named = router.primaryNamedIn(response, member);
-    if (primary == null && believe(named)) {
-      long nowNanos = System.nanoTime();
-      moveStranded(nowNanos);
-      releaseParked(nowNanos);
+    NodeLink named = links.primaryNamedIn(response, member);
+    if (primary == null) {
+      if (believe(named)) {
+        moveStranded(System.nanoTime());
+        releaseParked();
+      }
+    } else if (named != null && !named.equals(primary) && !named.isSuspect()) {
+      // A member may lag, so only a node's word about itself displaces a primary that seems alive.
+      named.askForPrimary(group, own -> onAskedAboutItself(named, own));
+    }
+  }
+
+  private void onAskedAboutItself(NodeLink node, HttpResponse response) {
+    if (node.equals(links.primaryNamedIn(response, node)) && believe(node)) {
+      moveOverdue(System.nanoTime());
+    }
+  }
+
+  private void onAnswered(HttpResponse response) {
+    answeredTick = ticks;
+    long loop = response.headers().getLong(ApiNames.LOOP, serverLoop);
+    serverLoop = loop >= 0 && loop < NodeLink.MAX_SERVER_LOOPS ? (int) loop : 0;
+    if (!rationed.isEmpty() && response.status() != 429) {
+      releaseRationed(REPEATS_FOR_AN_ANSWER, System.nanoTime());
     }
   }
 
@@ -159,15 +262,11 @@ final class Route {
       return;
     }
     delivery.link = link;
+    delivery.attemptTick = ticks;
     sent.add(delivery);
     long millis = TimeUnit.NANOSECONDS.toMillis(delivery.deadlineNanos - System.nanoTime());
-    link.send(delivery.request, millis, new Attempt(delivery, link, ++delivery.attempts));
-  }
-
-  private void park(Delivery delivery, long waitNanos) {
-    delivery.link = null;
-    delivery.notBeforeNanos = System.nanoTime() + waitNanos;
-    parked.add(delivery);
+    link.send(
+        serverLoop, delivery.request, millis, new Attempt(delivery, link, ++delivery.attempts));
   }
 
   private void giveUp(Delivery delivery, String why) {
@@ -205,11 +304,12 @@ final class Route {
         if (end(delivery)) {
           delivery.onResponse(response);
         }
+        onAnswered(response);
       } else if (isLatest()) {
         delivery.inDoubt |= !ApiNames.NO.equals(response.headers().get(ApiNames.APPLIED));
         delivery.refusal = status == 503 ? response : null;
         delivery.trouble = status == 503 ? "no majority was reached" : "no primary was found";
-        retry(router.primaryNamedIn(response, link));
+        retry(links.primaryNamedIn(response, link));
       }
     }
 
@@ -236,10 +336,13 @@ final class Route {
         believe(named);
       }
       // Only the first retry is immediate, because in a view change two nodes can name each other.
-      if (number == 1 && System.nanoTime() - delivery.patienceNanos < 0) {
+      long nowNanos = System.nanoTime();
+      if (number == 1 && nowNanos - delivery.patienceNanos < 0) {
         deliver(delivery);
       } else {
-        park(delivery, number == 1 ? 0 : BACKOFF.nanos(number - 1));
+        delivery.link = null;
+        delivery.notBeforeNanos = nowNanos + BACKOFF.nanos(Math.max(1, number - 1));
+        rationed.add(delivery);
       }
     }
   }

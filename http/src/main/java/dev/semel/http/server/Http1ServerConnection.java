@@ -259,7 +259,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     void start() {
       if (request != null) {
         budget.onDispatched();
-        HttpServer.dispatch(handler, request, this);
+        Dispatch.request(handler, request, this);
       } else if (refusal != null) {
         respond(refusal);
       }
@@ -268,7 +268,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void respond(HttpResponse response) {
       if (!loop().inEventLoop()) {
-        HttpServer.respondOnLoop(this, response);
+        Dispatch.responseOnLoop(this, response);
       } else if (!answered) {
         if (request == null) {
           write(this, response);

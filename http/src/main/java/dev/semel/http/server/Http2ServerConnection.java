@@ -129,7 +129,7 @@ final class Http2ServerConnection extends Http2Connection {
       HttpRequest request = new HttpRequest(stream.method, stream.target, stream.headers, body);
       stream.inHand = true;
       budget.onDispatched();
-      HttpServer.dispatch(handler, request, stream);
+      Dispatch.request(handler, request, stream);
     }
   }
 
@@ -301,7 +301,7 @@ final class Http2ServerConnection extends Http2Connection {
     @Override
     public void respond(HttpResponse response) {
       if (!loop.inEventLoop()) {
-        HttpServer.respondOnLoop(this, response);
+        Dispatch.responseOnLoop(this, response);
         return;
       }
       if (inHand) {

@@ -17,6 +17,11 @@ public interface ClusterAccess {
   /** The node that seems to lead the group just now, or {@link GroupReply.NotPrimary#UNKNOWN}. */
   int primary(int group);
 
+  /** The index of the event loop that holds the group just now, or -1 if the caller runs on it. */
+  default int otherLoop(int group) {
+    return -1;
+  }
+
   /** Gives a request to this node's replica of the group. The reply may come on any thread. */
   void submit(int group, GroupRequest request, Consumer<GroupReply> onReply);
 }

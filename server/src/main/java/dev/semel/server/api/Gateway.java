@@ -103,21 +103,33 @@ final class Gateway {
         return;
       }
     }
+    int otherLoop = direct ? cluster.otherLoop(group) : -1;
     cluster.submit(
         group,
         request,
-        reply ->
-            onLoopOf(
-                responder,
-                () -> {
-                  if (!(reply instanceof GroupReply.NotPrimary(int primary))) {
-                    responder.respond(ReplyJson.response(reply));
-                  } else if (direct) {
-                    responder.respond(withRoutingHeaders(ReplyJson.response(reply), primary));
-                  } else {
-                    forward(group, primary, request, http, responder);
-                  }
-                }));
+        direct
+            ? reply ->
+                onLoopOf(responder, () -> responder.respond(directResponse(reply, otherLoop)))
+            : reply ->
+                onLoopOf(responder, () -> answerOrForward(group, request, http, responder, reply)));
+  }
+
+  private void answerOrForward(
+      int group, GroupRequest request, HttpRequest http, Responder responder, GroupReply reply) {
+    if (reply instanceof GroupReply.NotPrimary(int primary)) {
+      forward(group, primary, request, http, responder);
+    } else {
+      responder.respond(ReplyJson.response(reply));
+    }
+  }
+
+  /** Tells a caller that goes straight to primaries where it should have sent the request. */
+  private HttpResponse directResponse(GroupReply reply, int otherLoop) {
+    HttpResponse response = ReplyJson.response(reply);
+    if (reply instanceof GroupReply.NotPrimary(int primary)) {
+      return withRoutingHeaders(response, primary);
+    }
+    return otherLoop < 0 ? response : response.with(ApiNames.LOOP, Integer.toString(otherLoop));
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.semel.engine.request.GroupReply;
 import dev.semel.http.HttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
 /** Every kind of error in the API. Each is an RFC 9457 problem document. */
@@ -62,8 +63,9 @@ public enum Problem {
   public HttpResponse response(String detail, boolean maybeApplied) {
     String applied = maybeApplied ? ApiNames.MAYBE : ApiNames.NO;
     ObjectNode document = document(code(), title, status, detail).put("applied", applied);
-    HttpResponse response = HttpResponse.of(status, CONTENT_TYPE, ReplyJson.bytes(document));
-    response.headers().add(ApiNames.APPLIED, applied);
+    HttpResponse response =
+        HttpResponse.of(status, CONTENT_TYPE, (document + "\n").getBytes(StandardCharsets.UTF_8));
+    response.headers().add(ApiNames.APPLIED, AsciiString.of(applied));
     if (status == 401) {
       response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (status == 429 || status == 503) {

@@ -11,14 +11,29 @@ import dev.semel.client.routing.ApiNames;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.request.GroupReply;
+import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** Writes the engine's replies as HTTP responses. */
 final class ReplyJson {
   static final ObjectMapper JSON = new ObjectMapper();
+
+  private static final Headers ANSWER =
+      Headers.of(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON).shared();
+
+  /**
+   * The latest refusals for overload, by their hashes. An overloaded node gives the same few to
+   * most of its requests, and must not spend its time on wording them.
+   */
+  private static final AtomicReferenceArray<Refusal> REFUSALS = new AtomicReferenceArray<>(16);
+
+  private record Refusal(GroupReply.Failure failure, HttpResponse response) {}
 
   private ReplyJson() {}
 
@@ -27,7 +42,7 @@ final class ReplyJson {
       case GroupReply.Done done -> done(done);
       case GroupReply.Effects effects -> ok(effects(effects));
       case GroupReply.Failure failure ->
-          Problem.of(failure.problem()).response(failure.detail(), failure.maybeApplied());
+          failure.problem() == GroupReply.Problem.OVERLOADED ? prepared(failure) : problem(failure);
       case GroupReply.NotPrimary _ ->
           Problem.NOT_PRIMARY.response("the request asked not to be forwarded");
     };
@@ -54,12 +69,24 @@ final class ReplyJson {
   private static HttpResponse done(GroupReply.Done done) {
     HttpResponse response =
         done.status() == 200
-            ? HttpResponse.json(done.unsettled() ? 202 : 200, answer(done))
+            ? new HttpResponse(done.unsettled() ? 202 : 200, ANSWER, answer(done))
             : HttpResponse.of(done.status(), Problem.CONTENT_TYPE, bytes(refusal(done)));
-    if (done.repeated()) {
-      response.headers().add(ApiNames.REPEATED, ApiNames.TRUE);
+    return done.repeated() ? response.with(ApiNames.REPEATED, ApiNames.TRUE) : response;
+  }
+
+  private static HttpResponse problem(GroupReply.Failure failure) {
+    return Problem.of(failure.problem()).response(failure.detail(), failure.maybeApplied());
+  }
+
+  private static HttpResponse prepared(GroupReply.Failure failure) {
+    int slot = Math.floorMod(failure.detail().hashCode(), REFUSALS.length());
+    Refusal known = REFUSALS.get(slot);
+    if (known == null || !known.failure.equals(failure)) {
+      known = new Refusal(failure, problem(failure));
+      known.response.headers().shared();
+      REFUSALS.set(slot, known);
     }
-    return response;
+    return known.response;
   }
 
   /**

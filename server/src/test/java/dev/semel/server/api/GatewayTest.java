@@ -16,6 +16,7 @@ import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,7 +27,9 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,9 @@ class GatewayTest {
 
   private final EventLoopGroup loops = Transport.loops("test", 2);
   private final Queue<GroupReply> replies = new ConcurrentLinkedQueue<>();
+  private final EventExecutor groupLoop =
+      StreamSupport.stream(loops.spliterator(), false).toList().get(1);
+  private final AtomicInteger hops = new AtomicInteger();
   private volatile ClusterMap map;
   private HttpClient forwarder;
 
@@ -71,6 +77,30 @@ class GatewayTest {
     replies.addAll(List.of(IN_DOUBT, NOT_PRIMARY, DONE));
 
     assertThat(ReplyJson.read(post(COMMAND).body()).get("result").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void aForwarderLearnsTheConnectionThatReachesTheGroupsLoop() {
+    assertThat(hops).as("the first request went to the first loop").hasPositiveValue();
+    replies.addAll(List.of(DONE, DONE, DONE));
+    post(COMMAND);
+    hops.set(0);
+
+    assertThat(post(COMMAND).headers().contains("semel-loop")).isFalse();
+    assertThat(post(COMMAND).status()).isEqualTo(200);
+    assertThat(hops).hasValue(0);
+  }
+
+  @Test
+  void wordsARefusalForOverloadOnlyOnce() {
+    HttpResponse first = ReplyJson.response(OVERLOADED);
+
+    assertThat(ReplyJson.response(OVERLOADED)).isSameAs(first);
+    assertThat(
+            ReplyJson.response(new GroupReply.Failure(GroupReply.Problem.OVERLOADED, "full", true))
+                .headers()
+                .get("semel-applied"))
+        .isEqualTo("maybe");
   }
 
   @Test
@@ -157,7 +187,13 @@ class GatewayTest {
     }
 
     @Override
+    public int otherLoop(int group) {
+      return groupLoop.inEventLoop() ? -1 : 1;
+    }
+
+    @Override
     public void submit(int group, GroupRequest request, Consumer<GroupReply> onReply) {
+      hops.addAndGet(groupLoop.inEventLoop() ? 0 : 1);
       onReply.accept(
           id == 2
               ? Objects.requireNonNullElse(replies.poll(), NOT_PRIMARY)

@@ -52,13 +52,9 @@ class ArchitectureTest {
           "DevCommand NodeCommand Semel",
           "EngineFactory Halt HostSupervisor Node OpenDisk StatusReporter Threads",
           "FencedMessages TakenPage",
-          "Http1ServerConnection Http2ServerConnection HttpServer ProtocolDetector",
           "LeaseChecks ReceiverChecks",
-          "LoopClient PendingCall SemelClient",
           "PendingState PinnedRows RowRef",
-          "Problem ReplyJson",
-          "Receiver Reservation",
-          "RequestRouter Route");
+          "Receiver Reservation");
 
   private static final List<String> KNOWN_UPWARD_CALLS = List.of("PrimaryPorts.requestFlush");
 
