@@ -68,7 +68,7 @@ abstract class Loopback {
     List<EventExecutor> all = StreamSupport.stream(loops.spliterator(), false).toList();
     HttpHandler handler =
         (request, out) -> out.respond(HttpResponse.text(200, "on " + all.indexOf(out.loop())));
-    URI url = URI.create(scheme + "://localhost:" + start(server, handler).address().getPort());
+    URI url = URI.create(scheme + "://127.0.0.1:" + start(server, handler).address().getPort());
     for (int wanted : new int[] {0, 0, 1, 1, 0, 1, 1, 0, 2, 2, 3, 3}) {
       HttpClient aimed = new HttpClient((EventLoop) all.get(0), url, client.forServerLoop(wanted));
       assertThat(aimed.send(post(new byte[100_000]), WAIT).get().bodyText())

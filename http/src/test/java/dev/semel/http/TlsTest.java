@@ -8,6 +8,7 @@ import dev.semel.http.client.HttpFailure.Kind;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.ServerOptions;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.DataInputStream;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,39 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TlsTest extends Loopback {
+  @Test
+  void aConnectionMovesToTheNamedLoopAfterItsHandshake() throws Exception {
+    Tls own = issued(authority(), "127.0.0.1");
+
+    assertEachLoopCanBeNamed(
+        new ServerOptions().tls(Tls.serving(own.certificate(), own.key())),
+        new ClientOptions().tls(Tls.trusting(own.authority())),
+        "https");
+  }
+
+  @Test
+  void servesTheJdksClientOverHttp2() throws Exception {
+    Tls own = issued(authority(), "127.0.0.1");
+    URI url = serveTls(Tls.serving(own.certificate(), own.key()), ECHO);
+    SSLContext trust =
+        ((JdkSslContext)
+                Tls.trusting(own.authority()).clientBuilder().sslProvider(SslProvider.JDK).build())
+            .context();
+    var client = java.net.http.HttpClient.newBuilder().sslContext(trust).build();
+
+    for (int i = 0; i < 60; i++) {
+      String body = "é".repeat(i * i * 30);
+      var request =
+          java.net.http.HttpRequest.newBuilder(url.resolve("/" + i))
+              .header("x-note", Integer.toString(i).repeat(i * 100))
+              .POST(BodyPublishers.ofString(body));
+      var response = client.send(request.build(), BodyHandlers.ofString());
+
+      assertThat(response.version()).isEqualTo(java.net.http.HttpClient.Version.HTTP_2);
+      assertThat(response.body()).isEqualTo(body);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void servesAClientThatTrustsItsAuthority(boolean http2) throws Exception {
