@@ -1,5 +1,6 @@
 package dev.semel.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import dev.semel.api.Transaction;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class SandboxTest {
@@ -42,6 +44,17 @@ class SandboxTest {
             return length;
           });
       registry.outcome("ignore", (_, _) -> {});
+      registry.outcome(
+          "describe",
+          (tx, outcome) ->
+              tx.put(
+                  "note",
+                  "%d succeeded=%b truncated=%b %s"
+                      .formatted(
+                          outcome.status(),
+                          outcome.succeeded(),
+                          outcome.truncated(),
+                          new String(outcome.body(byte[].class), UTF_8))));
       registry.outcome(
           "forward",
           (tx, outcome) -> {
@@ -104,6 +117,17 @@ class SandboxTest {
   }
 
   @Test
+  void anOutcomeHandlerIsToldWhetherItsAnswerWasCutShort() {
+    assertThat(described(call -> call.refuseTruncated(402, "{\"err")))
+        .isEqualTo("402 succeeded=false truncated=true {\"err");
+    assertThat(described(call -> call.refuse(402, "{}")))
+        .isEqualTo("402 succeeded=false truncated=false {}");
+    assertThat(described(call -> call.succeedTruncated(201, "[1")))
+        .isEqualTo("201 succeeded=true truncated=true [1");
+    assertThat(semel.calls()).isEmpty();
+  }
+
+  @Test
   void anOutcomeWithoutItsHandlerWaits() {
     semel.command("a", "write", new Note("hi", "misspelt"));
     assertThatThrownBy(() -> semel.call("bank", "/notes").succeed())
@@ -154,6 +178,12 @@ class SandboxTest {
         .hasMessageContaining("no destination named bank");
     assertThatThrownBy(() -> new Sandbox(new Notes(), Map.of("colour", "red"), "bank"))
         .hasMessageContaining("colour");
+  }
+
+  private String described(Consumer<Call> answer) {
+    semel.command("a", "write", new Note("hi", "describe"));
+    answer.accept(semel.call("bank", "/notes"));
+    return read("a");
   }
 
   private String read(String key) {
