@@ -123,8 +123,9 @@ class CommandsTest {
     GroupReply.Done again = (GroupReply.Done) group.ask(command("a", "order", "\"o\"", 0));
     assertThat(again)
         .usingRecursiveComparison()
-        .ignoringFields("view", "repeated")
+        .ignoringFields("view", "repeated", "answer")
         .isEqualTo(first);
+    assertThat(again.body()).isEqualTo(first.body());
     assertThat(body(group.ask(command("b", "add", "-9", 0))))
         .isEqualTo(body(refusal))
         .contains("overdrawn");

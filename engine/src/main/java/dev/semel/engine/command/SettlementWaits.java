@@ -62,16 +62,7 @@ final class SettlementWaits {
     }
 
     void giveUp() {
-      then.accept(
-          new GroupReply.Done(
-              reply.group(),
-              reply.view(),
-              reply.op(),
-              reply.status(),
-              reply.body(),
-              reply.effects(),
-              reply.repeated(),
-              true));
+      then.accept(reply.asUnsettled());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.semel.server.api;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,7 +16,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** Writes the engine's replies as HTTP responses. */
@@ -69,7 +67,7 @@ final class ReplyJson {
   private static HttpResponse done(GroupReply.Done done) {
     HttpResponse response =
         done.status() == 200
-            ? new HttpResponse(done.unsettled() ? 202 : 200, ANSWER, answer(done))
+            ? new HttpResponse(done.unsettled() ? 202 : 200, ANSWER, done.answer())
             : HttpResponse.of(done.status(), Problem.CONTENT_TYPE, bytes(refusal(done)));
     return done.repeated() ? response.with(ApiNames.REPEATED, ApiNames.TRUE) : response;
   }
@@ -87,26 +85,6 @@ final class ReplyJson {
       REFUSALS.set(slot, known);
     }
     return known.response;
-  }
-
-  /**
-   * Every command's answer passes here, and none of its fields needs escaping, so it is built
-   * without Jackson. The result comes last: the Java client relies on that to cut it out unparsed.
-   */
-  private static byte[] answer(GroupReply.Done done) {
-    StringBuilder head = new StringBuilder(160).append("{\"group\":").append(done.group());
-    head.append(",\"view\":").append(done.view()).append(",\"op\":").append(done.op());
-    head.append(",\"effects\":[");
-    for (int i = 0; i < done.effects().size(); i++) {
-      head.append(i == 0 ? "\"" : ",\"").append(done.effects().get(i)).append('"');
-    }
-    byte[] start = head.append("],\"result\":").toString().getBytes(US_ASCII);
-    byte[] result = done.body().length == 0 ? "null".getBytes(US_ASCII) : done.body();
-    byte[] whole = Arrays.copyOf(start, start.length + result.length + 2);
-    System.arraycopy(result, 0, whole, start.length, result.length);
-    whole[whole.length - 2] = '}';
-    whole[whole.length - 1] = '\n';
-    return whole;
   }
 
   private static ObjectNode refusal(GroupReply.Done done) {
