@@ -134,6 +134,7 @@ final class LoadedPrimary {
 
   private void stop() {
     log.stop();
+    pending.stop();
     outbox.stop();
     refuseWaiting();
   }

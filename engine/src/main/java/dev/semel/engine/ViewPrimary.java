@@ -51,7 +51,6 @@ final class ViewPrimary implements GroupEngine {
     this.recovered = recovered;
     this.apps = apps;
     this.destinations = destinations;
-    view.cacheBudget().join();
   }
 
   void load() {
@@ -75,7 +74,6 @@ final class ViewPrimary implements GroupEngine {
   public void submit(GroupRequest request, Consumer<GroupReply> then) {
     if (stopped) {
       then.accept(ViewFailures.NOT_PRIMARY);
-
     } else if (!view.primaryLog().inContact()) {
       then.accept(ViewFailures.NO_MAJORITY);
     } else if (waiting() >= view.limits().waitingRequests()
@@ -142,9 +140,6 @@ final class ViewPrimary implements GroupEngine {
 
   @Override
   public void close() {
-    if (!closed) {
-      view.cacheBudget().leave();
-    }
     stopped = true;
     closed = true;
     recovered.abandon();

@@ -125,7 +125,7 @@ class EntrySizeTest {
     Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, body.toArray());
 
     group.rows.write(Engine.apply(group.rows, List.of(entry)));
-    assertThat(group.rows.get(ANN.record("p79").bytes()).value()).hasSize(PAGE_BYTES);
+    assertThat(group.rows.get(ANN.record("p79")).value()).hasSize(PAGE_BYTES);
   }
 
   private static int charge(Transaction tx, String who) {

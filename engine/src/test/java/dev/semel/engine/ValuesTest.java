@@ -150,8 +150,8 @@ class ValuesTest {
     group.ask(withKey(command, "k"));
     group.checkpoint();
     AppKey ann = AppKey.of("shop", "ann");
-    Row bare = group.rows.rows.remove(ann.idempotencyRecord("k").bytes());
-    byte[] quoted = ann.idempotencyRecord("\"k\"").bytes();
+    Row bare = group.rows.rows.remove(ann.idempotencyRecord("k"));
+    byte[] quoted = ann.idempotencyRecord("\"k\"");
     group.rows.rows.put(quoted, new Row(quoted, bare.value(), bare.bucket()));
     group.rows.cold = () -> true;
     group.newView();

@@ -30,7 +30,8 @@ final class Run extends WriteSet<Store.Name> {
 
   @Override
   protected byte @Nullable [] read(Store.Name name) {
-    return store.get(name);
+    byte[] value = store.get(name);
+    return value == null ? null : value.clone();
   }
 
   @Override

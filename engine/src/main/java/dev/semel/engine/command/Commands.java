@@ -19,10 +19,8 @@ import dev.semel.engine.state.Waiter;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,9 +82,6 @@ final class Commands {
     private final byte[] body;
     private final List<String> spellings;
 
-    /** The rows that earlier runs were given. */
-    private List<RowRef> kept = List.of();
-
     Attempt(
         GroupRequest.Command request,
         AppKey appKey,
@@ -107,13 +102,10 @@ final class Commands {
         refuse("too many clients of this group wait for effects");
         return;
       }
-      List<RowRef> recordRefs = new ArrayList<>(spellings.size());
-      for (String name : spellings) {
-        recordRefs.add(context.pending().find(appKey.idempotencyRecord(name)));
-      }
+      List<RowRef> recordRefs = findRecords();
       for (RowRef ref : recordRefs) {
         if (!ref.isLoaded()) {
-          await(ref, recordRefs);
+          fetches.await(ref, recordRefs, this, then);
           return;
         }
       }
@@ -142,9 +134,11 @@ final class Commands {
           : context.pending().read(refs.get(refs.size() - 1 - asSent));
     }
 
-    private void await(RowRef missing, List<RowRef> found) {
-      kept = Stream.concat(kept.stream(), found.stream()).distinct().toList();
-      fetches.await(missing, kept, this, then);
+    private List<RowRef> findRecords() {
+      byte[] first = appKey.idempotencyRecord(spellings.getFirst());
+      return spellings.size() == 1
+          ? List.of(context.pending().find(first))
+          : context.pending().find(first, appKey.idempotencyRecord(spellings.getLast()));
     }
 
     private void refuse(String overload) {
@@ -172,7 +166,8 @@ final class Commands {
       RowRef recordRef = recordRefs.getFirst();
       HandlerRun run = new HandlerRun(context, appKey, body, declared.destinations());
       switch (run.run(declared::run)) {
-        case HandlerRun.NeedsRow(RowRef ref) -> await(ref, run.rowsWith(recordRefs));
+        case HandlerRun.NeedsRow(RowRef ref) ->
+            fetches.await(ref, run.rowsWith(recordRefs), this, then);
         case HandlerRun.Threw(MalformedInput malformed) ->
             then.accept(
                 new GroupReply.Failure(Problem.MALFORMED, String.valueOf(malformed.getMessage())));
@@ -234,6 +229,9 @@ final class Commands {
     }
     if (view.ports().shortOfRoom()) {
       return "the primary is short of memory or disk";
+    }
+    if (context.pending().isFull()) {
+      return "too many rows of this group wait for a checkpoint";
     }
     for (String destination : declared.destinations()) {
       DestinationQueue queue = context.outbox().queue(destination);

@@ -12,10 +12,8 @@ import dev.semel.engine.state.RowRef;
 import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -82,11 +80,11 @@ final class HandlerRun extends WriteSet<RowRef> {
     return end;
   }
 
-  /** The rows that this run has touched, with those that earlier runs for the same work kept. */
-  List<RowRef> rowsWith(List<RowRef> kept) {
-    Set<RowRef> rows = new LinkedHashSet<>(kept);
+  /** The rows that this run has touched, after some others. */
+  List<RowRef> rowsWith(List<RowRef> others) {
+    List<RowRef> rows = new ArrayList<>(others);
     records().forEach(record -> rows.add(record.row()));
-    return List.copyOf(rows);
+    return rows;
   }
 
   boolean hasEffects() {
@@ -133,8 +131,9 @@ final class HandlerRun extends WriteSet<RowRef> {
     List<Overdue> overdue = new ArrayList<>();
     for (Touched<RowRef> record : records()) {
       RowRef ref = record.row();
-      byte[] value = record.isWritten() ? null : context.pending().read(ref);
-      if (value != null && Row.expiresBy(ref.bucket(), CommandId.seconds(commandId))) {
+      boolean due = Row.expiresBy(ref.bucket(), CommandId.seconds(commandId));
+      byte[] value = due && !record.isWritten() ? context.pending().read(ref) : null;
+      if (value != null) {
         overdue.add(new Overdue(ref, value));
       }
     }

@@ -67,7 +67,7 @@ public final class HandlerRunner implements OutcomeListener {
       then.accept(new GroupReply.Failure(Problem.NOT_FOUND, app.lacks("query", request.name())));
     } else {
       context.view().counters().count(Event.QUERY);
-      run(request, handler, List.of(), then);
+      run(request, handler, then);
     }
   }
 
@@ -116,15 +116,12 @@ public final class HandlerRunner implements OutcomeListener {
   private void run(
       GroupRequest.Query request,
       Function<Transaction, Object> handler,
-      List<RowRef> kept,
       Consumer<GroupReply> then) {
     HandlerRun run =
         new HandlerRun(context, AppKey.of(request.app(), request.key()), NO_INPUT, List.of());
     switch (run.run(handler)) {
-      case HandlerRun.NeedsRow(RowRef ref) -> {
-        List<RowRef> keep = run.rowsWith(kept);
-        fetches.await(ref, keep, () -> run(request, handler, keep, then), then);
-      }
+      case HandlerRun.NeedsRow(RowRef ref) ->
+          fetches.await(ref, run.rowsWith(List.of()), () -> run(request, handler, then), then);
       case HandlerRun.Threw(Throwable cause) ->
           answer(failures.failed(request.app(), request.name(), cause), then);
       case HandlerRun.Refused(var refusal, byte[] reply) -> answer(refusal.status(), reply, then);

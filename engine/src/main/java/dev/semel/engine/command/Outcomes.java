@@ -23,10 +23,6 @@ final class Outcomes {
   }
 
   void onOutcome(OpenEffect effect, ServiceAnswer answer) {
-    onOutcome(effect, answer, List.of());
-  }
-
-  private void onOutcome(OpenEffect effect, ServiceAnswer answer, List<RowRef> kept) {
     EffectRow row = effect.row();
     Handlers app = context.apps().get(row.appKey().app());
     Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
@@ -36,10 +32,10 @@ final class Outcomes {
     }
     HandlerRun run = new HandlerRun(context, row.appKey(), NO_INPUT, Handlers.OUTCOME_DESTINATIONS);
     switch (run.run(handler)) {
-      case HandlerRun.NeedsRow(RowRef ref) -> {
-        List<RowRef> keep = run.rowsWith(kept);
-        context.pending().whenLoaded(ref, keep, () -> onOutcome(effect, answer, keep));
-      }
+      case HandlerRun.NeedsRow(RowRef ref) ->
+          context
+              .pending()
+              .whenLoaded(ref, run.rowsWith(List.of()), () -> onOutcome(effect, answer));
       case HandlerRun.Threw(Throwable cause) -> fail(effect, answer, cause);
       case HandlerRun.Refused(var refusal, _) -> fail(effect, answer, refusal);
       case HandlerRun.Returned _ -> {

@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.RowRef;
+import dev.semel.engine.state.RowWaiter;
 import dev.semel.engine.state.ViewFailures;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ final class PendingFetches {
     pending.whenLoaded(
         ref,
         keep,
-        new PendingState.Retry() {
+        new RowWaiter() {
           @Override
           public void run() {
             waiting--;

@@ -1,7 +1,5 @@
 package dev.semel.engine.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
@@ -13,6 +11,7 @@ import dev.semel.engine.json.ValueJson;
 import dev.semel.engine.port.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -98,7 +97,7 @@ public abstract class WriteSet<R> implements Transaction {
   /** Called once for each name that the handler uses. */
   protected abstract R find(String name);
 
-  /** The value from before this run, or null. */
+  /** A copy of the value from before this run, or null. */
   protected abstract byte @Nullable [] read(R row);
 
   protected abstract boolean hasDestination(String name);
@@ -138,7 +137,11 @@ public abstract class WriteSet<R> implements Transaction {
   public final <T> Optional<T> get(String name, Class<T> type) {
     Touched<R> record = touch(name);
     byte[] value = record.written ? record.value : read(record.row);
-    return value == null ? Optional.empty() : Optional.of(ValueJson.read(value, type));
+    if (value == null) {
+      return Optional.empty();
+    }
+    boolean isOwnCopy = type == byte[].class && !record.written;
+    return Optional.of(isOwnCopy ? type.cast(value) : ValueJson.read(value, type));
   }
 
   @Override
@@ -175,8 +178,7 @@ public abstract class WriteSet<R> implements Transaction {
       throw new OverLimit("a handler may emit at most " + most + " effects");
     }
     String handler = Objects.requireNonNullElse(effect.handler(), "");
-    Intent intent =
-        new Intent(handler, effect.context(), effect.path(), ValueJson.write(effect.body()));
+    Intent intent = new Intent(handler, effect.context(), effect.path(), bodyOf(effect));
     spend(
         utf8Length("an outcome handler's name", handler)
             + utf8Length("an effect's context", intent.context())
@@ -196,6 +198,17 @@ public abstract class WriteSet<R> implements Transaction {
   @Override
   public final byte[] toJson(Object value) {
     return ValueJson.write(value);
+  }
+
+  /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */
+  private byte[] bodyOf(Effect effect) {
+    if (effect.body() instanceof byte[] bytes && !emitted.isEmpty()) {
+      byte[] last = emitted.getLast().intent().body();
+      if (Arrays.equals(bytes, last)) {
+        return last;
+      }
+    }
+    return ValueJson.write(effect.body());
   }
 
   private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
@@ -239,11 +252,12 @@ public abstract class WriteSet<R> implements Transaction {
 
   /** Refuses text that UTF-8 cannot hold. It would be stored with a '?', as some other text is. */
   private static long utf8Length(String what, String text) {
-    if (!Unicode.isWellFormed(text)) {
+    int length = Unicode.utf8Length(text);
+    if (length == Unicode.MALFORMED) {
       // Such text nearly always comes from a client, so a command gets 400 and the reason.
       throw new MalformedInput(what + " has half of a surrogate pair");
     }
-    return text.getBytes(UTF_8).length;
+    return length;
   }
 
   private void spend(long bytes) {

@@ -26,27 +26,27 @@ public record AppKey(String app, String key, byte[] prefix) {
     return new AppKey(in.text(), in.text(), prefix);
   }
 
-  public RowKey record(String name) {
+  public byte[] record(String name) {
     return row(RECORD, name);
   }
 
   public byte[] firstRecordKey() {
-    return record("").bytes();
+    return record("");
   }
 
   public byte[] keyAfterRecords() {
-    return row((byte) (RECORD + 1), "").bytes();
+    return row((byte) (RECORD + 1), "");
   }
 
-  public RowKey idempotencyRecord(String idempotencyKey) {
+  public byte[] idempotencyRecord(String idempotencyKey) {
     return row(IDEMPOTENCY_RECORD, idempotencyKey);
   }
 
-  private RowKey row(byte kind, String name) {
+  private byte[] row(byte kind, String name) {
     byte[] text = name.getBytes(UTF_8);
     byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + text.length);
     bytes[prefix.length] = kind;
     System.arraycopy(text, 0, bytes, prefix.length + 1, text.length);
-    return new RowKey(bytes);
+    return bytes;
   }
 }

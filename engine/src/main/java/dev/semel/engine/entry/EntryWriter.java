@@ -26,11 +26,11 @@ public final class EntryWriter implements AutoCloseable {
     }
   }
 
-  public void put(AppKey owner, RowKey key, byte[] value, long bucket, long replaces) {
+  public void put(AppKey owner, byte[] key, byte[] value, long bucket, long replaces) {
     row(Mutation.PUT, owner, key, replaces).varint(bucket).bytes(value);
   }
 
-  public void delete(AppKey owner, RowKey key, long replaces) {
+  public void delete(AppKey owner, byte[] key, long replaces) {
     row(Mutation.DELETE, owner, key, replaces);
   }
 
@@ -104,11 +104,11 @@ public final class EntryWriter implements AutoCloseable {
     compressor.close();
   }
 
-  private ByteWriter row(Mutation mutation, AppKey owner, RowKey key, long replaces) {
+  private ByteWriter row(Mutation mutation, AppKey owner, byte[] key, long replaces) {
     select(owner);
     int shared = owner.prefix().length;
-    int rest = key.bytes().length - shared;
-    return begin(mutation).varint(rest).raw(key.bytes(), shared, rest).varint(replaces + 1);
+    int rest = key.length - shared;
+    return begin(mutation).varint(rest).raw(key, shared, rest).varint(replaces + 1);
   }
 
   @SuppressWarnings("ReferenceEquality") // A missed match only repeats the app key.

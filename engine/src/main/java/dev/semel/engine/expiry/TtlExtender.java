@@ -162,7 +162,7 @@ final class TtlExtender {
     int count = Math.min(toWrite.size(), ROWS_PER_READ);
     for (int i = 0; i < count && log.uncommittedBytes() < view.limits().uncommittedBytes(); i++) {
       Place record = toWrite.remove();
-      RowRef ref = pending.find(new RowKey(record.key()));
+      RowRef ref = pending.find(record.key());
       if (ref.isLoaded()) {
         extend(record.appKey(), ref);
       } else {

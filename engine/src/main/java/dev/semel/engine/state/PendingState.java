@@ -2,108 +2,82 @@ package dev.semel.engine.state;
 
 import dev.semel.base.Invariant;
 import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.RowKey;
-import dev.semel.engine.report.Counters.Event;
 import dev.semel.rows.Change;
 import dev.semel.rows.ChangeTable;
+import dev.semel.rows.KeyHash;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applications' rows as of the last decision, whether or not it has committed. Every row that
- * differs from the store is in {@link RecentRows}. Any other row can therefore be read from the
- * store, whichever checkpoint that has reached.
+ * differs from the store is in the {@link RowIndex}, or else among those inherited from the log.
+ * Any other row can therefore be read from the store, whichever checkpoint that has reached.
  */
 public final class PendingState {
-  private static final int FETCHES_IN_FLIGHT = 4;
-  private static final int ROWS_PER_FETCH = 256;
-
-  /**
-   * Waking a reader thread costs as much as a read. So while a fetch is running, fewer rows than
-   * this wait for it to end, or for the next tick.
-   */
-  private static final int ROWS_WORTH_A_FETCH = 32;
-
-  /** Work that needs a row from the disk. */
-  public interface Retry {
-    /** The row is loaded: start afresh. */
-    void run();
-
-    /** The primary has stopped, or has lost its majority. Returns whether the work is given up. */
-    default boolean abandon() {
-      return false;
-    }
-  }
+  /** However small its share, a primary may hold a few of the largest decisions. */
+  private static final long LEAST_FULL_BYTES = 4 << 20;
 
   private final ViewContext context;
   private final DecisionLog log;
   private final GroupClock clock;
+  private final CacheBudget budget;
+  private final RowIndex index;
+  private final RowFetcher fetcher;
 
-  private final RecentRows recent;
-  private final RowCache cache;
-  private final PinnedRows pinned = new PinnedRows();
+  /** Keeps clients from choosing keys that collide. It has no effect on any result. */
+  private final long salt;
 
-  /** The rows on their way from the disk. Nothing writes them meanwhile. */
-  private final Map<RowKey, RowRef> unloaded = new LinkedHashMap<>();
+  /** What the log held above the checkpoint when the view began; null once it is not needed. */
+  private @Nullable ChangeTable inherited;
 
-  private final ArrayDeque<RowRef> toFetch = new ArrayDeque<>();
-  private int fetches;
+  private final long inheritedOp;
+  private final long startNanos;
   private long checkpointOp;
+
+  /** What the budget has been told of. */
+  private long countedBytes;
+
+  private boolean full;
+
+  /** The pin of the work that is now running after a wait. Its next wait takes that over. */
+  private RowIndex.@Nullable Pin resumedPin;
 
   public PendingState(
       ViewContext context, DecisionLog log, GroupClock clock, ChangeTable inherited) {
     this.context = context;
     this.log = log;
     this.clock = clock;
-    recent =
-        new RecentRows(
-            inherited, log.tipOp(), context.limits().cachedBytes(), context.ports().random());
-    cache = new RowCache(context.cacheBudget(), context.ports().random());
+    this.inherited = inherited;
+    inheritedOp = log.tipOp();
+    startNanos = context.ports().nanos();
+    salt = context.ports().random().nextLong();
+    index = new RowIndex(startNanos);
+    fetcher = new RowFetcher(context, log, index);
+    budget = context.cacheBudget();
+    budget.join();
   }
 
   /** The row as it is now. If it is not loaded, a fetch is on its way. */
-  @SuppressWarnings("ReferenceEquality")
-  public RowRef find(RowKey key) {
-    RowRef ref = pinned.find(key);
-    if (ref == null && !unloaded.isEmpty()) {
-      ref = unloaded.get(key);
-    }
-    if (ref != null) {
-      return ref;
-    }
-    ref = new RowRef(key);
-    Change known = recent.find(key.bytes());
-    if (known != null) {
-      ref.set(known.value(), known.bucket());
-      return ref;
-    }
-    byte[] kept = cache.find(key.bytes());
-    Row row =
-        kept != null ? new Row(key.bytes(), kept, Row.PERMANENT) : context.rows().peek(key.bytes());
-    if (row == Rows.NOT_IN_MEMORY) {
-      ref.waiters = new ArrayList<>(1);
-      unloaded.put(key, ref);
-      toFetch.add(ref);
-      if (fetches == 0 || toFetch.size() >= ROWS_WORTH_A_FETCH) {
-        fetch();
-      }
-    } else if (row != null) {
-      set(ref, row.value(), row.bucket());
-    }
-    return ref;
+  public RowRef find(byte[] key) {
+    RowRef ref = refer(key);
+    return index.find(ref) ? ref : load(ref);
   }
 
-  /** The value, or null if the row is absent or has expired. */
+  /** Finds two rows. Both keys are hashed first, so that the look-ups' cache misses overlap. */
+  public List<RowRef> find(byte[] one, byte[] other) {
+    RowRef first = refer(one);
+    RowRef second = refer(other);
+    boolean hasFirst = index.find(first);
+    boolean hasSecond = index.find(second);
+    return List.of(hasFirst ? first : load(first), hasSecond ? second : load(second));
+  }
+
+  /** A copy of the value, or null if the row is absent or has expired. */
   public byte @Nullable [] read(RowRef ref) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is read");
-    return clock.hasExpired(ref.bucket) ? null : ref.value;
+    return clock.hasExpired(ref.bucket) ? null : ref.copyValue();
   }
 
   /** Decides a row's next value; null deletes it. */
@@ -111,37 +85,40 @@ public final class PendingState {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
     if (value != null) {
       log.entry().put(appKey, ref.key, value, bucket, ref.bucket);
-      set(ref, value, bucket);
-    } else if (ref.value != null) {
+      index.put(ref, value, bucket, log.tipOp());
+    } else if (ref.exists()) {
       log.entry().delete(appKey, ref.key, ref.bucket);
-      set(ref, null, Change.NOTHING);
+      index.put(ref, null, Change.NOTHING, log.tipOp());
     }
   }
 
-  public void whenLoaded(RowRef ref, Retry retry) {
-    Objects.requireNonNull(ref.waiters, "the row is loaded").add(retry);
+  public void whenLoaded(RowRef ref, RowWaiter waiter) {
+    fetcher.await(ref, waiter);
   }
 
   /**
-   * Waits for one row, and keeps others in memory until the retry has run or been given up. Those
-   * must have been found since the last write of any row, or be pinned for the retry now running.
+   * Waits for one row, and keeps others in memory until the waiter has run or been given up. If it
+   * waits again in that run, they stay. Otherwise a handler that needs two rows from a busy disk
+   * could lose the first each time that it waited for the second.
    */
-  public void whenLoaded(RowRef ref, List<RowRef> keep, Retry retry) {
-    pinned.pin(keep);
-    whenLoaded(
+  public void whenLoaded(RowRef ref, List<RowRef> keep, RowWaiter waiter) {
+    RowIndex.Pin pin = index.pin(keep, resumedPin);
+    fetcher.await(
         ref,
-        new Retry() {
+        new RowWaiter() {
           @Override
           public void run() {
-            retry.run();
-            pinned.unpin(keep);
+            resumedPin = pin;
+            waiter.run();
+            resumedPin = null;
+            pin.release();
           }
 
           @Override
           public boolean abandon() {
-            boolean givenUp = retry.abandon();
+            boolean givenUp = waiter.abandon();
             if (givenUp) {
-              pinned.unpin(keep);
+              pin.release();
             }
             return givenUp;
           }
@@ -150,15 +127,12 @@ public final class PendingState {
 
   /** Refuses the requests that wait for the disk. Outcome handlers keep waiting. */
   public void abandonRetries() {
-    for (RowRef ref : List.copyOf(unloaded.values())) {
-      List<Retry> waiters = Objects.requireNonNull(ref.waiters);
-      ref.waiters = new ArrayList<>();
-      for (Retry retry : waiters) {
-        if (!retry.abandon()) {
-          whenLoaded(ref, retry);
-        }
-      }
-    }
+    fetcher.abandonWaiters();
+  }
+
+  /** Whether the node's memory for rows is spent, and this primary is one that has too many. */
+  public boolean isFull() {
+    return full;
   }
 
   public void onCheckpoint(long op) {
@@ -166,56 +140,54 @@ public final class PendingState {
   }
 
   public void tick() {
-    recent.tick(log.tipOp(), checkpointOp);
-    cache.tick();
-    fetch();
+    long now = context.ports().nanos();
+    long keepNanos = budget.isSpent() ? 0 : RowIndex.KEEP_NANOS;
+    if (checkpointOp >= inheritedOp && now - startNanos >= keepNanos) {
+      inherited = null;
+    }
+    // While the inherited rows are kept, dropping a later write would uncover one of them.
+    long storedOp = inherited == null ? checkpointOp : Math.min(checkpointOp, inheritedOp);
+    long share = budget.shareBytes();
+    index.evict(now, storedOp, context.limits().cachedBytes(), keepNanos, share / 3 * 2);
+    count(index.bytes());
+    full = budget.isSpent() && index.recentBytes() > Math.max(share, LEAST_FULL_BYTES);
+    fetcher.startBatches();
   }
 
-  private void set(RowRef ref, byte @Nullable [] value, long bucket) {
-    cache.put(ref.key.bytes(), value, bucket, ref.bucket);
-    ref.set(value, bucket);
-    recent.put(ref.key.bytes(), value, bucket);
+  /** Gives the memory back to the node. Called once, when the primary stops. */
+  public void stop() {
+    count(0);
+    budget.leave();
   }
 
-  private void fetch() {
-    while (!toFetch.isEmpty() && fetches < FETCHES_IN_FLIGHT) {
-      List<RowRef> batch = new ArrayList<>();
-      while (!toFetch.isEmpty() && batch.size() < ROWS_PER_FETCH) {
-        batch.add(toFetch.remove());
-      }
-      fetches++;
-      context.counters().add(Event.ROW_FETCHED, batch.size());
-      context.ports().background(() -> readAll(batch), rows -> onFetched(batch, rows));
-    }
+  private void count(long bytes) {
+    budget.use(bytes - countedBytes);
+    countedBytes = bytes;
   }
 
-  private List<@Nullable Row> readAll(List<RowRef> batch) {
-    List<@Nullable Row> rows = new ArrayList<>(batch.size());
-    batch.forEach(ref -> rows.add(context.rows().get(ref.key.bytes())));
-    return rows;
+  private RowRef refer(byte[] key) {
+    return new RowRef(key, KeyHash.of(key, 0, key.length, salt));
   }
 
-  private void onFetched(List<RowRef> batch, List<@Nullable Row> rows) {
-    if (log.isStopped()) {
-      return;
+  /** Looks for a row that the index lacks. */
+  @SuppressWarnings("ReferenceEquality")
+  private RowRef load(RowRef ref) {
+    if (fetcher.isFetching(ref)) {
+      ref.loaded = false;
+      return ref;
     }
-    fetches--;
-    List<Retry> retries = new ArrayList<>();
-    for (int i = 0; i < batch.size(); i++) {
-      RowRef ref = batch.get(i);
-      Row row = rows.get(i);
-      set(ref, row == null ? null : row.value(), row == null ? Change.NOTHING : row.bucket());
-      unloaded.remove(ref.key);
-      retries.addAll(Objects.requireNonNull(ref.waiters));
-      ref.waiters = null;
+    Change logged = inherited == null ? null : inherited.find(ref.key);
+    if (logged != null) {
+      index.put(ref, logged.value(), logged.bucket(), inheritedOp);
+      return ref;
     }
-    fetch();
-    for (Retry retry : retries) {
-      if (log.isStopped()) {
-        retry.abandon();
-      } else {
-        retry.run();
-      }
+    Row row = context.rows().peek(ref.key);
+    if (row == Rows.NOT_IN_MEMORY) {
+      ref.loaded = false;
+      fetcher.fetch(ref);
+    } else if (row != null) {
+      index.putStored(ref, row);
     }
+    return ref;
   }
 }

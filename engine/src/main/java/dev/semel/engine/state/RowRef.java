@@ -1,41 +1,70 @@
 package dev.semel.engine.state;
 
-import dev.semel.engine.entry.RowKey;
 import dev.semel.rows.Change;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reference to one row of the pending state, which may be absent. It is valid for one run of a
- * handler, or for as long as it is pinned.
+ * One row of the pending state as it was found, which may be absent. It points into the index's
+ * memory, so it is valid only until the primary's next tick, and until the row is written through
+ * another reference.
  */
 public final class RowRef {
-  final RowKey key;
-  byte @Nullable [] value;
+  /** The page ID of a row that the index does not hold. */
+  static final int NO_PAGE = 0;
+
+  final byte[] key;
+  final long hash;
 
   /** The bucket that holds the row, expired or not; {@link Change#NOTHING} if none does. */
   long bucket = Change.NOTHING;
 
-  /** Not null while the row is being fetched. Until then nothing reads or writes the row. */
-  @Nullable List<PendingState.Retry> waiters;
+  int pageId = NO_PAGE;
 
-  /** How many waiting handlers have it in {@link PinnedRows}. */
-  int pins;
+  /** False while the row is being fetched. Until then nothing reads or writes it. */
+  boolean loaded = true;
 
-  RowRef(RowKey key) {
+  /** What holds the value, or null if the row is absent. */
+  private byte @Nullable [] source;
+
+  private int valueStart;
+  private int valueLength;
+
+  RowRef(byte[] key, long hash) {
     this.key = key;
+    this.hash = hash;
   }
 
   public boolean isLoaded() {
-    return waiters == null;
+    return loaded;
   }
 
   public long bucket() {
     return bucket;
   }
 
-  void set(byte @Nullable [] newValue, long newBucket) {
-    value = newValue;
-    bucket = newValue == null ? Change.NOTHING : newBucket;
+  boolean exists() {
+    return source != null;
+  }
+
+  byte @Nullable [] copyValue() {
+    return source == null ? null : Arrays.copyOfRange(source, valueStart, valueStart + valueLength);
+  }
+
+  /** Replaces the value in its page, if the new one has the same length. */
+  boolean tryOverwrite(byte[] value) {
+    if (source == null || value.length != valueLength) {
+      return false;
+    }
+    System.arraycopy(value, 0, source, valueStart, valueLength);
+    return true;
+  }
+
+  void pointAt(int id, byte[] page, int row) {
+    pageId = id;
+    valueStart = RowPage.valueStart(row, key);
+    valueLength = RowPage.valueLength(page, row);
+    source = valueLength == RowPage.ABSENT ? null : page;
+    bucket = RowPage.bucket(page, row);
   }
 }

@@ -46,14 +46,12 @@ class ArchitectureTest {
   private static final List<String> KNOWN_CYCLES =
       List.of(
           "Acceptor ConnectionWarnings PeerLink PeerNetwork",
-          "ChainedCall Transact",
           "ChangeTable SortedChanges",
           "ClientConnection PendingRequest TimingWheel",
           "DevCommand NodeCommand Semel",
           "EngineFactory Halt HostSupervisor Node OpenDisk StatusReporter Threads",
           "FencedMessages TakenPage",
           "LeaseChecks ReceiverChecks",
-          "PendingState PinnedRows RowRef",
           "Receiver Reservation");
 
   private static final List<String> KNOWN_UPWARD_CALLS = List.of("PrimaryPorts.requestFlush");

@@ -1,6 +1,5 @@
 package dev.semel.server.apps.outbox;
 
-import static dev.semel.server.apps.outbox.Transact.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -30,7 +29,9 @@ record ChainedCall(
     @Nullable List<ChainedCall> otherwise) {
 
   ChainedCall {
-    require(body == null || text == null, "an effect has a body or a text, not both");
+    if (body != null && text != null) {
+      throw new IllegalArgumentException("an effect has a body or a text, not both");
+    }
     // A bad path must refuse the command, even in an effect that would be emitted much later.
     var _ = Effect.call(destination, Objects.requireNonNullElse(path, ""), "");
   }
@@ -46,11 +47,11 @@ record ChainedCall(
   }
 
   List<ChainedCall> onSuccess() {
-    return Transact.orNone(then);
+    return Objects.requireNonNullElse(then, List.of());
   }
 
   List<ChainedCall> onRefusal() {
-    return Transact.orNone(otherwise);
+    return Objects.requireNonNullElse(otherwise, List.of());
   }
 
   boolean needsOutcome() {

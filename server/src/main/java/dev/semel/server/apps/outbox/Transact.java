@@ -62,7 +62,7 @@ record Transact(
     return orNone(effects);
   }
 
-  static <T> List<T> orNone(@Nullable List<T> list) {
+  private static <T> List<T> orNone(@Nullable List<T> list) {
     return list == null ? List.of() : list;
   }
 

@@ -1,0 +1,228 @@
+package dev.semel.engine.state;
+
+import dev.semel.base.Invariant;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a primary has in memory. A look-up costs one cache miss for an absent row, and two
+ * for a row that is there.
+ *
+ * <p>Rows lie in two queues of pages. Small permanent rows, such as accounts, are needed again
+ * after minutes, and stay for as long as they fit. All others are needed by the outcomes that come
+ * within seconds. A page is dropped only when the store has all that was written to it.
+ */
+final class RowIndex {
+  /** Ninety-nine outcomes in a hundred come within two seconds of the rows that they need. */
+  static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The largest row that counts as small, with its key. */
+  private static final int SMALL_ROW_BYTES = 256;
+
+  /** Enough to fill between two ticks, so that a busy primary allocates no pages. */
+  private static final int MOST_SPARE_PAGES = 2;
+
+  private static final byte[] NO_BYTES = new byte[0];
+
+  /** The oldest page of each queue that a waiting handler needs. */
+  record Pin(RowPage recent, RowPage permanent) {
+    void release() {
+      recent.pins--;
+      permanent.pins--;
+    }
+  }
+
+  private final RowCells cells = new RowCells();
+  private final IntArrayList freeIds = new IntArrayList();
+  private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
+  private final PageQueue recent;
+  private final PageQueue permanent;
+
+  // These are indexed by page ID.
+  private @Nullable RowPage[] pages = new RowPage[4];
+  private byte[][] arrays = new byte[4][];
+  private boolean[] holdsPermanent = new boolean[4];
+
+  private int lastId = RowRef.NO_PAGE;
+  private long nowNanos;
+
+  /** A permanent row that is used in a page before this position moves to the newest page. */
+  private long ageingPosition;
+
+  RowIndex(long nowNanos) {
+    this.nowNanos = nowNanos;
+    recent = new PageQueue(newPage(0, 0, false));
+    permanent = new PageQueue(newPage(0, 0, true));
+  }
+
+  long bytes() {
+    return recent.bytes() + permanent.bytes() + cells.bytes();
+  }
+
+  long recentBytes() {
+    return recent.bytes();
+  }
+
+  /** Points the reference at its row, and returns true; or returns false if it is not here. */
+  boolean find(RowRef ref) {
+    long cell = cells.get(slotOf(ref));
+    if (cell == 0) {
+      return false;
+    }
+    int id = RowCells.pageId(cell);
+    ref.pointAt(id, arrays[id], RowCells.offset(cell));
+    if (holdsPermanent[id] && ageingPosition > 0 && page(id).position < ageingPosition) {
+      append(permanent, ref, ref.copyValue(), Row.PERMANENT, page(id).lastOp);
+    }
+    return true;
+  }
+
+  /**
+   * Sets a row, and points the reference at it.
+   *
+   * @param value null if the row is absent
+   * @param op the op that the store must have before the row may be forgotten
+   */
+  void put(RowRef ref, byte @Nullable [] value, long bucket, long op) {
+    if (value == null) {
+      append(recent, ref, null, Change.NOTHING, op);
+    } else if (bucket != Row.PERMANENT || ref.key.length + value.length > SMALL_ROW_BYTES) {
+      append(recent, ref, value, bucket, op);
+    } else if (holdsPermanent[ref.pageId] && ref.tryOverwrite(value)) {
+      page(ref.pageId).lastOp = op;
+    } else {
+      append(permanent, ref, value, bucket, op);
+    }
+  }
+
+  /** Sets a row to what the store has, which is nothing if {@code row} is null. */
+  void putStored(RowRef ref, @Nullable Row row) {
+    if (row == null) {
+      put(ref, null, Change.NOTHING, 0);
+    } else {
+      put(ref, row.value(), row.bucket(), 0);
+    }
+  }
+
+  /** Keeps these rows, whatever an earlier pin keeps, and every row that is added from now on. */
+  Pin pin(List<RowRef> rows, @Nullable Pin earlier) {
+    RowPage oldestRecent = earlier == null ? recent.newest() : earlier.recent;
+    RowPage oldestPermanent = earlier == null ? permanent.newest() : earlier.permanent;
+    for (RowRef ref : rows) {
+      if (holdsPermanent[ref.pageId]) {
+        oldestPermanent = older(oldestPermanent, page(ref.pageId));
+      } else if (ref.pageId != RowRef.NO_PAGE) {
+        oldestRecent = older(oldestRecent, page(ref.pageId));
+      }
+    }
+    oldestRecent.pins++;
+    oldestPermanent.pins++;
+    return new Pin(oldestRecent, oldestPermanent);
+  }
+
+  /**
+   * Drops the pages that are over the limits, as far as they are stored and not pinned. No {@link
+   * RowRef} may be used afterwards.
+   *
+   * @param keepNanos how long a recent row stays even if that exceeds {@code recentBytes}
+   */
+  void evict(long now, long storedOp, long recentBytes, long keepNanos, long permanentBytes) {
+    nowNanos = now;
+    evict(recent, storedOp, recentBytes, keepNanos);
+    evict(permanent, storedOp, permanentBytes, 0);
+    // Rows in use leave the last quarter, so that its pages are stored by the time that they go.
+    ageingPosition = permanent.end() - permanentBytes / 4 * 3;
+  }
+
+  private void evict(PageQueue queue, long storedOp, long mostBytes, long keepNanos) {
+    while (queue.bytes() > mostBytes) {
+      RowPage oldest = queue.oldest();
+      if (queue.size() == 1) {
+        if (oldest.isEmpty()) {
+          return;
+        }
+        grow(queue, 0);
+      }
+      if (oldest.lastOp > storedOp
+          || oldest.pins > 0
+          || (!oldest.isEmpty() && nowNanos - queue.oldestEndedNanos() < keepNanos)) {
+        return;
+      }
+      drop(queue.removeOldest());
+    }
+  }
+
+  /** The slot of the row's cell, or the free one where it belongs. */
+  private int slotOf(RowRef ref) {
+    int hash = RowCells.hash(ref.hash);
+    for (int slot = cells.home(hash); ; slot = cells.next(slot)) {
+      long cell = cells.get(slot);
+      if (cell == 0
+          || (RowCells.hash(cell) == hash
+              && RowPage.hasKey(arrays[RowCells.pageId(cell)], RowCells.offset(cell), ref.key))) {
+        return slot;
+      }
+    }
+  }
+
+  private void append(PageQueue queue, RowRef ref, byte @Nullable [] value, long bucket, long op) {
+    int rowBytes = RowPage.rowBytes(ref.key, value);
+    if (!queue.newest().hasRoomFor(rowBytes)) {
+      grow(queue, Math.max(rowBytes, queue.nextPageBytes()));
+    }
+    RowPage page = queue.newest();
+    int hash = RowCells.hash(ref.hash);
+    int row = page.add(ref.key, hash, value, bucket);
+    page.lastOp = Math.max(page.lastOp, op);
+    cells.set(slotOf(ref), RowCells.cell(hash, page.id, row));
+    ref.pointAt(page.id, page.bytes, row);
+  }
+
+  private void grow(PageQueue queue, int pageBytes) {
+    queue.add(newPage(pageBytes, queue.end(), holdsPermanent[queue.newest().id]));
+  }
+
+  private RowPage newPage(int pageBytes, long position, boolean isPermanent) {
+    int id = freeIds.isEmpty() ? ++lastId : freeIds.popInt();
+    Invariant.check(id < RowCells.MOST_PAGES, "a primary's rows in memory stay below 16 GB");
+    if (id == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * id);
+      arrays = Arrays.copyOf(arrays, 2 * id);
+      holdsPermanent = Arrays.copyOf(holdsPermanent, 2 * id);
+    }
+    boolean reuse = !spare.isEmpty() && spare.getFirst().length == pageBytes;
+    arrays[id] = reuse ? spare.pop() : new byte[pageBytes];
+    holdsPermanent[id] = isPermanent;
+    RowPage page = new RowPage(id, arrays[id], position, nowNanos);
+    pages[id] = page;
+    return page;
+  }
+
+  private void drop(RowPage page) {
+    cells.removeAll(page.id, page.hashes);
+    pages[page.id] = null;
+    arrays[page.id] = NO_BYTES;
+    freeIds.push(page.id);
+    if (page.bytes.length <= RowPage.FULL_BYTES) {
+      spare.push(page.bytes);
+      if (spare.size() > MOST_SPARE_PAGES) {
+        spare.removeLast();
+      }
+    }
+  }
+
+  private RowPage page(int id) {
+    return Objects.requireNonNull(pages[id], "a row is not used after its page was dropped");
+  }
+
+  private static RowPage older(RowPage one, RowPage other) {
+    return other.position < one.position ? other : one;
+  }
+}
