@@ -52,7 +52,7 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
     return null;
   }
 
-  private static boolean isNullable(RecordComponent component) {
+  static boolean isNullable(RecordComponent component) {
     return hasNullable(component.getAnnotatedType()) || hasNullable(component.getAccessor());
   }
 
