@@ -1,5 +1,6 @@
 package dev.semel.engine;
 
+import dev.semel.engine.port.CallListener;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.GroupId;
@@ -202,10 +203,12 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
     private boolean holdsOutcomes;
 
     @Override
-    public void send(DestinationChannel channel, EffectCall call, Consumer<Result.OfSend> then) {
+    public void send(DestinationChannel channel, EffectCall call, CallListener listener) {
       highest.mergeLong(channel.number(), call.sequence(), Math::max);
       if (!holdsOutcomes) {
-        after(callMillis(channel.destination().name()), () -> then.accept(ACCEPTED));
+        after(
+            callMillis(channel.destination().name()),
+            () -> listener.onResult(call.sequence(), ACCEPTED));
       }
     }
 

@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.engine.port.CallListener;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
@@ -43,6 +44,7 @@ final class FakeServices implements Sender {
     String store = "first";
     long fence = -1;
     long highest;
+    int closedReports;
     int pageLimit = Integer.MAX_VALUE;
     boolean down;
 
@@ -97,7 +99,8 @@ final class FakeServices implements Sender {
   }
 
   @Override
-  public void send(DestinationChannel channel, EffectCall call, Consumer<Result.OfSend> then) {
+  public void send(DestinationChannel channel, EffectCall call, CallListener listener) {
+    Consumer<Result.OfSend> then = result -> listener.onResult(call.sequence(), result);
     Service service = get(channel.destination().name());
     String text = new String(call.body(), UTF_8);
     service.sent.add(call);
@@ -200,6 +203,7 @@ final class FakeServices implements Sender {
         true,
         then::accept,
         service -> {
+          service.closedReports++;
           if (!service.outdated && lacksAny(service, ranges, acceptedAbove)) {
             return () -> then.accept(RESTORED);
           }

@@ -38,6 +38,15 @@ class LeaseTest {
   }
 
   @Test
+  void anIdleGroupSeldomCallsItsReceiver() {
+    group.newView().order("o1");
+    group.runSeconds(60);
+
+    assertThat(group.services.get("pay").closed).containsExactly(1L);
+    assertThat(group.services.get("pay").closedReports).isBetween(5, 7);
+  }
+
+  @Test
   void aViewOpensAtOnceWhenEveryReceiverIsFenced() {
     group.newView().order("a");
     assertThat(group.runningMillis()).isEqualTo(openNextView());

@@ -15,6 +15,7 @@ import dev.semel.engine.port.Destination;
  * @param leaseMillis for how long after its view has ended a primary's call may still take effect
  * @param restoredThrough the last sequence that had been issued when the log was restored from a
  *     copy, or {@link #NOT_RESTORED}; the copy does not know what happened to those effects later
+ * @param stuck lets a new primary count them before it has loaded their rows
  */
 public record DestinationRecord(
     String name,
@@ -26,7 +27,15 @@ public record DestinationRecord(
     long forgivenThrough,
     long accepted,
     long leaseMillis,
-    long restoredThrough) {
+    long restoredThrough,
+    Stuck stuck) {
+  /**
+   * How many open effects are unknown, and how many have an answer that a handler has yet to take.
+   */
+  public record Stuck(long unknown, long pendingOutcomes) {
+    public static final Stuck NONE = new Stuck(0, 0);
+  }
+
   public static final long NOT_RESTORED = -1;
 
   /** Format 1 had no leases, and its primaries waited this long for a fence. */
@@ -45,7 +54,8 @@ public record DestinationRecord(
         0,
         0,
         0,
-        NOT_RESTORED);
+        NOT_RESTORED,
+        Stuck.NONE);
   }
 
   public boolean halted() {
@@ -63,7 +73,8 @@ public record DestinationRecord(
         forgivenThrough,
         accepted,
         leaseMillis,
-        restoredThrough);
+        restoredThrough,
+        stuck);
   }
 
   public DestinationRecord withStore(String identity) {
@@ -77,7 +88,8 @@ public record DestinationRecord(
         forgivenThrough,
         accepted,
         leaseMillis,
-        restoredThrough);
+        restoredThrough,
+        stuck);
   }
 
   public DestinationRecord withPaused(boolean pause) {
@@ -91,7 +103,8 @@ public record DestinationRecord(
         forgivenThrough,
         accepted,
         leaseMillis,
-        restoredThrough);
+        restoredThrough,
+        stuck);
   }
 
   public DestinationRecord withAlarm(String why) {
@@ -105,7 +118,8 @@ public record DestinationRecord(
         forgivenThrough,
         accepted,
         leaseMillis,
-        restoredThrough);
+        restoredThrough,
+        stuck);
   }
 
   /**
@@ -123,7 +137,8 @@ public record DestinationRecord(
         Math.max(forgivenThrough, sequence),
         stillAccepted,
         leaseMillis,
-        restoredThrough);
+        restoredThrough,
+        stuck);
   }
 
   public DestinationRecord withLease(long millis) {
@@ -137,7 +152,8 @@ public record DestinationRecord(
         forgivenThrough,
         accepted,
         millis,
-        restoredThrough);
+        restoredThrough,
+        stuck);
   }
 
   public DestinationRecord withRestoredThrough(long sequence) {
@@ -151,13 +167,30 @@ public record DestinationRecord(
         forgivenThrough,
         accepted,
         leaseMillis,
-        sequence);
+        sequence,
+        stuck);
+  }
+
+  public DestinationRecord withStuck(Stuck counts) {
+    return new DestinationRecord(
+        name,
+        kind,
+        keyLifetimeMillis,
+        store,
+        paused,
+        alarm,
+        forgivenThrough,
+        accepted,
+        leaseMillis,
+        restoredThrough,
+        counts);
   }
 
   void writeTo(ByteWriter out) {
     out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis);
     out.text(store).bool(paused).text(alarm).varint(forgivenThrough);
     out.varint(accepted).varint(leaseMillis).varint(restoredThrough + 1);
+    out.varint(stuck.unknown()).varint(stuck.pendingOutcomes());
   }
 
   static DestinationRecord readFrom(ByteReader in, int version) {
@@ -171,6 +204,7 @@ public record DestinationRecord(
         in.varint(),
         version == 1 ? 0 : in.varint(),
         version == 1 ? FORMAT_1_WAIT_MILLIS : in.varint(),
-        version == 1 ? NOT_RESTORED : in.varint() - 1);
+        version == 1 ? NOT_RESTORED : in.varint() - 1,
+        version == 1 ? Stuck.NONE : new Stuck(in.varint(), in.varint()));
   }
 }

@@ -6,12 +6,13 @@ import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.outbox.DestinationQueue;
-import dev.semel.engine.outbox.backlog.Backlog;
-import dev.semel.engine.outbox.backlog.OnDiskRanges;
-import dev.semel.engine.outbox.backlog.OnDiskRetries;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.outbox.schedule.EffectReader.Page;
+import dev.semel.engine.outbox.schedule.EffectReader.Selection;
+import dev.semel.engine.outbox.schedule.EffectReader.Stored;
+import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.PrimaryPorts;
@@ -63,9 +64,12 @@ final class EffectReports {
       }
       long above = queue.number() == after.destination() ? after.sequence() : 0;
       boolean all = !stuckOnly || queue.isUndeclared();
-      Backlog backlog = queue.backlog();
-      backlog
-          .inMemory()
+      if (all) {
+        queue.emptySlots();
+      }
+      queue
+          .table()
+          .objects()
           .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
           .sorted(Comparator.comparingLong(effect -> effect.sequence))
           .limit(limit)
@@ -73,22 +77,7 @@ final class EffectReports {
       queue.refusals().above(above).keySet().stream()
           .limit(limit)
           .forEach(sequence -> found.add(describeRefusal(queue, sequence, State.REFUSED)));
-      long[] retriesOnDisk =
-          backlog
-              .onDiskRetries()
-              .above(above, limit)
-              .filter(each -> backlog.get(each) == null)
-              .toArray();
-      reads.add(
-          describing(
-              queue,
-              backlog.onDiskRetries().summaries(retriesOnDisk),
-              State.BACKING_OFF,
-              OnDiskRetries.WHY));
-      if (all) {
-        Supplier<OnDiskRanges.Window> spilled = backlog.onDisk().summaries(above, limit);
-        reads.add(describing(queue, spilled, State.WAITING, queue.whyWaiting()));
-      }
+      reads.addAll(searchStore(queue, above, all, limit));
     }
     return () -> {
       reads.forEach(read -> found.addAll(read.get()));
@@ -96,21 +85,53 @@ final class EffectReports {
     };
   }
 
+  private List<Supplier<List<EffectReport>>> searchStore(
+      DestinationQueue queue, long above, boolean all, int limit) {
+    Scheduler scheduler = queue.scheduler();
+    String why = queue.status().whyWaiting();
+    List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
+    Supplier<List<Stored>> stuck = summaries(queue, scheduler.stuck().above(above, limit));
+    reads.add(describing(queue, stuck, State.BACKING_OFF, Scheduler.WHY_SPILLED));
+    if (all) {
+      Supplier<List<Stored>> unsent = summaries(queue, scheduler.unsent().above(above, limit));
+      reads.add(describing(queue, unsent, State.WAITING, why));
+    }
+    if (all || queue.status().hasUnloadedStuck()) {
+      Selection selection =
+          (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
+      Supplier<Page> inherited =
+          scheduler.inherited().above(above, limit, Long.MAX_VALUE, selection);
+      reads.add(describing(queue, () -> inherited.get().effects(), State.WAITING, why));
+    }
+    return reads;
+  }
+
+  private static Supplier<List<Stored>> summaries(DestinationQueue queue, long[] sequences) {
+    return queue.reader().get(sequences, Long.MAX_VALUE, Selection.SUMMARY);
+  }
+
   EffectReport describe(DestinationQueue queue, OpenEffect effect) {
     State state =
-        switch (effect.stage) {
-          case IN_FLIGHT, MARKING, HANDLING -> State.IN_FLIGHT;
+        switch (effect.stage()) {
+          case IN_FLIGHT, MARKING, RECOVERED, HANDLING -> State.IN_FLIGHT;
           case BACKING_OFF -> State.BACKING_OFF;
           // An effect that waits only for its turn between two attempts is still failing.
           case QUEUED -> effect.attempts > 0 ? State.BACKING_OFF : State.WAITING;
-          case CHECKING, PARKED -> State.WAITING;
+          case NEW, CHECKING, PARKED -> State.WAITING;
           case CLOSED -> State.CLOSED;
         };
     String detail =
-        effect.detail.isEmpty() && state == State.WAITING ? queue.whyWaiting() : effect.detail;
+        effect.detail.isEmpty() && state == State.WAITING
+            ? queue.status().whyWaiting()
+            : effect.detail;
     boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
     Status status =
-        new Status(state, effect.attempts, mayHaveActed, queue.mayHaveEarlierCall(effect), detail);
+        new Status(
+            state,
+            effect.attempts,
+            mayHaveActed,
+            queue.status().mayHaveEarlierCall(effect),
+            detail);
     EffectRow row =
         withCaution(effect.row, queue.unanswered().mayBeRunning(effect.sequence, ports.nanos()));
     return report(
@@ -130,19 +151,24 @@ final class EffectReports {
         : row;
   }
 
+  private static boolean isStuck(EffectRow row) {
+    return row.progress() instanceof EffectProgress.Unknown
+        || row.progress() instanceof EffectProgress.Answered;
+  }
+
   private static boolean isStuck(OpenEffect effect) {
-    return effect.stage == Stage.PARKED || effect.isAnswered() || !effect.detail.isEmpty();
+    return effect.stage() == Stage.PARKED || effect.isAnswered() || !effect.detail.isEmpty();
   }
 
   private Supplier<List<EffectReport>> describing(
-      DestinationQueue queue, Supplier<OnDiskRanges.Window> read, State state, String why) {
+      DestinationQueue queue, Supplier<List<Stored>> read, State state, String why) {
     DestinationChannel channel = queue.destinationState().channel();
     long restoredThrough = queue.destinationState().record().restoredThrough();
-    long earlierCallsThrough = queue.earlierCallsThrough();
+    long earlierCallsThrough = queue.status().earlierCallsThrough();
     long nowSeconds = clock.seconds();
     LongSet running = queue.unanswered().running(ports.nanos());
     return () ->
-        read.get().effects().stream()
+        read.get().stream()
             .map(
                 stored -> {
                   boolean mayHaveActed =

@@ -109,7 +109,7 @@ public final class Operations {
   private void change(
       DestinationQueue queue, GroupRequest.EffectChange change, Consumer<GroupReply> then) {
     long sequence = change.id().sequence();
-    OpenEffect effect = queue.backlog().get(sequence);
+    OpenEffect effect = queue.table().get(sequence);
     if (effect == null && queue.refusals().get(sequence) == null) {
       log.await(Waiter.ofRead(notOpen(change.id()), then));
       return;
@@ -153,7 +153,7 @@ public final class Operations {
       }
       return state != discard.expected()
           ? "it was expected to be " + discard.expected().label()
-          : effect != null && effect.stage == Stage.HANDLING
+          : effect != null && effect.stage() == Stage.HANDLING
               ? "its handler is about to run; try again"
               : null;
     } else if (effect == null || (answered && !(change instanceof GroupRequest.RetryEffect))) {
@@ -161,12 +161,12 @@ public final class Operations {
     }
     return switch (change) {
       case GroupRequest.RepeatEffect repeat ->
-          effect.stage == Stage.PARKED
+          effect.stage() == Stage.PARKED
               ? unseenCall(effect, repeat.repeats())
               : "only an unknown effect can be repeated";
       case GroupRequest.ResolveEffect resolve -> objectionToResolving(resolve, state, effect);
       case GroupRequest.RetryEffect _, GroupRequest.DiscardEffect _ ->
-          effect.stage == Stage.PARKED
+          effect.stage() == Stage.PARKED
               ? "sending it again could repeat the action, so it must be resolved or repeated"
               : null;
     };
@@ -176,7 +176,7 @@ public final class Operations {
       GroupRequest.ResolveEffect resolve, State state, OpenEffect effect) {
     State expected = resolve.expected();
     boolean givesUpRejected = !resolve.answer().succeeded() && effect.doubt != Doubt.UNANSWERED;
-    if (state == State.IN_FLIGHT && effect.stage != Stage.PARKED) {
+    if (state == State.IN_FLIGHT && effect.stage() != Stage.PARKED) {
       return "try again when its call has ended, and pause the destination if it never rests";
     } else if (state == State.IN_FLIGHT) {
       return unseenCall(effect, resolve.repeats());
@@ -197,11 +197,11 @@ public final class Operations {
       return "its count of repeats is " + effect.row.repeats() + ", and you named " + repeats;
     }
     DestinationQueue queue = outbox.queueOf(effect);
-    if (effect.stage == Stage.PARKED
+    if (effect.stage() == Stage.PARKED
         && queue.unanswered().mayBeRunning(effect.sequence, view.ports().nanos())) {
       return EffectReports.MAY_BE_RUNNING;
     }
-    return queue.mayHaveEarlierCall(effect)
+    return queue.status().mayHaveEarlierCall(effect)
         ? "an earlier primary's call may still be under way; when the destination's timeout has"
             + " passed, look at the service's records again"
         : null;

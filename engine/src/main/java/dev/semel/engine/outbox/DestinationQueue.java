@@ -1,28 +1,27 @@
 package dev.semel.engine.outbox;
 
 import dev.semel.engine.entry.AppliedDestination;
-import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.Nonce;
 import dev.semel.engine.entry.Sequences;
-import dev.semel.engine.outbox.backlog.Backlog;
-import dev.semel.engine.outbox.backlog.OnDiskRanges;
-import dev.semel.engine.outbox.backlog.OnDiskRetries;
-import dev.semel.engine.outbox.backlog.ReadyQueues;
-import dev.semel.engine.outbox.backlog.RetryQueue;
 import dev.semel.engine.outbox.close.Acknowledgements;
 import dev.semel.engine.outbox.close.KeptRefusals;
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.EffectSlots;
+import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
-import dev.semel.engine.outbox.limit.Breaker;
 import dev.semel.engine.outbox.limit.CallPermits;
 import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.outbox.schedule.EffectReader;
+import dev.semel.engine.outbox.schedule.InheritedEffects;
+import dev.semel.engine.outbox.schedule.ReadyQueues;
+import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.outbox.send.CallProtocol;
 import dev.semel.engine.outbox.send.Dispatcher;
 import dev.semel.engine.outbox.send.FencedProtocol;
@@ -53,34 +52,36 @@ public final class DestinationQueue {
   private static final int STRAGGLERS = 1024;
 
   private final OutboxContext context;
-  private final ViewContext view;
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final int number;
   private final Destination declared;
   private final Sequences sequences;
   private final long inheritedThrough;
-
   private final DestinationState destinationState;
-  private final Backlog backlog;
+  private final EffectTable table;
+  private final EffectSlots slots;
+  private final EffectReader reader;
   private final ReadyQueues ready;
+  private final Scheduler scheduler;
   private final CallPermits permits;
   private final Dispatcher dispatcher;
   private final TakeOver takeOver;
   private final CallProtocol protocol;
   private final @Nullable FencedProtocol fence;
-  private final Breaker breaker;
   private final KeptRefusals refusals;
   private final UnansweredCalls unanswered;
+  private final ProgressLog progress;
+  private final Acknowledgements acknowledgements;
+  private final EffectLoader loader;
+  private final OperatorControls controls;
+  private final QueueStatus status;
 
   /** Whether this node lacks the destination, so that its effects only wait. */
   private final boolean undeclared;
 
-  private final ProgressLog progress;
-  private final Acknowledgements acknowledgements;
-  private final RetryQueue retries;
-  private final EffectLoader loader;
-  private final OperatorControls controls;
+  /** Whether the last {@link #advance} left work, other than calls, that a commit may let go on. */
+  private boolean unfinished = true;
 
   /** The time of the last tick, which saves a reading of the clock for each new effect. */
   private long tickNanos;
@@ -90,34 +91,31 @@ public final class DestinationQueue {
       RateLimiter limiter,
       long budgetBytes,
       int number,
-      AppliedDestination inherited,
+      AppliedDestination applied,
       boolean undeclared) {
+    ViewContext view = context.view();
     this.undeclared = undeclared;
     this.context = context;
-    this.view = context.view();
     this.ports = view.ports();
     this.log = context.log();
     this.number = number;
     this.declared = limiter.destination();
-    this.sequences = inherited.sequences();
+    this.sequences = applied.sequences();
     this.inheritedThrough = sequences.issued();
-
-    destinationState = new DestinationState(view, log, declared, number, inherited.record());
-    OnDiskRanges onDisk =
-        new OnDiskRanges(
-            view.rows(),
-            number,
-            inherited,
-            view.primaryLog().lastOp(),
-            context.clock().lastCommandId());
+    destinationState = new DestinationState(view, log, declared, number, applied.record());
     MemoryShare memory = new MemoryShare(limiter.memory(), budgetBytes);
-    backlog =
-        new Backlog(context.commandIds(), onDisk, new OnDiskRetries(view.rows(), number), memory);
+    table = new EffectTable(destinationState, context.commands(), memory);
+    slots = table.slots();
+    reader = new EffectReader(view.rows(), number);
+    InheritedEffects inherited =
+        new InheritedEffects(
+            reader, applied, view.primaryLog().lastOp(), context.clock().lastCommandId());
     ready = new ReadyQueues(log);
-    progress = new ProgressLog(log);
+    progress = new ProgressLog(log, destinationState);
     refusals = new KeptRefusals(context, destinationState, sequences);
-    acknowledgements = new Acknowledgements(context, sequences, backlog, progress, refusals);
-    retries = new RetryQueue(context, destinationState, backlog, ready, progress, this::retry);
+    acknowledgements = new Acknowledgements(context, number, sequences, table, progress, refusals);
+    scheduler =
+        new Scheduler(view, destinationState, table, inherited, ready, progress, this::retry);
     permits =
         new CallPermits(limiter, view.group().group(), view.group().groupCount(), ports.nanos());
     takeOver = new TakeOver(ports, log, destinationState, ready::addOld);
@@ -127,14 +125,13 @@ public final class DestinationQueue {
                 context,
                 destinationState,
                 sequences,
-                () -> backlog.closedRanges(sequences.issued(), progress.pendingOutcomes() > 0))
+                () -> scheduler.closedRanges(sequences.issued()))
             : null;
-    breaker = limiter.breaker();
     unanswered = new UnansweredCalls(declared.timeout());
     protocol =
         fence != null
             ? fence
-            : new ThirdPartyProtocol(context, destinationState, breaker, unanswered);
+            : new ThirdPartyProtocol(context, destinationState, limiter.breaker(), unanswered);
     dispatcher =
         new Dispatcher(
             context,
@@ -142,9 +139,9 @@ public final class DestinationQueue {
             permits,
             protocol,
             ready,
-            memory,
+            table,
             progress,
-            retries,
+            scheduler,
             acknowledgements,
             this::onCallEnded);
     controls =
@@ -154,7 +151,7 @@ public final class DestinationQueue {
             sequences,
             fence,
             ready,
-            retries,
+            scheduler,
             dispatcher,
             progress,
             acknowledgements,
@@ -165,14 +162,26 @@ public final class DestinationQueue {
             destinationState,
             sequences,
             undeclared,
-            backlog,
+            table,
+            reader,
             ready,
-            retries,
+            scheduler,
             takeOver,
             progress,
             refusals,
             () -> advance(ports.nanos()));
-    loader.admitUnstored(inherited);
+    status =
+        new QueueStatus(
+            context,
+            destinationState,
+            sequences,
+            undeclared,
+            protocol,
+            limiter.breaker(),
+            progress,
+            refusals,
+            scheduler);
+    loader.admitUnstored(applied);
   }
 
   public String name() {
@@ -190,22 +199,40 @@ public final class DestinationQueue {
         fence != null ? decided : decided.withNonce(Nonce.draw(ports.wallMillis(), ports.random()));
     log.entry().emit(number, row);
     long sequence = sequences.issue(row.intent().hasHandler());
-    OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
-    backlog.add(effect);
-    if (row.commandId() > context.restoredCommandId()) {
-      ready.addFresh(effect, tickNanos);
-      permits.onEmit();
-    } else {
+    context.counts().emitted++;
+    if (row.commandId() <= context.restoredCommandId()) {
       // The command ran before a restore. The lost part of the log may have run this handler
       // already, and sent this effect under another ID and key.
       String why =
           "it follows an effect that was open in a restored copy, and may have been sent before";
+      emptySlots();
+      OpenEffect effect = add(sequence, row);
       progress.amendWithinDecision(effect, row.with(new EffectProgress.Unknown(why)));
       effect.addDoubt(Doubt.UNANSWERED);
-      retries.park(effect);
+      scheduler.park(effect);
+    } else if (fence != null) {
+      table.addToSlot(sequence, row, log.tipOp());
+      permits.onEmit();
+    } else {
+      enqueue(add(sequence, row));
+      permits.onEmit();
     }
-    view.counters().count(Event.EFFECT_EMITTED);
     return effectId(sequence);
+  }
+
+  private OpenEffect add(long sequence, EffectRow row) {
+    OpenEffect effect = new OpenEffect(destinationState, sequence, row, log.tipOp());
+    table.add(effect);
+    return effect;
+  }
+
+  private void enqueue(OpenEffect effect) {
+    ready.addFresh(effect, tickNanos);
+  }
+
+  /** Makes an object of every effect in memory, so that an operator can see or change it. */
+  public void emptySlots() {
+    table.emptySlots(this::enqueue);
   }
 
   public int number() {
@@ -224,8 +251,20 @@ public final class DestinationQueue {
     return controls;
   }
 
-  public Backlog backlog() {
-    return backlog;
+  public QueueStatus status() {
+    return status;
+  }
+
+  public EffectTable table() {
+    return table;
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  public EffectReader reader() {
+    return reader;
   }
 
   public boolean isUndeclared() {
@@ -242,71 +281,58 @@ public final class DestinationQueue {
 
   /** Whether no receiver here can still take a call of an earlier view. */
   boolean letsViewOpen(long nowNanos) {
-    return fence == null || fence.hasFencedEarlierViews(nowNanos);
+    return fence == null || fence.haveEarlierCallsEnded(nowNanos);
   }
 
-  /** Whether an earlier primary may still be making a call for this effect. */
-  public boolean mayHaveEarlierCall(OpenEffect effect) {
-    return effect.isInDoubt() && effect.sequence <= earlierCallsThrough();
-  }
-
-  /** The highest sequence for which an earlier primary may still be making a call, or 0. */
-  public long earlierCallsThrough() {
-    return protocol.hasFencedEarlierViews(ports.nanos()) ? 0 : inheritedThrough;
-  }
-
-  /** Why its effects that wait for a call are not being sent. */
-  public String whyWaiting() {
-    DestinationRecord record = destinationState.record();
-    if (undeclared) {
-      return "this node declares no destination of this name and kind";
-    } else if (record.halted()) {
-      return "the destination is halted: " + record.alarm();
-    } else if (record.paused()) {
-      return "the destination is paused";
-    } else if (fence != null && !fence.isConfirmed()) {
-      return "the destination has not confirmed the fence: " + destinationState.lastError();
-    } else if (breaker.reason() != null) {
-      return "the breaker is open: " + breaker.reason();
-    } else if (destinationState.isUnreachable()) {
-      return "calls to the destination fail: " + destinationState.lastError();
+  /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
+  void onProgress(long commit, long nowNanos) {
+    if (unfinished || ready.size() > 0) {
+      advance(nowNanos);
+    } else if (fence != null && slots.unsentCount() > 0) {
+      if (slots.hasUnsentThrough(commit) && maySend(nowNanos)) {
+        dispatcher.sendFromSlots(fence);
+      }
+      // An idle queue has no lease, and asks for one while its new effects commit.
+      if (slots.hasUnsentThrough(commit) || !fence.maySend(nowNanos)) {
+        advance(nowNanos);
+      }
     }
-    return "it waits its turn";
-  }
-
-  /**
-   * Whether a commit or a flush can let anything start. If not, the queue is left to its next tick.
-   * A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
-   */
-  boolean hasWaitingWork() {
-    return ready.size() > 0
-        || dispatcher.isMarking()
-        || takeOver.size() > 0
-        || !backlog.onDisk().isEmpty()
-        || (fence != null && !fence.isConfirmed());
   }
 
   /** Starts whatever loads, questions and calls are possible now. */
-  void advance(long nowNanos) {
-    loader.load();
+  private void advance(long nowNanos) {
+    loader.load(nowNanos);
     if (undeclared) {
       if (fence != null) {
         fence.letLeaseEnd(nowNanos);
       }
       return;
     }
-    boolean paused = destinationState.record().paused();
-    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
-    if (!destinationState.allowsCalls() || (fence != null && !fence.isConfirmed())) {
-      return;
+    boolean anyWaits = ready.size() + slots.unsentCount() > 0;
+    protocol.advance(
+        !dispatcher.isIdle() || (anyWaits && !destinationState.record().paused()), nowNanos);
+    boolean fenced = fence == null || fence.isConfirmed();
+    if (fenced && destinationState.allowsCalls()) {
+      takeOver.ask(nowNanos);
     }
-    takeOver.ask(nowNanos);
-    if (!paused
-        && acknowledgements.hasRoom()
-        && protocol.maySend(nowNanos)
-        && context.maySend().getAsBoolean()) {
+    boolean maySend = (anyWaits || dispatcher.isMarking()) && maySend(nowNanos);
+    if (maySend && fence != null) {
+      dispatcher.sendFromSlots(fence);
+    }
+    table.takeUnsentThrough(context.view().primaryLog().commit(), this::enqueue);
+    if (maySend) {
       dispatcher.dispatch(nowNanos);
     }
+    // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
+    unfinished = !fenced || dispatcher.isMarking() || takeOver.size() > 0 || scheduler.hasBacklog();
+  }
+
+  private boolean maySend(long nowNanos) {
+    return destinationState.allowsCalls()
+        && !destinationState.record().paused()
+        && acknowledgements.hasRoom()
+        && protocol.maySend(nowNanos)
+        && context.maySend().getAsBoolean();
   }
 
   void tick(long nowNanos) {
@@ -316,9 +342,8 @@ public final class DestinationQueue {
       // down all the same, so that the backlog drains gradually when the receiver returns.
       permits.onUnreachable(nowNanos);
     }
-
-    permits.tick(ready.hasCommitted() || !backlog.onDisk().isEmpty(), nowNanos);
-    retries.tick(nowNanos);
+    permits.tick(ready.hasCommitted() || scheduler.hasBacklog(), nowNanos);
+    scheduler.tick(nowNanos);
     advance(nowNanos);
   }
 
@@ -327,23 +352,8 @@ public final class DestinationQueue {
   }
 
   private void onCallEnded() {
-    if (ready.size() > 0 && dispatcher.inFlight() + 1 >= declared.concurrency() / 2) {
+    if (dispatcher.inFlight() + 1 >= declared.concurrency() / 2) {
       advance(ports.nanos());
-    }
-  }
-
-  /**
-   * Spills the oldest of the new effects that the store now has, if too many or too large ones
-   * wait.
-   */
-  void onCheckpoint(long op) {
-    backlog.onDisk().onCheckpoint(op);
-    retries.onCheckpoint(op);
-    OpenEffect surplus;
-    while ((surplus = ready.pollSurplus(backlog.memory().isFull() ? 0 : view.limits().window(), op))
-        != null) {
-      backlog.evict(surplus);
-      view.counters().count(Event.EFFECT_SPILLED);
     }
   }
 
@@ -356,20 +366,17 @@ public final class DestinationQueue {
       count++;
     }
     if (count > 0) {
-      view.counters().add(Event.EFFECT_RECOVERED, count);
+      context.view().counters().add(Event.EFFECT_RECOVERED, count);
       advance(ports.nanos());
     }
     return count;
   }
 
   /**
-   * The group time that the expiry watermark must not pass, because an outcome handler may still
-   * need records from then. It is 0 while an effect with a handler may be on disk, its age unknown.
+   * The group time that the expiry watermark must not pass, because a handler may need its rows.
    */
   long watermarkLimitSeconds() {
-    return backlog.onDisk().mayHoldThrough(sequences.lastWithHandler())
-        ? 0
-        : backlog.oldestWithHandlerSeconds();
+    return scheduler.oldestWithHandlerSeconds(sequences.lastWithHandler());
   }
 
   boolean finishCalls() {
@@ -387,7 +394,7 @@ public final class DestinationQueue {
 
   void stop() {
     permits.close();
-    backlog.memory().close();
+    table.memory().close();
   }
 
   /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
@@ -414,7 +421,7 @@ public final class DestinationQueue {
   void postpone(OpenEffect effect, ServiceAnswer answer, String why) {
     acknowledgements.postpone(effect, answer);
     effect.detail = why;
-    retries.backOff(effect, RetryPolicy.HANDLER.nanos(++effect.attempts, ports.random()));
+    scheduler.backOff(effect, RetryPolicy.HANDLER.nanos(++effect.attempts, ports.random()));
   }
 
   private void retry(OpenEffect effect) {
@@ -427,33 +434,21 @@ public final class DestinationQueue {
 
   /** Runs {@code then} once the effect is in memory, if it is open. */
   public void fetch(long sequence, Runnable then) {
-    loader.fetch(sequence, then);
+    loader.fetch(
+        sequence,
+        () -> {
+          if (slots.holds(sequence)) {
+            emptySlots();
+          }
+          then.run();
+        });
   }
 
-  int pendingOutcomes() {
+  long pendingOutcomes() {
     return progress.pendingOutcomes();
   }
 
   DestinationReport report() {
-    DestinationRecord record = destinationState.record();
-    long open = sequences.open() - progress.pendingOutcomes() - refusals.size();
-    return new DestinationReport(
-        name(),
-        number,
-        declared.kind(),
-        open,
-        dispatcher.inFlight(),
-        progress.unknown(),
-        refusals.size(),
-        Math.min(open, loader.inheritedOpen()),
-        Math.max(0, context.clock().seconds() - backlog.oldestSeconds()),
-        fence != null && fence.isConfirmed() ? destinationState.channel().view() : -1,
-        record.paused(),
-        undeclared ? open > 0 : destinationState.isUnreachable(),
-        record.halted() ? record.alarm() : null,
-        breaker.reason(),
-        undeclared && open > 0,
-        fence != null && fence.isOutdated(),
-        destinationState.lastError());
+    return status.report(dispatcher.inFlight(), loader.inheritedOpen());
   }
 }

@@ -1,27 +1,35 @@
 package dev.semel.engine.outbox;
 
+import dev.semel.base.Invariant;
 import dev.semel.engine.entry.AppliedDestination;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.Nonce;
 import dev.semel.engine.entry.Sequences;
-import dev.semel.engine.outbox.backlog.Backlog;
-import dev.semel.engine.outbox.backlog.OnDiskRanges;
-import dev.semel.engine.outbox.backlog.ReadyQueues;
-import dev.semel.engine.outbox.backlog.RetryQueue;
 import dev.semel.engine.outbox.close.KeptRefusals;
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.limit.MemoryShare;
+import dev.semel.engine.outbox.schedule.EffectReader;
+import dev.semel.engine.outbox.schedule.EffectReader.Selection;
+import dev.semel.engine.outbox.schedule.EffectReader.Stored;
+import dev.semel.engine.outbox.schedule.InheritedEffects;
+import dev.semel.engine.outbox.schedule.ReadyQueues;
+import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.outbox.send.TakeOver;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.ViewContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Loads one destination's effects from the store into memory, and decides where each resumes. An
@@ -33,12 +41,25 @@ final class EffectLoader {
   /** Loading pauses while the take-over holds this many windows of effects. */
   private static final int WINDOWS_IN_TAKE_OVER = 8;
 
+  /** Stuck effects are loaded at this pace, so that a great many do not flood their service. */
+  private static final int STUCK_PER_STEP = 1024;
+
+  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** What a spilled retry is taken to have had, which sets its next back-off. */
+  private static final int ATTEMPTS_WHEN_STUCK = 4;
+
+  /** An operator's request for one effect. */
+  private record Fetch(long sequence, Runnable then) {}
+
   private final OutboxContext context;
   private final DestinationState destinationState;
   private final boolean undeclared;
-  private final Backlog backlog;
+  private final EffectTable table;
+  private final EffectReader reader;
   private final ReadyQueues ready;
-  private final RetryQueue retries;
+  private final Scheduler scheduler;
+  private final InheritedEffects inherited;
   private final TakeOver takeOver;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
@@ -48,26 +69,28 @@ final class EffectLoader {
   private final DecisionLog log;
   private final Kind kind;
 
-  /** The last sequence that an earlier view issued. */
-  private final long inheritedThrough;
-
   private long inheritedOpen;
-  private boolean loading;
+  private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
+  private long stepDueNanos;
+
+  /** Only one read runs at a time, so none can bring back a row that has changed since it began. */
+  private boolean reading;
 
   /**
    * Creates the loader. This view must not have emitted an effect for the destination yet.
    *
    * @param undeclared whether this node lacks the destination, and so does not know its address
-   * @param afterLoad runs each time that {@link #load} has put a window of effects in memory
+   * @param afterLoad runs each time that a read has put effects in memory
    */
   EffectLoader(
       OutboxContext context,
       DestinationState destinationState,
       Sequences sequences,
       boolean undeclared,
-      Backlog backlog,
+      EffectTable table,
+      EffectReader reader,
       ReadyQueues ready,
-      RetryQueue retries,
+      Scheduler scheduler,
       TakeOver takeOver,
       ProgressLog progress,
       KeptRefusals refusals,
@@ -75,9 +98,11 @@ final class EffectLoader {
     this.context = context;
     this.destinationState = destinationState;
     this.undeclared = undeclared;
-    this.backlog = backlog;
+    this.table = table;
+    this.reader = reader;
+    this.inherited = scheduler.inherited();
     this.ready = ready;
-    this.retries = retries;
+    this.scheduler = scheduler;
     this.takeOver = takeOver;
     this.progress = progress;
     this.refusals = refusals;
@@ -86,8 +111,9 @@ final class EffectLoader {
     this.ports = view.ports();
     this.log = context.log();
     this.kind = destinationState.channel().destination().kind();
-    this.inheritedThrough = sequences.issued();
+
     this.inheritedOpen = sequences.open();
+    this.stepDueNanos = ports.nanos();
   }
 
   /** How many effects of earlier views are still open, in memory or on disk. */
@@ -100,90 +126,148 @@ final class EffectLoader {
   }
 
   /** Admits the open effects that earlier views emitted after the last checkpoint. */
-  void admitUnstored(AppliedDestination inherited) {
-    List<OnDiskRanges.Stored> unstored = new ArrayList<>();
-    inherited.forEachEmitted(
-        (sequence, row) -> unstored.add(new OnDiskRanges.Stored(sequence, row)));
-    admit(unstored);
+  void admitUnstored(AppliedDestination applied) {
+    List<Stored> unstored = new ArrayList<>();
+    applied.forEachEmitted((sequence, row) -> unstored.add(new Stored(sequence, row)));
+    admitInherited(unstored);
   }
 
   /** Runs {@code then} once the effect is in memory, if it is open. */
   void fetch(long sequence, Runnable then) {
-    OnDiskRanges onDisk = backlog.onDisk();
-    if (!onDisk.mayHold(sequence)) {
-      retries.fetch(sequence, then);
-      return;
-    }
-    ports.background(
-        onDisk.reader(sequence - 1, 1, Long.MAX_VALUE),
-        window -> {
-          if (log.isStopped()) {
-            return;
-          }
-          if (onDisk.mayHold(sequence)) {
-            onDisk.remove(sequence);
-            admit(window.effects().stream().filter(each -> each.sequence() == sequence).toList());
-          }
-          retries.fetch(sequence, then);
-        });
+    fetches.add(new Fetch(sequence, then));
+    serveFetches();
   }
 
-  /** Starts to read the next window of effects on disk, unless too many already wait in memory. */
-  void load() {
-    if (loading || backlog.onDisk().isEmpty()) {
+  /** Starts to read the next page of effects that are due, unless too many wait in memory. */
+  void load(long nowNanos) {
+    if (reading) {
       return;
     }
     int window = view.limits().window();
-    MemoryShare memory = backlog.memory();
-    boolean hasRoom =
-        ready.oldCount() < window && takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window;
-    if (hasRoom && memory.hasRoomForRead(ready.oldCount() + takeOver.size() == 0)) {
-      loading = true;
-      ports.background(backlog.onDisk().reader(0, window, memory.readBytes()), this::onLoaded);
+    MemoryShare memory = table.memory();
+    if (scheduler.stuck().anyDue(nowNanos)
+        && nowNanos - stepDueNanos >= 0
+        && ready.retryCount() < window / 2
+        && memory.hasRoomForRead(ready.retryCount() == 0)) {
+      stepDueNanos = nowNanos + STEP_NANOS;
+      long[] due = scheduler.stuck().due(Math.min(STUCK_PER_STEP, 4 * window), nowNanos);
+      readSpilled(due, this::admitStuck, () -> {});
+    } else if (scheduler.hasBacklog()
+        && ready.oldCount() < window
+        && takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window
+        && memory.hasRoomForRead(ready.oldCount() + takeOver.size() == 0)) {
+      loadBacklog(window, nowNanos);
     }
   }
 
-  private void onLoaded(OnDiskRanges.Window window) {
-    loading = false;
-    if (!log.isStopped()) {
-      OnDiskRanges onDisk = backlog.onDisk();
-      // An operator may have fetched one of them since the read began.
-      List<OnDiskRanges.Stored> effects =
-          window.effects().stream().filter(stored -> onDisk.mayHold(stored.sequence())).toList();
-      onDisk.removeThrough(window.through());
-      admit(effects);
-      retries.trim();
-      afterLoad.run();
+  private void loadBacklog(int limit, long nowNanos) {
+    if (inherited.isEmpty()) {
+      readSpilled(scheduler.unsent().due(limit, nowNanos), this::admitUnsent, () -> {});
+      return;
+    }
+    read(
+        inherited.next(limit, table.memory().readBytes()),
+        page -> {
+          inherited.remove(page);
+          admitInherited(page.effects());
+        });
+  }
+
+  private void serveFetches() {
+    while (!reading && !fetches.isEmpty()) {
+      Fetch fetch = fetches.remove();
+      long sequence = fetch.sequence();
+      if (inherited.mayHold(sequence)) {
+        read(
+            inherited.only(sequence),
+            page -> {
+              inherited.remove(sequence);
+              admitInherited(page.effects());
+              fetch.then().run();
+            });
+      } else if (scheduler.unsent().contains(sequence)) {
+        readSpilled(new long[] {sequence}, this::admitUnsent, fetch.then());
+      } else if (scheduler.stuck().contains(sequence)) {
+        readSpilled(new long[] {sequence}, this::admitStuck, fetch.then());
+      } else {
+        fetch.then().run();
+      }
+    }
+  }
+
+  private void readSpilled(long[] sequences, Consumer<Stored> admit, Runnable then) {
+    read(
+        reader.get(sequences, table.memory().readBytes(), Selection.WHOLE),
+        effects -> {
+          Invariant.check(
+              !effects.isEmpty() && effects.getFirst().sequence() == sequences[0],
+              "the store has the row of each spilled effect");
+          effects.forEach(admit);
+          then.run();
+        });
+  }
+
+  private <T> void read(Supplier<T> task, Consumer<T> admit) {
+    reading = true;
+    ports.background(
+        task,
+        found -> {
+          if (!log.isStopped()) {
+            admit.accept(found);
+            reading = false;
+            serveFetches();
+            scheduler.trim();
+            afterLoad.run();
+          }
+        });
+  }
+
+  private OpenEffect add(Stored stored, long op) {
+    OpenEffect effect = new OpenEffect(destinationState, stored.sequence(), stored.row(), op);
+    table.add(effect);
+    return effect;
+  }
+
+  private void admitUnsent(Stored stored) {
+    scheduler.unsent().remove(stored.sequence());
+    ready.addOld(add(stored, 0));
+  }
+
+  private void admitStuck(Stored stored) {
+    scheduler.stuck().remove(stored.sequence());
+    OpenEffect effect = add(stored, 0);
+    effect.addDoubt(Doubt.ofStored(kind, stored.row()));
+    effect.attempts = ATTEMPTS_WHEN_STUCK;
+    effect.detail = Scheduler.WHY_SPILLED;
+    if (stored.row().progress() instanceof EffectProgress.Unknown) {
+      scheduler.park(effect);
+    } else {
+      scheduler.resume(effect);
     }
   }
 
   /** Puts effects in memory, and passes each to the part that its logged progress calls for. */
-  private void admit(List<OnDiskRanges.Stored> effects) {
+  private void admitInherited(List<Stored> effects) {
     List<OpenEffect> toCheck = new ArrayList<>();
-    for (OnDiskRanges.Stored stored : effects) {
+    for (Stored stored : effects) {
       if (stored.row().isKeptRefusal()) {
         inheritedOpen--;
         refusals.add(stored.sequence(), stored.row());
         continue;
       }
-      OpenEffect effect = new OpenEffect(destinationState, stored.sequence(), stored.row(), 0);
-      backlog.add(effect);
-      progress.count(effect.row, 1);
-      if (effect.sequence <= inheritedThrough) {
-        effect.addDoubt(Doubt.ofStored(kind, stored.row()));
-        markIfRestored(effect);
-        bindIfUnbound(effect);
-      }
+      OpenEffect effect = add(stored, inherited.opOf(stored.sequence()));
+      progress.onInherited(effect.row);
+      effect.addDoubt(Doubt.ofStored(kind, stored.row()));
+      markIfRestored(effect);
+      bindIfUnbound(effect);
       switch (effect.row.progress()) {
-        case EffectProgress.Plain _
-            when kind == Kind.FENCED && effect.sequence <= inheritedThrough ->
-            toCheck.add(effect);
+        case EffectProgress.Plain _ when kind == Kind.FENCED -> toCheck.add(effect);
         case EffectProgress.Plain _ -> ready.addOld(effect);
         case EffectProgress.Marked _ when kind == Kind.AT_MOST_ONCE ->
-            retries.makeUnknown(effect, "an earlier primary may have made the call");
+            scheduler.makeUnknown(effect, "an earlier primary may have made the call");
         case EffectProgress.Marked _ -> ready.addOld(effect);
-        case EffectProgress.Unknown _ -> retries.park(effect);
-        case EffectProgress.Answered _ -> retries.backOff(effect, 0);
+        case EffectProgress.Unknown _ -> scheduler.park(effect);
+        case EffectProgress.Answered _ -> scheduler.backOff(effect, 0);
       }
     }
     takeOver.add(toCheck);

@@ -2,8 +2,6 @@ package dev.semel.engine.outbox;
 
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.Sequences;
-import dev.semel.engine.outbox.backlog.ReadyQueues;
-import dev.semel.engine.outbox.backlog.RetryQueue;
 import dev.semel.engine.outbox.close.Acknowledgements;
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.OpenEffect;
@@ -11,6 +9,8 @@ import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.schedule.ReadyQueues;
+import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.outbox.send.Dispatcher;
 import dev.semel.engine.outbox.send.FencedProtocol;
 import dev.semel.engine.port.ServiceAnswer;
@@ -27,7 +27,7 @@ public final class OperatorControls {
   private final Sequences sequences;
   private final @Nullable FencedProtocol fence;
   private final ReadyQueues ready;
-  private final RetryQueue retries;
+  private final Scheduler scheduler;
   private final Dispatcher dispatcher;
   private final ProgressLog progress;
   private final Acknowledgements acknowledgements;
@@ -39,7 +39,7 @@ public final class OperatorControls {
       Sequences sequences,
       @Nullable FencedProtocol fence,
       ReadyQueues ready,
-      RetryQueue retries,
+      Scheduler scheduler,
       Dispatcher dispatcher,
       ProgressLog progress,
       Acknowledgements acknowledgements,
@@ -49,7 +49,7 @@ public final class OperatorControls {
     this.sequences = sequences;
     this.fence = fence;
     this.ready = ready;
-    this.retries = retries;
+    this.scheduler = scheduler;
     this.dispatcher = dispatcher;
     this.progress = progress;
     this.acknowledgements = acknowledgements;
@@ -74,8 +74,8 @@ public final class OperatorControls {
 
   /** Ends the back-off of a call or of a handler. */
   public void retryNow(OpenEffect effect) {
-    if (effect.stage == Stage.BACKING_OFF) {
-      retries.release(effect);
+    if (effect.stage() == Stage.BACKING_OFF) {
+      scheduler.release(effect);
       retry.accept(effect);
     }
   }
@@ -84,7 +84,7 @@ public final class OperatorControls {
    * Sends an unknown effect again, because an operator says that it did not happen or may repeat.
    */
   public void repeat(OpenEffect effect) {
-    retries.release(effect);
+    scheduler.release(effect);
     progress.amend(effect, effect.row.repeated());
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = Long.MAX_VALUE;
@@ -93,11 +93,11 @@ public final class OperatorControls {
 
   /** Removes a waiting effect from the part that holds it, so that an operator can close it. */
   public void withdraw(OpenEffect effect) {
-    switch (effect.stage) {
+    switch (effect.stage()) {
       case QUEUED -> ready.withdraw(effect);
-      case BACKING_OFF, PARKED -> retries.release(effect);
+      case BACKING_OFF, PARKED -> scheduler.release(effect);
       case CHECKING -> {} // The take-over passes over an effect that has left this stage.
-      case MARKING, IN_FLIGHT, HANDLING, CLOSED ->
+      case NEW, RECOVERED, MARKING, IN_FLIGHT, HANDLING, CLOSED ->
           throw new IllegalStateException("only a waiting effect is withdrawn");
     }
     if (fence != null && !effect.isAnswered()) {

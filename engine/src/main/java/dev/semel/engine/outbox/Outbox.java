@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.engine.entry.AppliedDestination;
 import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.expiry.ExpiryWatermark;
-import dev.semel.engine.outbox.effect.Multiset;
+import dev.semel.engine.outbox.effect.EffectCounts;
+import dev.semel.engine.outbox.effect.OpenCommands;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.limit.RateLimiter;
@@ -18,14 +20,13 @@ import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.ViewContext;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's open effects, in one {@link DestinationQueue} for each destination. */
@@ -36,12 +37,15 @@ public final class Outbox {
   private final ViewContext view;
   private final DecisionLog log;
   private final GroupClock clock;
-  private final Multiset commandIds = new Multiset();
+  private final OpenCommands commands = new OpenCommands(this::forEachCommandId);
+  private final EffectCounts counts = new EffectCounts();
 
   /** In order of destination number. */
-  private final List<DestinationQueue> queues = new ArrayList<>();
+  private DestinationQueue[] queues = {};
 
-  private final Int2ObjectMap<DestinationQueue> queuesByNumber = new Int2ObjectOpenHashMap<>();
+  /** Null where a destination has no queue. */
+  private @Nullable DestinationQueue[] queuesByNumber = {};
+
   private final Map<String, DestinationQueue> queuesByName = new HashMap<>();
 
   private final ExpiryWatermark watermark;
@@ -68,12 +72,15 @@ public final class Outbox {
             log,
             clock,
             metadata.restoredCommandId(),
-            commandIds,
+            commands,
+            counts,
             () -> opened && view.primaryLog().inContact(),
-            this::onOutcome);
+            this::onOutcome,
+            this::onClosed);
     // Each destination has its own part, so that one's backlog cannot slow another.
     long budgetBytes = view.limits().effectBytes() / Math.max(1, declared.size());
     int lastNumber = logged.size();
+    queuesByNumber = new DestinationQueue[1 + logged.size() + declared.size()];
     for (RateLimiter limiter : declared) {
       Destination destination = limiter.destination();
       int number = DestinationMatching.numberOf(destination, logged);
@@ -91,21 +98,21 @@ public final class Outbox {
       if (number == 0 || !record.equals(inherited.record())) {
         queue.destinationState().update(record);
       }
-      queuesByNumber.put(queue.number(), queue);
-      queuesByName.put(queue.name(), queue);
+      queuesByNumber[queue.number()] = queue;
+      // Applications name destinations by literals, which then compare by identity.
+      queuesByName.put(queue.name().intern(), queue);
     }
     for (int number = 1; number <= logged.size(); number++) {
       AppliedDestination inherited = logged.get(number - 1);
-      if (needsQueue(inherited) && !queuesByNumber.containsKey(number)) {
+      if (needsQueue(inherited) && queuesByNumber[number] == null) {
         RateLimiter standIn = new RateLimiter(DestinationMatching.standIn(inherited.record()));
         // No other group shares the stand-in, so it gets only this group's part of the memory.
         long partBytes = budgetBytes / view.group().groupCount();
-        queuesByNumber.put(
-            number, new DestinationQueue(context, standIn, partBytes, number, inherited, true));
+        queuesByNumber[number] =
+            new DestinationQueue(context, standIn, partBytes, number, inherited, true);
       }
     }
-    queues.addAll(queuesByNumber.values());
-    queues.sort(Comparator.comparingInt(DestinationQueue::number));
+    queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
     tick();
   }
 
@@ -126,20 +133,20 @@ public final class Outbox {
   }
 
   public List<DestinationQueue> queues() {
-    return queues;
+    return List.of(queues);
   }
 
   /** A destination has a second queue if its kind was changed while effects were open. */
   public List<DestinationQueue> queuesNamed(String destination) {
-    return queues.stream().filter(queue -> queue.name().equals(destination)).toList();
+    return Stream.of(queues).filter(queue -> queue.name().equals(destination)).toList();
   }
 
   public DestinationQueue queueOf(OpenEffect effect) {
-    return requireNonNull(queuesByNumber.get(effect.destination()));
+    return requireNonNull(queuesByNumber[effect.destination()]);
   }
 
   public @Nullable DestinationQueue queueOf(EffectId id) {
-    return queues.stream()
+    return Stream.of(queues)
         .filter(queue -> queue.effectId(id.sequence()).equals(id))
         .findFirst()
         .orElse(null);
@@ -153,28 +160,28 @@ public final class Outbox {
   public boolean isOpened() {
     if (!opened) {
       long nowNanos = view.ports().nanos();
-      opened = queues.stream().allMatch(queue -> queue.letsViewOpen(nowNanos));
+      opened = Stream.of(queues).allMatch(queue -> queue.letsViewOpen(nowNanos));
     }
     return opened;
   }
 
   /** Whether every effect that this command led to is closed, counting uncommitted decisions. */
   public boolean isSettled(long commandId) {
-    return !commandIds.contains(commandId)
-        && queues.stream().noneMatch(queue -> queue.backlog().mayHaveCommandOnDisk(commandId));
+    return !commands.contains(commandId, view.ports().nanos())
+        && Stream.of(queues).noneMatch(queue -> queue.scheduler().mayHoldCommand(commandId));
   }
 
   /**
    * Decides an effect's acknowledgement, in the same entry as what its handler has just decided.
    */
   public void close(OpenEffect effect) {
-    watermark.onClosed(effect.row);
-    afterClosing(effect, queueOf(effect).close(effect));
+    onClosed(effect.row, queueOf(effect).close(effect));
   }
 
-  private void afterClosing(OpenEffect effect, boolean lastOfCommand) {
+  private void onClosed(EffectRow row, boolean lastOfCommand) {
+    watermark.onClosed(row);
     if (lastOfCommand) {
-      requireNonNull(outcomes).onLastEffectClosed(effect.row.commandId());
+      requireNonNull(outcomes).onLastEffectClosed(row.commandId());
     }
     log.sealIfFull();
   }
@@ -188,10 +195,10 @@ public final class Outbox {
   }
 
   public void onProgress() {
+    long commit = view.primaryLog().commit();
+    long nowNanos = view.ports().nanos();
     for (DestinationQueue queue : queues) {
-      if (queue.hasWaitingWork()) {
-        queue.advance(view.ports().nanos());
-      }
+      queue.onProgress(commit, nowNanos);
     }
   }
 
@@ -214,10 +221,12 @@ public final class Outbox {
     }
     recoveredSinceTick = false;
     watermark.tick(nowNanos);
+    commands.tick(nowNanos);
+    counts.moveTo(view.counters());
   }
 
   public void onCheckpoint(long op) {
-    queues.forEach(queue -> queue.onCheckpoint(op));
+    queues().forEach(queue -> queue.scheduler().onCheckpoint(op));
     watermark.onCheckpoint(op);
   }
 
@@ -235,23 +244,28 @@ public final class Outbox {
    * primary does not have to treat them as in doubt.
    */
   public void beforeHandOver() {
-    queues.forEach(DestinationQueue::liftUnusedMarks);
+    queues().forEach(DestinationQueue::liftUnusedMarks);
   }
 
   public void stop() {
-    queues.forEach(DestinationQueue::stop);
+    queues().forEach(DestinationQueue::stop);
+    counts.moveTo(view.counters());
   }
 
   public long pendingOutcomes() {
-    return queues.stream().mapToLong(DestinationQueue::pendingOutcomes).sum();
+    return Stream.of(queues).mapToLong(DestinationQueue::pendingOutcomes).sum();
   }
 
   public List<DestinationReport> report() {
-    return queues.stream().map(DestinationQueue::report).toList();
+    return Stream.of(queues).map(DestinationQueue::report).toList();
+  }
+
+  private void forEachCommandId(LongConsumer action) {
+    queues().forEach(queue -> queue.table().forEachCommandId(action));
   }
 
   private long watermarkLimitSeconds() {
-    return queues.stream()
+    return Stream.of(queues)
         .mapToLong(DestinationQueue::watermarkLimitSeconds)
         .min()
         .orElse(Long.MAX_VALUE);
@@ -264,7 +278,7 @@ public final class Outbox {
       budget -= queue.recover(budget);
     }
     if (budget == 0) {
-      queues.forEach(DestinationQueue::onRecoveryBurst);
+      queues().forEach(DestinationQueue::onRecoveryBurst);
       log.requestFlush();
     }
   }
@@ -275,7 +289,7 @@ public final class Outbox {
     } else if (answer.succeeded()) {
       close(effect);
     } else {
-      afterClosing(effect, queueOf(effect).keepRefusal(effect, answer.status()));
+      onClosed(effect.row, queueOf(effect).keepRefusal(effect, answer.status()));
     }
   }
 }

@@ -1,6 +1,6 @@
 /**
  * A primary's open effects, with one queue for each destination. An effect waits in {@code
- * backlog}, is sent by {@code send} within the limits of {@code limit}, and is closed by {@code
+ * schedule}, is sent by {@code send} within the limits of {@code limit}, and is closed by {@code
  * close}.
  */
 @NullMarked

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Sender {
   /** Sends one effect, to a destination of any kind. */
-  void send(DestinationChannel channel, EffectCall call, Consumer<Result.OfSend> then);
+  void send(DestinationChannel channel, EffectCall call, CallListener listener);
 
   /**
    * Raises a fenced receiver's view for this group, and renews that view's lease if one is given.

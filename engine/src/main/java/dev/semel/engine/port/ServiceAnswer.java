@@ -17,6 +17,11 @@ public record ServiceAnswer(boolean succeeded, int status, byte[] body, boolean 
     this(succeeded, status, body, false);
   }
 
+  /** A fenced receiver's answer, which is a success if its status is 2xx. */
+  public static ServiceAnswer ofStatus(int status, byte[] body, boolean truncated) {
+    return new ServiceAnswer(status / 100 == 2, status, body, truncated).bounded();
+  }
+
   /** This answer with a body of at most {@link #MAX_BODY_BYTES}. */
   public ServiceAnswer bounded() {
     return body.length <= MAX_BODY_BYTES

@@ -1,11 +1,13 @@
 package dev.semel.host.loop;
 
+import dev.semel.engine.port.CallListener;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +16,36 @@ import org.jspecify.annotations.Nullable;
  * One group's outside calls, made by the loop that holds the group. Results reach the engine as
  * tasks of the group, so they follow it to another loop, and a failure in one ends the host.
  */
-record GroupCalls(GroupExecutor executor) implements Sender {
+final class GroupCalls implements Sender {
+  /** Passes results to the engine's listener within the group's tasks. */
+  private record Relay(GroupExecutor executor, CallListener listener) implements CallListener {
+    @Override
+    public void onResult(long sequence, Result.OfSend result) {
+      executor.dispatch(() -> listener.onResult(sequence, result));
+    }
+  }
+
+  private final GroupExecutor executor;
+
+  /** By destination number: the relay to the latest listener. */
+  private @Nullable Relay[] relays = {};
+
+  GroupCalls(GroupExecutor executor) {
+    this.executor = executor;
+  }
+
   @Override
-  public void send(DestinationChannel channel, EffectCall call, Consumer<Result.OfSend> then) {
-    executor.sender().send(channel, call, asTask(then));
+  public void send(DestinationChannel channel, EffectCall call, CallListener listener) {
+    int number = channel.number();
+    if (number >= relays.length) {
+      relays = Arrays.copyOf(relays, number + 1);
+    }
+    Relay relay = relays[number];
+    if (relay == null || !relay.listener().equals(listener)) {
+      relay = new Relay(executor, listener);
+      relays[number] = relay;
+    }
+    executor.sender().send(channel, call, relay);
   }
 
   @Override

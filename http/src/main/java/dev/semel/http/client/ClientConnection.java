@@ -14,10 +14,8 @@ interface ClientConnection {
   /** Takes no more requests, and closes once the open ones have ended. */
   void retire();
 
+  /** From now on the connection ends the request, at its timeout if not before. */
   void send(PendingRequest pending);
-
-  /** Stops waiting for a request that was sent here and has timed out. */
-  void abandon(PendingRequest pending);
 
   /** Closes at once, and fails the open requests for the given reason. */
   void close(HttpFailure.Kind kind, String why);
@@ -29,6 +27,9 @@ interface ClientConnection {
 
     /** A response has arrived. */
     void onStatus(int status);
+
+    /** A request has had no response in time. */
+    void onTimeout();
 
     /** It has closed, or never opened. Comes before its requests fail. */
     void onClosed(ClientConnection connection, String why);

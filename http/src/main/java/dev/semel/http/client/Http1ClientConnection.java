@@ -43,6 +43,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   private final IdleLimit idleLimit;
   private final IdleTime idle;
+  private final TimeoutAlarm alarm;
 
   private boolean ready;
   private boolean retired;
@@ -63,6 +64,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       Channel channel, Origin origin, ClientOptions options, Pool pool, IdleLimit idleLimit) {
     this.idleLimit = idleLimit;
     this.idle = new IdleTime(channel);
+    this.alarm = new TimeoutAlarm(channel.eventLoop(), this::expire);
     this.channel = channel;
     this.origin = origin;
     this.options = options;
@@ -118,7 +120,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public void send(PendingRequest pending) {
-    OutgoingRequest request = pending.takeRequest();
+    OutgoingRequest request = pending.request();
     DefaultHttpRequest start;
     try {
       start = encode(request);
@@ -132,10 +134,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       return;
     }
     current = pending;
+    alarm.cover(pending.timeoutAtNanos());
     writing = true;
     channel.write(start); // If this fails, so does the write that follows it.
     byte[] bytes = request.body();
-    if (pending.limits == null || bytes.length <= SURE_TO_FIT_BYTES) {
+    if (pending.limits() == null || bytes.length <= SURE_TO_FIT_BYTES) {
       finishWriting(bytes, 0);
       return;
     }
@@ -208,7 +211,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     HttpResponse start = new HttpResponse(last.status().code(), headers, body.take(), true);
     current = null;
     close(Kind.INVALID, "the response was too large");
-    pending.onTooLarge(start, options);
+    pending.caller().respond(start, options);
   }
 
   private void complete(io.netty.handler.codec.http.HttpResponse last) {
@@ -236,30 +239,33 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       current = null;
       answer = null;
       pool.onRoom(this);
-      pending.succeed(response);
+      pending.caller().respond(response, options);
     } else {
       close(Kind.CLOSED, "the connection cannot be used again");
     }
   }
 
-  /** HTTP/1.1 has no other way to withdraw a request. */
-  @Override
-  public void abandon(PendingRequest pending) {
-    if (pending.equals(current)) {
-      close(Kind.TIMEOUT, "a request timed out");
+  /** Closing the connection is the only way to withdraw a request in HTTP/1.1. */
+  private void expire(long nowNanos) {
+    if (current != null && nowNanos - current.timeoutAtNanos() >= 0) {
+      pool.onTimeout();
+      close(HttpFailure.timeout(origin, current.timeoutMillis()));
+    } else if (current != null) {
+      alarm.cover(current.timeoutAtNanos());
     }
   }
 
   @Override
   public void close(Kind kind, String why) {
-    close(kind, why, true);
+    close(new HttpFailure(kind, true, why));
   }
 
-  private void close(Kind kind, String why, boolean maybeSent) {
+  private void close(HttpFailure failure) {
     if (closed) {
       return;
     }
     closed = true;
+    alarm.cancel();
     PendingRequest open = current;
     current = null;
     if ((open == null || answer != null) && !writing) {
@@ -267,11 +273,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     } else {
       Transport.abort(channel);
     }
-    pool.onClosed(this, why);
+    pool.onClosed(this, String.valueOf(failure.getMessage()));
     if (open != null && answer != null) {
-      open.succeed(answer);
+      open.caller().respond(answer, options);
     } else if (open != null) {
-      open.fail(new HttpFailure(kind, maybeSent, why));
+      open.caller().fail(failure);
     }
   }
 
@@ -286,6 +292,8 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     boolean rejected = CertificateVerdict.isRejection(context, cause);
-    close(rejected ? Kind.UNREACHABLE : Kind.BROKEN, HttpFailure.describe(cause), !rejected);
+    close(
+        new HttpFailure(
+            rejected ? Kind.UNREACHABLE : Kind.BROKEN, !rejected, HttpFailure.describe(cause)));
   }
 }

@@ -1,6 +1,7 @@
 package dev.semel.http.client;
 
 import dev.semel.http.Body;
+import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
@@ -10,6 +11,7 @@ import dev.semel.http.h2.ReceivedHeaders;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
@@ -19,8 +21,11 @@ import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,27 +33,29 @@ import org.jspecify.annotations.Nullable;
  * come, so none is ever in doubt on a connection that never worked.
  */
 final class Http2ClientConnection extends Http2Connection implements ClientConnection {
-  /**
-   * The silence timeout is counted in periodic checks. A pause of this process then counts as one
-   * check, and does not drop a healthy connection.
-   */
-  private static final int SILENT_CHECKS = 4;
+  /** A response that has begun to arrive. */
+  private record Arriving(int status, Headers headers, Body body) {}
 
-  /** How long a server has to show that it has read a request that has timed out. */
-  private static final long DELIVERY_PROOF_MILLIS = 750;
+  private final StreamSlots slots;
+  private final IntObjectHashMap<Arriving> arriving = new IntObjectHashMap<>();
 
-  private final IntObjectHashMap<Stream> streams = new IntObjectHashMap<>();
+  /** The limits of the open requests that have deadlines. */
+  private final IntObjectHashMap<SendLimits> limits = new IntObjectHashMap<>();
+
   private final Channel channel;
+  private final EventLoop loop;
   private final Origin origin;
   private final ClientOptions options;
   private final Pool pool;
   private final IdleTime idle;
+  private final Liveness liveness;
+  private final TimeoutAlarm alarm;
+
+  /** For each method, the pseudo-headers other than the path. */
+  private final Map<String, Headers> pseudoHeaders = new HashMap<>();
 
   private boolean hasSettings;
   private long maxStreams = Long.MAX_VALUE;
-
-  /** Wider than an ID, so that running out of them is not an overflow. */
-  private long nextId;
 
   /** It takes no more requests, and closes when the open ones end. */
   private boolean draining;
@@ -56,28 +63,27 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
   private boolean closed;
   private boolean flushing;
 
-  /** Nothing has been read since a request was sent. */
-  private boolean awaitingRead;
-
-  private int silentChecks;
-
   /** Set while the socket is full, when a new request would wait in a buffer past its deadline. */
   private @Nullable ChannelFuture unfinishedWrite;
-
-  /** Pings are numbered. An answer shows that the server has read all that came before its ping. */
-  private long lastPing;
-
-  private long lastPingAnswered;
 
   Http2ClientConnection(
       ChannelHandlerContext context, Origin origin, ClientOptions options, Pool pool) {
     super(context, options.linger);
     this.channel = context.channel();
+    this.loop = channel.eventLoop();
     this.origin = origin;
     this.options = options;
     this.pool = pool;
-    this.idle = new IdleTime(channel);
-    this.nextId = options.firstStreamId;
+    idle = new IdleTime(channel);
+    slots = new StreamSlots(options.firstStreamId);
+    alarm = new TimeoutAlarm(loop, this::expire);
+    liveness =
+        new Liveness(
+            loop,
+            writer,
+            options.silenceTimeout,
+            () -> slots.count() > 0,
+            why -> close(Kind.BROKEN, why));
   }
 
   @Override
@@ -88,7 +94,7 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
       settings.put(LOOP_SETTING, Long.valueOf(options.serverLoop));
     }
     open(settings);
-    scheduleSilenceCheck();
+    liveness.start();
   }
 
   @Override
@@ -106,7 +112,7 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
 
   @Override
   public boolean hasRoom() {
-    return hasSettings && !draining && unfinishedWrite == null && streams.size() < maxStreams;
+    return hasSettings && !draining && unfinishedWrite == null && slots.count() < maxStreams;
   }
 
   /** A server announces its close with GOAWAY, but a firewall forgets a connection silently. */
@@ -123,66 +129,70 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
 
   @Override
   public void send(PendingRequest pending) {
-    if (!pending.mayBegin(channel.eventLoop())) {
+    if (!pending.mayBegin(loop)) {
       return;
     }
-    Stream stream = new Stream((int) nextId, pending);
-    nextId += 2;
-    draining = nextId > Integer.MAX_VALUE;
-    awaitingRead = true;
-    pending.streamId = stream.id;
-    streams.put(stream.id, stream);
-    OutgoingRequest request = pending.takeRequest();
-    HttpScheme scheme = origin.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP;
-    writer.field(PseudoHeaderName.METHOD.value(), HttpMethod.valueOf(request.method()).asciiName());
-    writer.field(PseudoHeaderName.SCHEME.value(), scheme.name());
-    writer.field(PseudoHeaderName.AUTHORITY.value(), origin.authority());
-    writer.field(PseudoHeaderName.PATH.value(), request.target());
-    if (request.body().length > 0) {
-      writer
-          .fields()
-          .number(HttpHeaderNames.CONTENT_LENGTH, AsciiString.EMPTY_STRING, request.body().length);
+    int id = slots.add(pending);
+    draining = !slots.hasIdsLeft();
+    liveness.onSent();
+    alarm.cover(pending.timeoutAtNanos());
+    OutgoingRequest request = pending.request();
+    byte[] target = request.target().getBytes(StandardCharsets.ISO_8859_1);
+    byte[] body = request.body();
+    FieldWriter fields = writer.fields();
+    fields.sharedFields(pseudoHeaders(request.method()));
+    fields.bytes(PseudoHeaderName.PATH.value(), target, 0, target.length);
+    if (body.length > 0) {
+      fields.number(HttpHeaderNames.CONTENT_LENGTH, AsciiString.EMPTY_STRING, body.length);
     }
-    request.writeFields(writer.fields());
-    send(stream.id, request.body(), 0, request.body().length);
-    flushIfLimited(pending);
+    request.writeFields(fields);
+    send(id, body, 0, body.length);
+    if (pending.limits() != null) {
+      limits.put(id, pending.limits());
+      flushAtOnce();
+    }
+  }
+
+  private Headers pseudoHeaders(String method) {
+    Headers headers = pseudoHeaders.get(method);
+    if (headers == null) {
+      headers =
+          new Headers()
+              .add(PseudoHeaderName.METHOD.value(), HttpMethod.valueOf(method).asciiName())
+              .add(
+                  PseudoHeaderName.SCHEME.value(),
+                  (origin.secure() ? HttpScheme.HTTPS : HttpScheme.HTTP).name())
+              .add(PseudoHeaderName.AUTHORITY.value(), origin.authority());
+      pseudoHeaders.put(method, headers);
+    }
+    return headers;
   }
 
   @Override
   public boolean isOpen(int id) {
-    return streams.containsKey(id);
+    return slots.holds(id);
   }
 
   @Override
   public boolean mayResume(int id) {
-    return streams.get(id).pending.mayContinue();
+    return !limits.containsKey(id) || limits.get(id).mayContinue();
   }
 
   @Override
   public void onResumed(int id) {
-    flushIfLimited(streams.get(id).pending);
-  }
-
-  private List<Stream> openStreams() {
-    return List.copyOf(streams.values());
-  }
-
-  private void forget(Stream stream) {
-    streams.remove(stream.id);
-    forget(stream.id);
+    if (limits.containsKey(id)) {
+      flushAtOnce();
+    }
   }
 
   /** The clocks have just been read for a request with a deadline, so it must not linger. */
-  private void flushIfLimited(PendingRequest pending) {
-    if (pending.limits == null) {
-      return;
-    }
+  private void flushAtOnce() {
     flushing = true;
     ChannelFuture written = writer.flushNow();
     flushing = false;
     if (!written.isDone()) {
       unfinishedWrite = written;
-      written.addListener(done -> channel.eventLoop().execute(() -> onWritten(written)));
+      written.addListener(done -> loop.execute(() -> onWritten(written)));
     }
   }
 
@@ -202,131 +212,122 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
 
   @Override
   public void onHeaders(int id, ReceivedHeaders headers, boolean endStream) throws Http2Exception {
-    Stream stream = streams.get(id);
-    if (stream == null) {
+    if (!slots.holds(id)) {
       return;
+    } else if (headers.status < 0) {
+      throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "bad status");
     }
-    if (stream.headers == null) {
-      if (headers.status < 0) {
-        throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "bad status");
-      }
-      stream.status = headers.status;
-      if (stream.status >= 200) {
-        stream.headers = headers.toHeaders();
-      }
+    // A block before the final response is a 1xx, and one after it holds trailers.
+    Arriving response = arriving.get(id);
+    if (response == null && headers.status >= 200) {
+      response = new Arriving(headers.status, headers.toHeaders(), new Body());
+      arriving.put(id, response);
     }
     if (endStream) {
-      complete(stream);
+      finish(id, response, false);
     }
   }
 
   @Override
   public void onData(int id, byte[] bytes, int offset, int length, boolean endStream) {
-    Stream stream = streams.get(id);
-    if (stream == null) {
-      return;
-    }
-    if (!stream.received.fill(bytes, offset, length, options.maxBodyBytes)) {
-      cancel(stream);
-      finish(stream, true);
-    } else if (endStream) {
-      complete(stream);
-    }
-  }
-
-  private void complete(Stream stream) {
-    if (!isSending(stream.id)) {
-      end(stream);
-    } else {
-      cancel(stream);
-    }
-    finish(stream, false);
-  }
-
-  private void finish(Stream stream, boolean truncated) {
-    if (stream.headers == null) {
-      stream.pending.fail(new HttpFailure(Kind.INVALID, true, "the response has no status"));
-      return;
-    }
-    pool.onStatus(stream.status);
-    HttpResponse response =
-        new HttpResponse(stream.status, stream.headers, stream.received.take(), truncated);
-    if (truncated) {
-      stream.pending.onTooLarge(response, options);
-    } else {
-      stream.pending.succeed(response);
-    }
-  }
-
-  @Override
-  public void abandon(PendingRequest pending) {
-    Stream stream = streams.get(pending.streamId);
-    if (stream != null) {
-      if (pending.limits != null) {
-        demandProofOfDelivery();
+    Arriving response = arriving.get(id);
+    if (response == null) {
+      if (slots.holds(id)) {
+        finish(id, null, !endStream);
       }
-      cancel(stream);
+    } else if (!response.body().fill(bytes, offset, length, options.maxBodyBytes)) {
+      finish(id, response, true);
+    } else if (endStream) {
+      finish(id, response, false);
     }
   }
 
-  /**
-   * A stream's reset travels behind its request, and so cannot withdraw one that is stuck in a
-   * buffer. Only the connection's reset can, but that leaves every other request here in doubt.
-   */
-  private void demandProofOfDelivery() {
-    long ping = ++lastPing;
-    writer.ping(false, ping);
-    Runnable check =
-        () -> {
-          if (lastPingAnswered < ping) {
-            close(Kind.BROKEN, "a request timed out, and the server did not answer a ping");
-          }
-        };
-    channel.eventLoop().schedule(check, DELIVERY_PROOF_MILLIS, TimeUnit.MILLISECONDS);
+  private void finish(int id, @Nullable Arriving response, boolean truncated) {
+    Caller caller = truncated || isSending(id) ? cancel(id) : end(id);
+    if (response == null) {
+      caller.fail(new HttpFailure(Kind.INVALID, true, "the response has no status"));
+      return;
+    }
+    pool.onStatus(response.status());
+    caller.respond(
+        new HttpResponse(response.status(), response.headers(), response.body().take(), truncated),
+        options);
+  }
+
+  private void expire(long nowNanos) {
+    for (int id :
+        slots.ids().filter(id -> nowNanos - slots.timeoutAtNanos(id) >= 0).sorted().toArray()) {
+      // The handler of an earlier one may have closed the connection.
+      if (slots.holds(id)) {
+        HttpFailure failure = HttpFailure.timeout(origin, slots.timeoutMillis(id));
+        if (limits.containsKey(id)) {
+          liveness.demandProofOfDelivery();
+        }
+        pool.onTimeout();
+        cancel(id).fail(failure);
+      }
+    }
+    slots.shrink();
+    slots
+        .ids()
+        .mapToLong(id -> slots.timeoutAtNanos(id) - nowNanos)
+        .min()
+        .ifPresent(nanos -> alarm.cover(nowNanos + nanos));
   }
 
   @Override
   public void onPingAnswered(long payload) {
-    lastPingAnswered = Math.max(lastPingAnswered, payload);
+    liveness.onPingAnswered(payload);
   }
 
   @Override
   public void onAborted(int id, boolean refused, String why) {
-    Stream stream = streams.get(id);
-    if (stream == null) {
-      return;
+    if (slots.holds(id)) {
+      end(id).fail(new HttpFailure(Kind.BROKEN, !refused, why));
     }
-    end(stream);
-    stream.pending.fail(new HttpFailure(Kind.BROKEN, !refused, why));
   }
 
   @Override
   public void onGoAway(int lastStream) {
     draining = true;
     // All are taken out first: the handler of one might close the client, and so fail the rest.
-    var untaken = openStreams().stream().filter(stream -> stream.id > lastStream).toList();
-    untaken.forEach(this::forget);
+    List<Caller> untaken = removeAbove(lastStream);
     closeIfDrained();
     HttpFailure failure = new HttpFailure(Kind.BROKEN, false, "the server is going away");
-    untaken.forEach(stream -> stream.pending.fail(failure));
+    untaken.forEach(caller -> caller.fail(failure));
   }
 
-  private void cancel(Stream stream) {
-    writer.reset(stream.id, Http2Error.CANCEL);
-    end(stream);
+  private Caller cancel(int id) {
+    writer.reset(id, Http2Error.CANCEL);
+    return end(id);
   }
 
-  private void end(Stream stream) {
+  private Caller end(int id) {
     boolean wasFull = !hasRoom();
-    forget(stream);
+    Caller caller = remove(id);
     if (wasFull && hasRoom()) {
       pool.onRoom(this);
     }
     closeIfDrained();
+    return caller;
+  }
+
+  private List<Caller> removeAbove(int lastId) {
+    int[] ids = slots.ids().filter(id -> id > lastId).sorted().toArray();
+    return IntStream.of(ids).mapToObj(this::remove).toList();
+  }
+
+  private Caller remove(int id) {
+    forget(id);
+    arriving.remove(id);
+    if (!limits.isEmpty()) {
+      limits.remove(id);
+    }
+    return slots.remove(id);
   }
 
   private void closeIfDrained() {
-    if (draining && streams.isEmpty()) {
+    if (draining && slots.count() == 0) {
       close(Kind.BROKEN, "the connection takes no more requests");
     }
   }
@@ -344,16 +345,17 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
     }
     closed = true;
     draining = true;
-    var open = openStreams();
-    open.forEach(this::forget);
-    if (open.isEmpty() && lastPingAnswered >= lastPing) {
+    alarm.cancel();
+    liveness.stop();
+    List<Caller> open = removeAbove(0);
+    if (open.isEmpty() && !liveness.awaitsProof()) {
       channel.close();
     } else {
       Transport.abort(channel);
     }
     pool.onClosed(this, why);
     HttpFailure failure = new HttpFailure(kind, true, why);
-    open.forEach(stream -> stream.pending.fail(failure));
+    open.forEach(caller -> caller.fail(failure));
   }
 
   @Override
@@ -364,30 +366,8 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    awaitingRead = false;
-    silentChecks = 0;
+    liveness.onRead();
     super.channelReadComplete(context);
-  }
-
-  private void scheduleSilenceCheck() {
-    long nanos = options.silenceTimeout.toNanos() / SILENT_CHECKS;
-    channel.eventLoop().schedule(this::checkSilence, nanos, TimeUnit.NANOSECONDS);
-  }
-
-  private void checkSilence() {
-    if (closed) {
-      return;
-    }
-    if (awaitingRead || !streams.isEmpty()) {
-      silentChecks++;
-      if (silentChecks == 2) {
-        awaitingRead = true;
-        writer.ping(false, 0);
-      } else if (silentChecks > SILENT_CHECKS) {
-        close(Kind.BROKEN, "silent for " + options.silenceTimeout.toMillis() + " ms");
-      }
-    }
-    scheduleSilenceCheck();
   }
 
   @Override
@@ -401,25 +381,9 @@ final class Http2ClientConnection extends Http2Connection implements ClientConne
     if (flushing) {
       // The write has failed at once, and a handler never runs within a call of send.
       draining = true;
-      channel.eventLoop().execute(() -> close(Kind.BROKEN, HttpFailure.describe(cause)));
+      loop.execute(() -> close(Kind.BROKEN, HttpFailure.describe(cause)));
     } else {
       close(Kind.BROKEN, HttpFailure.describe(cause));
-    }
-  }
-
-  /** One request that awaits its response. */
-  static final class Stream {
-    final int id;
-    final Body received = new Body();
-    final PendingRequest pending;
-    int status;
-
-    /** Null until the final response, as against a 1xx, has begun. */
-    @Nullable Headers headers;
-
-    Stream(int id, PendingRequest pending) {
-      this.id = id;
-      this.pending = pending;
     }
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,10 +32,10 @@ public final class HttpClient implements AutoCloseable {
   private final ClientOptions options;
   private final Addresses addresses;
   private final Connector connector;
-  private final TimingWheel timeouts;
+  private final TimeoutAlarm queueAlarm;
   private final ClientConnection.Pool pool = new Events();
 
-  /** Requests that wait for room, oldest first. Some may have timed out. */
+  /** Requests that wait for room, oldest first. */
   private final ArrayDeque<PendingRequest> queue = new ArrayDeque<>();
 
   private final Set<ClientConnection> connecting = new HashSet<>();
@@ -53,7 +54,7 @@ public final class HttpClient implements AutoCloseable {
     this.options = options;
     this.addresses = new Addresses(loop, this.origin, options);
     this.connector = new Connector(loop, this.origin, options, addresses);
-    this.timeouts = new TimingWheel(loop, this::expire);
+    this.queueAlarm = new TimeoutAlarm(loop, this::expireQueued);
   }
 
   /** Throws the {@link IllegalArgumentException} that the constructor would for this URL. */
@@ -76,7 +77,12 @@ public final class HttpClient implements AutoCloseable {
 
   /** Sends a request that needs no list of headers. */
   public void send(OutgoingRequest request, long timeoutMillis, ResponseHandler handler) {
-    submit(new PendingRequest(request, timeoutMillis, null, handler, timeouts));
+    send(request, timeoutMillis, handler, 0);
+  }
+
+  /** Sends a request whose handler serves many, and is told this tag. */
+  public void send(OutgoingRequest request, long timeoutMillis, TaggedHandler handler, long tag) {
+    submit(PendingRequest.of(request, new Caller(handler, tag), timeoutMillis, null));
   }
 
   /**
@@ -91,7 +97,7 @@ public final class HttpClient implements AutoCloseable {
       BooleanSupplier deadlinePassed,
       ResponseHandler handler) {
     SendLimits limits = new SendLimits(deadlinePassed, timeoutMillis);
-    submit(new PendingRequest(new Listed(request), timeoutMillis, limits, handler, timeouts));
+    submit(PendingRequest.of(new Listed(request), new Caller(handler, 0), timeoutMillis, limits));
   }
 
   /** Sends a request. The future fails with an {@link HttpFailure}. */
@@ -125,6 +131,7 @@ public final class HttpClient implements AutoCloseable {
 
   private void shutDown() {
     closed = true;
+    queueAlarm.cancel();
     String why = "the client was closed";
     failQueue(new HttpFailure(Kind.CLOSED, false, why));
     List.copyOf(connecting).forEach(connection -> connection.close(Kind.CLOSED, why));
@@ -140,7 +147,7 @@ public final class HttpClient implements AutoCloseable {
   }
 
   private void accept(PendingRequest pending) {
-    timeouts.add(pending);
+
     if (closed) {
       pending.failUnsent(loop, Kind.CLOSED, "the client was closed");
       return;
@@ -151,28 +158,26 @@ public final class HttpClient implements AutoCloseable {
       queue
           .removeLast()
           .failUnsent(loop, Kind.QUEUE_FULL, "too many requests wait for a connection");
+    } else if (!queue.isEmpty()) {
+      queueAlarm.cover(pending.timeoutAtNanos());
     }
   }
 
   private void dispatch() {
     while (!queue.isEmpty()) {
       ClientConnection connection = candidates.peekLast();
-      if (queue.getFirst().ended) {
-        queue.remove();
-      } else if (connection == null) {
+      if (connection == null) {
         connectMore();
         return;
-      } else {
-        if (connection.hasRoom() && queue.getFirst().limits != null && connection.isStale()) {
-          connection.retire();
-        } else if (connection.hasRoom()) {
-          PendingRequest pending = queue.remove();
-          pending.connection = connection;
-          connection.send(pending);
-        }
-        if (!connection.hasRoom()) {
-          candidates.removeLastOccurrence(connection);
-        }
+      } else if (connection.hasRoom()
+          && queue.getFirst().limits() != null
+          && connection.isStale()) {
+        connection.retire();
+      } else if (connection.hasRoom()) {
+        connection.send(queue.remove());
+      }
+      if (!connection.hasRoom()) {
+        candidates.removeLastOccurrence(connection);
       }
     }
   }
@@ -223,22 +228,18 @@ public final class HttpClient implements AutoCloseable {
   private void failQueue(HttpFailure failure) {
     List<PendingRequest> waiting = List.copyOf(queue);
     queue.clear();
-    waiting.forEach(pending -> pending.fail(failure));
+    waiting.forEach(pending -> pending.caller().fail(failure));
   }
 
-  private void expire(PendingRequest pending) {
-    if (pending.ended) {
-      return;
+  private void expireQueued(long nowNanos) {
+    List<PendingRequest> expired = new ArrayList<>();
+    queue.removeIf(pending -> nowNanos - pending.timeoutAtNanos() >= 0 && expired.add(pending));
+    queue.forEach(pending -> queueAlarm.cover(pending.timeoutAtNanos()));
+    for (PendingRequest pending : expired) {
+      String why =
+          "no connection to " + origin.authority() + " within " + pending.timeoutMillis() + " ms";
+      pending.caller().fail(new HttpFailure(Kind.TIMEOUT, false, why));
     }
-    ClientConnection connection = pending.connection;
-    String what = connection == null ? "no connection to " : "no response from ";
-    String message = what + origin.authority() + " within " + pending.timeoutMillis + " ms";
-    pending.fail(new HttpFailure(Kind.TIMEOUT, connection != null, message));
-    if (connection != null) {
-      addresses.onRequestEnded(false);
-      connection.abandon(pending);
-    }
-    dispatch();
   }
 
   /** A request whose fields are in a list. */
@@ -272,6 +273,11 @@ public final class HttpClient implements AutoCloseable {
     @Override
     public void onStatus(int status) {
       addresses.onRequestEnded(!isOutage(status));
+    }
+
+    @Override
+    public void onTimeout() {
+      addresses.onRequestEnded(false);
     }
 
     @Override

@@ -45,6 +45,12 @@ public final class HttpFailure extends IOException {
     return failure.getMessage() == null ? failure.getClass().getSimpleName() : failure.getMessage();
   }
 
+  /** A request that was written has had no response in time. */
+  static HttpFailure timeout(Origin origin, int millis) {
+    String why = "no response from " + origin.authority() + " within " + millis + " ms";
+    return new HttpFailure(Kind.TIMEOUT, true, why);
+  }
+
   public Kind kind() {
     return kind;
   }

@@ -3,6 +3,7 @@ package dev.semel.server.destinations;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 
+import dev.semel.engine.port.CallListener;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.EffectId;
@@ -40,8 +41,8 @@ final class DestinationClient {
   private final AsciiString store;
   private boolean triedToFence;
 
-  // The head of fenced calls, and the lease and the configured headers that it was made from.
-  private FencedCall.@Nullable Head head;
+  // What fenced calls share, and the lease and the configured headers that it was made from.
+  private @Nullable FencedCalls head;
   private @Nullable ReceiverTime headLease;
   private @Nullable Headers headConfigured;
 
@@ -65,37 +66,40 @@ final class DestinationClient {
     store = new AsciiString(channel.store());
   }
 
-  void send(EffectCall call, Consumer<Result.OfSend> then) {
+  void send(EffectCall call, CallListener listener) {
     switch (call) {
-      case EffectCall.Fenced fenced -> sendFenced(fenced, then);
-      case EffectCall.ThirdParty thirdParty -> sendToThirdParty(thirdParty, then);
+      case EffectCall.Fenced fenced -> {
+        FencedCalls shared = head(fenced.lease(), listener);
+        effectClient.send(
+            shared.request(target(fenced.path()), fenced),
+            settings.timeoutMillis,
+            shared,
+            fenced.sequence());
+      }
+      case EffectCall.ThirdParty thirdParty ->
+          sendToThirdParty(thirdParty, result -> listener.onResult(thirdParty.sequence(), result));
     }
   }
 
-  private void sendFenced(EffectCall.Fenced call, Consumer<Result.OfSend> then) {
-    FencedCall attempt =
-        new FencedCall(
-            head(call.lease()),
-            target(call.path()),
-            call.body(),
-            call.sequence(),
-            call.acknowledged(),
-            then);
-    effectClient.send(attempt, settings.timeoutMillis, attempt);
-  }
-
   @SuppressWarnings("ReferenceEquality") // Headers that are refreshed are a new object.
-  private FencedCall.Head head(@Nullable ReceiverTime lease) {
+  private FencedCalls head(@Nullable ReceiverTime lease, CallListener listener) {
     Headers configured = endpoint.headers();
-    if (head == null || configured != headConfigured || !Objects.equals(lease, headLease)) {
+    if (head == null
+        || configured != headConfigured
+        || listener != head.listener()
+        || !Objects.equals(lease, headLease)) {
       Headers fields =
           headers(settings.contentType)
               .add(FencedMessages.VIEW, view)
               .add(FencedMessages.STORE, store);
       addLease(fields, lease);
       head =
-          new FencedCall.Head(
-              settings.method, fields, new AsciiString(idPrefix), endpoint.maxReplyBytes());
+          new FencedCalls(
+              settings.method,
+              fields,
+              new AsciiString(idPrefix),
+              endpoint.maxReplyBytes(),
+              listener);
       headLease = lease;
       headConfigured = configured;
     }

@@ -91,7 +91,13 @@ final class FencedMessages {
       }
       rest /= 10;
     } while (rest > 0);
-    return end == prefix.length() && prefix.regionMatches(0, echoed, 0, end);
+    if (end != prefix.length()) {
+      return false;
+    }
+    while (end > 0 && echoed.charAt(end - 1) == prefix.charAt(end - 1)) {
+      end--;
+    }
+    return end == 0;
   }
 
   /** The reply to {@code fence} or {@code closed}. */
@@ -136,12 +142,8 @@ final class FencedMessages {
     return new ReceiverTime(parts.group(1), millis);
   }
 
-  static ServiceAnswer answer(int status, byte[] body, boolean truncated) {
-    return new ServiceAnswer(status / 100 == 2, status, body, truncated).bounded();
-  }
-
   private static ServiceAnswer answer(HttpResponse response) {
-    return answer(response.status(), response.body(), response.truncated());
+    return ServiceAnswer.ofStatus(response.status(), response.body(), response.truncated());
   }
 
   private static long number(JsonNode node, long least, long most) throws IOException {

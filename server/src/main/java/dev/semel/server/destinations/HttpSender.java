@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import dev.semel.engine.port.CallListener;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
@@ -8,8 +9,8 @@ import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.http.client.HttpClient;
 import io.netty.channel.EventLoop;
-import io.netty.util.collection.IntObjectHashMap;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class HttpSender implements Sender {
   private final Map<String, Route> routes = new HashMap<>();
 
+  /** By group, and then by the destination's number there: the client of the latest channel. */
+  private @Nullable DestinationClient[][] clients = {};
+
   HttpSender(EventLoop loop, Collection<Endpoint> endpoints) {
     for (Endpoint endpoint : endpoints) {
       routes.put(endpoint.settings.name(), new Route(loop, endpoint));
@@ -32,8 +36,8 @@ final class HttpSender implements Sender {
   }
 
   @Override
-  public void send(DestinationChannel channel, EffectCall effect, Consumer<Result.OfSend> then) {
-    client(channel).send(effect, then);
+  public void send(DestinationChannel channel, EffectCall effect, CallListener listener) {
+    client(channel).send(effect, listener);
   }
 
   @Override
@@ -61,15 +65,28 @@ final class HttpSender implements Sender {
     routes.values().forEach(Route::close);
   }
 
+  @SuppressWarnings("ReferenceEquality") // A channel that changes is a new object.
   private DestinationClient client(DestinationChannel channel) {
-    String name = channel.destination().name();
-    return Objects.requireNonNull(routes.get(name), name).client(channel);
+    int group = channel.group();
+    int number = channel.number();
+    if (group >= clients.length) {
+      int known = clients.length;
+      clients = Arrays.copyOf(clients, 2 * group + 1);
+      Arrays.fill(clients, known, clients.length, new DestinationClient[0]);
+    }
+    if (number >= clients[group].length) {
+      clients[group] = Arrays.copyOf(clients[group], number + 1);
+    }
+    DestinationClient client = clients[group][number];
+    if (client == null || client.channel != channel) {
+      String name = channel.destination().name();
+      client = Objects.requireNonNull(routes.get(name), name).newClient(channel);
+      clients[group][number] = client;
+    }
+    return client;
   }
 
-  /**
-   * The way to one destination: clients for each of its URLs, and each group's latest {@link
-   * DestinationClient}.
-   */
+  /** The way to one destination: HTTP clients for each of its URLs. */
   private static final class Route {
     private final Endpoint endpoint;
     private final List<HttpClient> effectClients;
@@ -79,8 +96,6 @@ final class HttpSender implements Sender {
      * would meanwhile still take an old view's calls.
      */
     private final List<HttpClient> controlClients;
-
-    private final IntObjectHashMap<DestinationClient> clientsByGroup = new IntObjectHashMap<>();
 
     Route(EventLoop loop, Endpoint endpoint) {
       this.endpoint = endpoint;
@@ -93,23 +108,16 @@ final class HttpSender implements Sender {
       controlClients.forEach(HttpClient::close);
     }
 
-    @SuppressWarnings("ReferenceEquality") // A channel that changes is a new object.
-    DestinationClient client(DestinationChannel channel) {
-      DestinationClient client = clientsByGroup.get(channel.group());
-      if (client == null || client.channel != channel) {
-        int index = channel.group() % effectClients.size();
-        URI url = endpoint.settings.urls.get(index);
-        client =
-            new DestinationClient(
-                channel,
-                endpoint,
-                effectClients.get(index),
-                controlClients.get(index),
-                endpoint.guards.get(index),
-                url.getRawPath());
-        clientsByGroup.put(channel.group(), client);
-      }
-      return client;
+    DestinationClient newClient(DestinationChannel channel) {
+      int index = channel.group() % effectClients.size();
+      URI url = endpoint.settings.urls.get(index);
+      return new DestinationClient(
+          channel,
+          endpoint,
+          effectClients.get(index),
+          controlClients.get(index),
+          endpoint.guards.get(index),
+          url.getRawPath());
     }
   }
 }

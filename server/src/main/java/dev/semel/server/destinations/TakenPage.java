@@ -94,7 +94,7 @@ final class TakenPage {
     require(json.nextToken() == JsonToken.VALUE_STRING, "no body");
     require(status >= 200 && status <= 599, "a status out of range");
     byte[] outcome = Base64.getDecoder().decode(outcomeText(json));
-    add(sequence, FencedMessages.answer((int) status, outcome, false));
+    add(sequence, ServiceAnswer.ofStatus((int) status, outcome, false));
     while (json.nextToken() != JsonToken.END_ARRAY) {
       json.skipChildren();
     }

@@ -113,7 +113,7 @@ class FencedSenderTest {
                 sender.send(
                     old,
                     new EffectCall.Fenced(sequence, "/unanswered", new byte[0], null, 0),
-                    _ -> {});
+                    (_, _) -> {});
               }
               sender.fence(rig.channel(7, 4, ""), null, then);
             });

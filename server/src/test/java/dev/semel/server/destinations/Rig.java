@@ -111,7 +111,7 @@ final class Rig implements AutoCloseable {
   }
 
   Result.OfSend send(DestinationChannel channel, EffectCall call) {
-    return call((it, then) -> it.send(channel, call, then));
+    return call((it, then) -> it.send(channel, call, (_, result) -> then.accept(result)));
   }
 
   Result.OfSend send(String path) {

@@ -47,10 +47,8 @@ class ArchitectureTest {
       List.of(
           "Acceptor ConnectionWarnings PeerLink PeerNetwork",
           "ChangeTable SortedChanges",
-          "ClientConnection PendingRequest TimingWheel",
           "DevCommand NodeCommand Semel",
           "EngineFactory Halt HostSupervisor Node OpenDisk StatusReporter Threads",
-          "FencedMessages TakenPage",
           "LeaseChecks ReceiverChecks",
           "Receiver Reservation");
 

@@ -1,15 +1,15 @@
 package dev.semel.engine.outbox.close;
 
-import dev.semel.base.Invariant;
 import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.Sequences;
-import dev.semel.engine.outbox.backlog.Backlog;
+import dev.semel.engine.outbox.effect.EffectSlots;
+import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.OutboxContext;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.Counters.Event;
 
 /**
  * Passes one destination's answered effects to their outcome handlers, and closes them in the log.
@@ -24,21 +24,24 @@ public final class Acknowledgements {
 
   private final OutboxContext context;
   private final Sequences sequences;
-  private final Backlog backlog;
+  private final EffectTable table;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
+  private final int number;
   private final int mostHandling;
   private int handling;
 
   public Acknowledgements(
       OutboxContext context,
+      int number,
       Sequences sequences,
-      Backlog backlog,
+      EffectTable table,
       ProgressLog progress,
       KeptRefusals refusals) {
     this.context = context;
+    this.number = number;
     this.sequences = sequences;
-    this.backlog = backlog;
+    this.table = table;
     this.progress = progress;
     this.refusals = refusals;
     this.mostHandling = Math.ceilDiv(context.view().limits().window(), WINDOW_PARTS_FOR_HANDLING);
@@ -59,17 +62,30 @@ public final class Acknowledgements {
     context.onOutcome().accept(effect, answer);
   }
 
+  /** Like {@link #acknowledge}, for an effect that is still in its slot. */
+  public void acknowledgeSlot(long sequence, ServiceAnswer answer) {
+    EffectSlots slots = table.slots();
+    if (slots.hasHandler(sequence) || !answer.succeeded()) {
+      acknowledge(table.lend(sequence), answer);
+      table.takeBack();
+    } else {
+      EffectRow row = slots.row(sequence);
+      logClosed(sequence);
+      context.counts().closed++;
+      context.onClosed().accept(row, table.removeSlot(sequence));
+    }
+  }
+
   /** Moves an effect to the handling stage. The caller must then close or postpone it. */
   public void begin(OpenEffect effect) {
-    effect.stage = Stage.HANDLING;
+    effect.moveTo(Stage.HANDLING);
     handling++;
-    backlog.memory().addActive(effect.bytes);
+    table.memory().addActive(effect.bytes);
   }
 
   /** Logs that the effect is closed, and returns whether it was its command's last in memory. */
   public boolean close(OpenEffect effect) {
-    context.log().entry().close(effect.destination(), effect.sequence);
-    sequences.close(effect.sequence);
+    logClosed(effect.sequence);
     return forget(effect);
   }
 
@@ -82,24 +98,25 @@ public final class Acknowledgements {
   /** Logs the answer of an effect whose handler has failed, so that it is never sent again. */
   public void postpone(OpenEffect effect, ServiceAnswer answer) {
     handling--;
-    backlog.memory().addActive(-effect.bytes);
+    table.memory().addActive(-effect.bytes);
     if (!effect.isAnswered()) {
       progress.amend(effect, new EffectProgress.Answered(answer));
-      backlog.recount(effect);
+      table.recount(effect);
       effect.attempts = 0;
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
+  private void logClosed(long sequence) {
+    context.log().entry().close(number, sequence);
+    sequences.close(sequence);
+  }
+
   private boolean forget(OpenEffect effect) {
-    Invariant.check(
-        backlog.get(effect.sequence) == effect && effect.stage == Stage.HANDLING,
-        "only an open effect with an answer is closed");
-    effect.stage = Stage.CLOSED;
+    effect.moveTo(Stage.CLOSED);
     handling--;
-    backlog.memory().addActive(-effect.bytes);
-    progress.count(effect.row, -1);
-    context.view().counters().count(Event.EFFECT_CLOSED);
-    return backlog.remove(effect);
+    table.memory().addActive(-effect.bytes);
+    progress.onClosed(effect.row);
+    context.counts().closed++;
+    return table.remove(effect);
   }
 }

@@ -13,6 +13,10 @@ import java.util.function.Supplier;
 /** Tells a fenced receiver which effects are closed, so that it can forget their outcomes. */
 public final class ClosedReports {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A report that says nothing new only checks that the receiver is there and has lost nothing. */
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int RANGES_PER_CALL = 10_000;
 
@@ -27,6 +31,11 @@ public final class ClosedReports {
   private List<Range> closed = List.of();
 
   private long closedAtOp;
+
+  /** The last report, unless some call has failed since it began. */
+  private List<Range> reported = List.of();
+
+  private long reportedNanos;
 
   public ClosedReports(
       PrimaryPorts ports,
@@ -48,6 +57,11 @@ public final class ClosedReports {
     }
   }
 
+  /** Makes the next report go out even if it says nothing new. */
+  public void repeat() {
+    reported = List.of();
+  }
+
   /** Makes a report if one is due. Each call gets a new callback from {@code replies}. */
   public void advance(Supplier<Consumer<Result.OfFence>> replies, long nowNanos) {
     if (nowNanos - dueNanos >= 0 && inFlight == 0 && closed.isEmpty()) {
@@ -55,6 +69,12 @@ public final class ClosedReports {
       // Each stuck effect splits a range, so the list can be long. A long list is sent less often.
       dueNanos = nowNanos + PERIOD_NANOS * (1 + closed.size() / RANGES_PER_CALL);
       closedAtOp = log.tipOp();
+      if (closed.equals(reported) && nowNanos - reportedNanos < REPEAT_NANOS) {
+        closed = List.of();
+      } else {
+        reported = closed;
+        reportedNanos = nowNanos;
+      }
     }
     if (closed.isEmpty() || !log.isCommitted(closedAtOp)) {
       return;

@@ -52,6 +52,14 @@ public final class DestinationState {
     }
   }
 
+  /** Logs new counts. They allow or forbid nothing, so calls do not wait for them to commit. */
+  void updateStuck(DestinationRecord.Stuck counts) {
+    if (!counts.equals(record.stuck())) {
+      record = record.withStuck(counts);
+      log.entry().destination(channel.number(), record);
+    }
+  }
+
   /**
    * Whether the latest record has committed and has no alarm. A pause does not count here, because
    * it stops only effects, and control calls go on.

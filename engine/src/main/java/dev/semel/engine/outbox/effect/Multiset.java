@@ -3,15 +3,15 @@ package dev.semel.engine.outbox.effect;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /** Numbers, each held any number of times. */
-public final class Multiset {
+final class Multiset {
   private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
 
-  public void add(long value) {
+  void add(long value) {
     counts.addTo(value, 1);
   }
 
   /** Returns whether that was the last of its value. */
-  public boolean remove(long value) {
+  boolean remove(long value) {
     if (counts.addTo(value, -1) > 1) {
       return false;
     }
@@ -19,12 +19,12 @@ public final class Multiset {
     return true;
   }
 
-  public boolean contains(long value) {
+  boolean contains(long value) {
     return counts.containsKey(value);
   }
 
   /** The smallest value, or {@link Long#MAX_VALUE} if the set is empty. */
-  public long least() {
-    return counts.keySet().longStream().min().orElse(Long.MAX_VALUE);
+  long least() {
+    return counts.isEmpty() ? Long.MAX_VALUE : counts.keySet().longStream().min().orElseThrow();
   }
 }

@@ -1,21 +1,26 @@
 package dev.semel.engine.outbox.effect;
 
+import dev.semel.base.Invariant;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.Intent;
 import dev.semel.engine.port.Destination;
 
 /**
- * An open effect in a primary's memory. Exactly one part of its destination queue holds it at a
- * time, and its {@link Stage} says which.
+ * An open effect that needs more than a slot in {@link EffectSlots}. Exactly one part of its
+ * destination queue holds it at a time, and its {@link Stage} says which.
  */
 public final class OpenEffect {
   /** Where the effect is on its way from emission to closing. */
   public enum Stage {
+    /** It has just been emitted, loaded or taken from its slot, and no part holds it yet. */
+    NEW,
     /** It waits in one of the ready queues for its turn to be sent. */
     QUEUED,
     /** It is inherited, and the take-over is asking the receiver whether it has taken it. */
     CHECKING,
+    /** The take-over has found its answer, which waits its turn for the handler. */
+    RECOVERED,
     /**
      * Its {@link EffectProgress.Marked} progress is in the log, and must commit before the call.
      */
@@ -27,7 +32,25 @@ public final class OpenEffect {
     HANDLING,
     /** Its outcome is unknown, and it waits for an operator. It may be spilled. */
     PARKED,
-    CLOSED
+    CLOSED;
+
+    private boolean mayFollow(Stage before) {
+      return switch (before) {
+        case NEW -> this != CLOSED && this != MARKING && this != RECOVERED;
+        case QUEUED -> this == MARKING || this == IN_FLIGHT || isSetAside() || this == HANDLING;
+        case CHECKING -> this == QUEUED || this == RECOVERED || this == HANDLING;
+        case RECOVERED -> this == HANDLING;
+        case MARKING -> this == IN_FLIGHT || this == QUEUED || isSetAside();
+        case IN_FLIGHT -> this == HANDLING || isSetAside();
+        case BACKING_OFF, PARKED -> this == QUEUED || this == HANDLING;
+        case HANDLING -> this == CLOSED || this == BACKING_OFF;
+        case CLOSED -> false;
+      };
+    }
+
+    private boolean isSetAside() {
+      return this == BACKING_OFF || this == PARKED;
+    }
   }
 
   /**
@@ -61,10 +84,10 @@ public final class OpenEffect {
   /** The op of the entry that last changed the row. The effect is not sent until that commits. */
   public long op;
 
-  /** The size at which the backlog has counted it. */
+  /** The size at which its table has counted it. */
   public int bytes;
 
-  public Stage stage = Stage.QUEUED;
+  private Stage stage = Stage.NEW;
   public int attempts;
   public long dueNanos;
 
@@ -104,6 +127,18 @@ public final class OpenEffect {
         + (row.progress() instanceof EffectProgress.Answered answered
             ? answered.answer().body().length
             : 0);
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  /** Changes the stage, and halts the node if that is not a step that an effect can take. */
+  public void moveTo(Stage next) {
+    if (!next.mayFollow(stage)) {
+      Invariant.check(false, "effect " + this + " cannot go from " + stage + " to " + next);
+    }
+    stage = next;
   }
 
   public EffectRow row() {

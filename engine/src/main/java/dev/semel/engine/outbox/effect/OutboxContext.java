@@ -1,5 +1,6 @@
 package dev.semel.engine.outbox.effect;
 
+import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
@@ -11,8 +12,6 @@ import java.util.function.BooleanSupplier;
  * What the queues of one outbox share.
  *
  * @param restoredCommandId the commands up to this one ran before the log was last restored
- * @param commandIds the command IDs of the effects in memory, so that a client can wait for all
- *     that a command led to
  * @param maySend whether the view is opened and its majority is in contact
  * @param onOutcome takes an effect's answer, and sees to it that the effect is closed or postponed
  */
@@ -21,6 +20,14 @@ public record OutboxContext(
     DecisionLog log,
     GroupClock clock,
     long restoredCommandId,
-    Multiset commandIds,
+    OpenCommands commands,
+    EffectCounts counts,
     BooleanSupplier maySend,
-    BiConsumer<OpenEffect, ServiceAnswer> onOutcome) {}
+    BiConsumer<OpenEffect, ServiceAnswer> onOutcome,
+    ClosedListener onClosed) {
+  /** Hears of each effect once its acknowledgement is in the open entry. */
+  public interface ClosedListener {
+    /** {@code lastOfCommand} is true if a client may be waiting for just this effect. */
+    void accept(EffectRow row, boolean lastOfCommand);
+  }
+}

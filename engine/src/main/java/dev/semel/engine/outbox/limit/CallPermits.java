@@ -18,6 +18,7 @@ public final class CallPermits {
   private final RateLimiter limiter;
   private final AdaptiveRate rate;
   private final int groupCount;
+  private final boolean hasRateLimit;
 
   private final AdaptiveRate.Counts counts = new AdaptiveRate.Counts();
   private boolean burst;
@@ -34,6 +35,7 @@ public final class CallPermits {
     this.limiter = limiter;
     this.rate = limiter.adaptiveRate(group, nowNanos);
     this.groupCount = groupCount;
+    this.hasRateLimit = limiter.destination().callsPerSecond() != Destination.UNLIMITED;
     limiter.addGroups(1);
   }
 
@@ -60,6 +62,11 @@ public final class CallPermits {
     }
     permits--;
     return true;
+  }
+
+  /** Whether this many calls may all start now, with no permits. */
+  public boolean isUnlimited(int queued) {
+    return queued <= BACKLOG && !hasRateLimit && !rate.isPaced();
   }
 
   /** Whether failures have lowered the node's rate, and it has not yet recovered. */
@@ -122,7 +129,7 @@ public final class CallPermits {
   }
 
   private boolean withinRateLimit(int queued, long nowNanos) {
-    if (limiter.destination().callsPerSecond() == Destination.UNLIMITED) {
+    if (!hasRateLimit) {
       return true;
     }
     if (grantedCalls == 0 || nowNanos - grantNanos > GRANT_LIFE_NANOS) {

@@ -33,7 +33,7 @@ public interface CallProtocol {
   void advance(boolean busy, long nowNanos);
 
   /** Whether calls of earlier views can no longer take effect. */
-  boolean hasFencedEarlierViews(long nowNanos);
+  boolean haveEarlierCallsEnded(long nowNanos);
 
   /** Whether a call may start now. */
   boolean maySend(long nowNanos);

@@ -1,10 +1,11 @@
 package dev.semel.engine.outbox.send;
 
 import dev.semel.engine.entry.EffectProgress;
-import dev.semel.engine.outbox.backlog.ReadyQueues;
-import dev.semel.engine.outbox.backlog.RetryQueue;
 import dev.semel.engine.outbox.close.Acknowledgements;
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.EffectCounts;
+import dev.semel.engine.outbox.effect.EffectSlots;
+import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.OutboxContext;
@@ -12,12 +13,18 @@ import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
 import dev.semel.engine.outbox.limit.CallPermits;
 import dev.semel.engine.outbox.limit.MemoryShare;
+import dev.semel.engine.outbox.schedule.ReadyQueues;
+import dev.semel.engine.outbox.schedule.Scheduler;
+import dev.semel.engine.port.CallListener;
+import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
+import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.state.DecisionLog;
+import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +33,12 @@ import org.jspecify.annotations.Nullable;
  * Sends one destination's effects within its limits. The {@link CallProtocol} judges each result,
  * and the dispatcher then acknowledges, retries or parks the effect.
  */
-public final class Dispatcher {
+public final class Dispatcher implements CallListener {
   /**
-   * The longest that one dispatch may run. The remaining effects wait for the next tick, because a
-   * loop that only made calls for seconds would be suspected of having failed.
+   * The longest that one dispatch may run. The remaining effects wait for a later turn, because a
+   * node whose turns are long refuses new requests.
    */
-  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A hand-over that is given up says nothing, so its hold on calls ends by itself. */
   private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -39,7 +46,7 @@ public final class Dispatcher {
   private static final int CALLS_A_CLOCK_READING = 16;
 
   private final ProgressLog progress;
-  private final RetryQueue retries;
+  private final Scheduler scheduler;
   private final Acknowledgements acknowledgements;
   private final Runnable onCallEnded;
   private final PrimaryPorts ports;
@@ -51,7 +58,11 @@ public final class Dispatcher {
   private final CallProtocol protocol;
   private final ReadyQueues ready;
   private final MemoryShare memory;
-  private final CallSlots slots;
+  private final EffectTable table;
+  private final EffectSlots slots;
+  private final EffectCounts counts;
+  private final PrimaryLog primaryLog;
+  private final ConcurrencyLimit concurrency;
 
   /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
@@ -65,13 +76,13 @@ public final class Dispatcher {
       CallPermits permits,
       CallProtocol protocol,
       ReadyQueues ready,
-      MemoryShare memory,
+      EffectTable table,
       ProgressLog progress,
-      RetryQueue retries,
+      Scheduler scheduler,
       Acknowledgements acknowledgements,
       Runnable onCallEnded) {
     this.progress = progress;
-    this.retries = retries;
+    this.scheduler = scheduler;
     this.acknowledgements = acknowledgements;
     this.onCallEnded = onCallEnded;
     this.ports = context.view().ports();
@@ -82,8 +93,12 @@ public final class Dispatcher {
     this.permits = permits;
     this.protocol = protocol;
     this.ready = ready;
-    this.memory = memory;
-    this.slots = new CallSlots(destinationState.channel().destination());
+    this.memory = table.memory();
+    this.table = table;
+    this.slots = table.slots();
+    this.counts = context.counts();
+    this.primaryLog = context.view().primaryLog();
+    this.concurrency = new ConcurrencyLimit(destinationState.channel().destination());
     this.heldUntilNanos = ports.nanos();
   }
 
@@ -102,6 +117,28 @@ public final class Dispatcher {
   /** Starts no call for a moment, because the group is about to be handed over. */
   public void holdBack() {
     heldUntilNanos = ports.nanos() + HOLD_NANOS;
+  }
+
+  /**
+   * Sends the committed effects that are in slots, unless others wait or some limit is near. Only
+   * the {@link ReadyQueues} can choose among effects, so any that stay unsent must go there.
+   */
+  public void sendFromSlots(FencedProtocol fence) {
+    int count = slots.unsentCount();
+    if (ready.size() > 0
+        || !concurrency.hasUnreserved(inFlight + count)
+        || !permits.isUnlimited(count)
+        || memory.isFull()) {
+      return;
+    }
+    Sender sender = ports.sender();
+    DestinationChannel channel = destinationState.channel();
+    for (long commit = primaryLog.commit(); slots.hasUnsentThrough(commit); ) {
+      long sequence = slots.takeUnsent();
+      permits.onFirstAttempt();
+      onCallStarted(slots.bytes(sequence));
+      sender.send(channel, fence.call(sequence, slots.row(sequence).intent()), this);
+    }
   }
 
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
@@ -123,7 +160,7 @@ public final class Dispatcher {
       EffectProgress.Marked mark = protocol.prepare(effect, nowNanos);
       if (mark != null) {
         progress.amend(effect, mark);
-        effect.stage = Stage.MARKING;
+        effect.moveTo(Stage.MARKING);
         marking.add(effect);
       } else {
         send(effect, nowNanos);
@@ -148,19 +185,19 @@ public final class Dispatcher {
     boolean admitsNew = protocol.admitsNewEffects(nowNanos);
     int used = inFlight + marking.size();
     OpenEffect effect;
-    if (slots.hasUnreserved(used)) {
-      if (!ready.seek(admitsNew, slots.admitsRetry()) || !tryAcquire(admitsNew, nowNanos)) {
+    if (concurrency.hasUnreserved(used)) {
+      if (!ready.seek(admitsNew, concurrency.admitsRetry()) || !tryAcquire(admitsNew, nowNanos)) {
         return null;
       }
       effect = ready.take(permits.isSlowed() || protocol.isProbing());
     } else {
-      effect = admitsNew ? slots.nextForReserve(used, ready, nowNanos) : null;
+      effect = admitsNew ? concurrency.nextForReserve(used, ready, nowNanos) : null;
       if (effect == null || !tryAcquire(true, nowNanos)) {
         return null;
       }
-      slots.onReserved(ready.takeFresh(effect), nowNanos);
+      concurrency.onReserved(ready.takeFresh(effect), nowNanos);
     }
-    if (!slots.hasUnreserved(used + 1)) {
+    if (!concurrency.hasUnreserved(used + 1)) {
       ready.suspectKeyOf(effect); // It may be this key's calls that fill the slots.
     }
     return effect;
@@ -174,34 +211,53 @@ public final class Dispatcher {
     String hazard = protocol.hazard(effect);
     if (hazard != null) {
       if (effect.isInDoubt()) {
-        retries.makeUnknown(effect, hazard);
+        scheduler.makeUnknown(effect, hazard);
       } else {
         backOff(effect, 0);
       }
       return;
     }
-    effect.stage = Stage.IN_FLIGHT;
+    effect.moveTo(Stage.IN_FLIGHT);
     effect.recent &= effect.attempts == 0 && nowNanos - effect.dueNanos < 0;
     if (effect.attempts++ == 0) {
       permits.onFirstAttempt();
     }
-    inFlight++;
-    slots.onCallStarted(effect);
-    memory.addActive(effect.bytes);
-    counters.count(Event.CALL_SENT);
-    ports
-        .sender()
-        .send(
-            destinationState.channel(), protocol.call(effect), result -> onResult(effect, result));
+    concurrency.onCallStarted(effect);
+    onCallStarted(effect.bytes);
+    ports.sender().send(destinationState.channel(), protocol.call(effect), this);
   }
 
-  private void onResult(OpenEffect effect, Result.OfSend result) {
+  private void onCallStarted(int bytes) {
+    inFlight++;
+    counts.sent++;
+    memory.addActive(bytes);
+  }
+
+  @Override
+  public void onResult(long sequence, Result.OfSend result) {
     inFlight--;
-    slots.onCallEnded(effect);
-    memory.addActive(-effect.bytes);
     if (log.isStopped()) {
       return;
     }
+    if (result instanceof Result.Accepted accepted
+        && !accepted.duplicate()
+        && slots.holds(sequence)
+        && protocol instanceof FencedProtocol fence) {
+      memory.addActive(-slots.bytes(sequence));
+      fence.onAccepted(sequence);
+      permits.onSuccess(true);
+      acknowledgements.acknowledgeSlot(sequence, accepted.answer().bounded());
+    } else {
+      judge(table.inFlight(sequence), result);
+    }
+    if (ready.size() > 0) {
+      onCallEnded.run();
+    }
+  }
+
+  private void judge(OpenEffect effect, Result.OfSend result) {
+    concurrency.onCallEnded(effect);
+    memory.addActive(-effect.bytes);
     if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
       counters.count(Event.CALL_DUPLICATE);
     }
@@ -221,10 +277,9 @@ public final class Dispatcher {
       }
       case CallProtocol.Unknown(String why) -> {
         countFailure(effect);
-        retries.makeUnknown(effect, why);
+        scheduler.makeUnknown(effect, why);
       }
     }
-    onCallEnded.run();
   }
 
   private void countFailure(OpenEffect effect) {
@@ -239,6 +294,6 @@ public final class Dispatcher {
     if (effect.row.progress() instanceof EffectProgress.Marked && !effect.isInDoubt()) {
       progress.amend(effect, EffectProgress.PLAIN);
     }
-    retries.backOff(effect, nanos);
+    scheduler.backOff(effect, nanos);
   }
 }

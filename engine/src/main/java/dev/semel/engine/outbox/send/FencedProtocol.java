@@ -90,6 +90,7 @@ public final class FencedProtocol implements CallProtocol {
   public void fenceAgain() {
     confirmed = false;
     highestAccepted = 0;
+    reports.repeat();
     fenceDueNanos = ports.nanos();
   }
 
@@ -124,13 +125,17 @@ public final class FencedProtocol implements CallProtocol {
           .sender()
           .fence(destinationState.channel(), lease.until(), then.andThen(_ -> fencesInFlight--));
     }
+    if (outdated) {
+      reports
+          .repeat(); // Only a reply to a control call can show that such a receiver was restored.
+    }
     if (confirmed && destinationState.allowsCalls()) {
       reports.advance(this::expectReply, nowNanos);
     }
   }
 
   @Override
-  public boolean hasFencedEarlierViews(long nowNanos) {
+  public boolean haveEarlierCallsEnded(long nowNanos) {
     return confirmed || lease.haveAllEnded(nowNanos);
   }
 
@@ -161,21 +166,19 @@ public final class FencedProtocol implements CallProtocol {
 
   @Override
   public EffectCall call(OpenEffect effect) {
-    Intent intent = effect.row.intent();
+    return call(effect.sequence, effect.row.intent());
+  }
+
+  EffectCall call(long sequence, Intent intent) {
     return new EffectCall.Fenced(
-        effect.sequence,
-        intent.path(),
-        intent.body(),
-        outdated ? null : lease.until(),
-        acknowledged());
+        sequence, intent.path(), intent.body(), outdated ? null : lease.until(), acknowledged());
   }
 
   @Override
   public Verdict judge(OpenEffect effect, Result.OfSend result) {
     switch (result) {
       case Result.Accepted accepted -> {
-        destinationState.onReply();
-        highestAccepted = Math.max(highestAccepted, effect.sequence);
+        onAccepted(effect.sequence);
         return new Final(accepted.answer());
       }
       case Result.InProgress _ -> {
@@ -211,6 +214,11 @@ public final class FencedProtocol implements CallProtocol {
     }
   }
 
+  void onAccepted(long sequence) {
+    destinationState.onReply();
+    highestAccepted = Math.max(highestAccepted, sequence);
+  }
+
   /**
    * A sequence that the receiver has accepted before, or 0. A receiver that does not know it has
    * lost data.
@@ -223,6 +231,7 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   private void suspectRestart() {
+    reports.repeat();
     if (outdated && !suspect) {
       suspect = true;
       suspectNanos = ports.nanos();

@@ -19,8 +19,8 @@ final class Lease {
   private static final long LONGEST_MILLIS = 32_000;
 
   /**
-   * A renewal begins when half of the lease has gone. The lease is doubled until it is this many
-   * times as long as a renewal takes, so that the renewal ends in time.
+   * A renewal begins by the time that half of the lease has gone. The lease is doubled until it is
+   * this many times as long as a renewal takes, so that the renewal ends in time.
    */
   private static final int LENGTH_IN_RENEWALS = 4;
 
@@ -68,8 +68,15 @@ final class Lease {
     return until != null && nowNanos - askedNanos < grantedNanos - grantedNanos / MARGIN_PARTS;
   }
 
+  /**
+   * Renewals fall on multiples of half the length. A group's destinations then share one round, and
+   * a loop's groups share one write to each socket.
+   */
   boolean needsReading(long nowNanos) {
-    return unconfirmed == null && (until == null || nowNanos - askedNanos >= grantedNanos / 2);
+    long halfNanos = Math.max(1, grantedNanos / 2);
+    return unconfirmed == null
+        && (until == null
+            || Math.floorDiv(nowNanos, halfNanos) != Math.floorDiv(askedNanos, halfNanos));
   }
 
   void onReading(ReceiverTime time, long askedAtNanos) {

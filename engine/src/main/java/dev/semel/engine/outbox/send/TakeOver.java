@@ -54,7 +54,7 @@ public final class TakeOver {
   }
 
   public void add(List<OpenEffect> effects) {
-    effects.forEach(effect -> effect.stage = Stage.CHECKING);
+    effects.forEach(effect -> effect.moveTo(Stage.CHECKING));
     unasked += effects.size();
     int place = questions.size();
     for (int from = 0; from < effects.size(); from += PAGE) {
@@ -139,14 +139,14 @@ public final class TakeOver {
       }
       boolean isTaken = next < taken.size() && taken.get(next).sequence() == effect.sequence;
       ServiceAnswer answer = isTaken ? taken.get(next).answer() : null;
-      if (effect.stage != Stage.CHECKING) {
+      if (effect.stage() != Stage.CHECKING) {
         unasked--; // An operator has given it up.
       } else if (!isTaken) {
         unasked--;
         untaken.accept(effect);
       } else if (answer != null) {
         unasked--;
-        effect.stage = Stage.HANDLING;
+        effect.moveTo(Stage.RECOVERED);
         recovered.add(new Recovered(effect, answer.bounded()));
       } else {
         effect.detail = "in progress at the receiver";

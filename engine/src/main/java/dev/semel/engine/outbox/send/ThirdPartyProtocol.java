@@ -80,7 +80,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     long leaseMillis = SEND_WINDOW_MILLIS + destination.timeout().toMillis();
     long loggedMillis = destinationState.record().leaseMillis();
     if (leaseMillis > loggedMillis
-        || (leaseMillis < loggedMillis && hasFencedEarlierViews(nowNanos))) {
+        || (leaseMillis < loggedMillis && haveEarlierCallsEnded(nowNanos))) {
       destinationState.update(destinationState.record().withLease(leaseMillis));
     }
     if (asked != null && primaryLog.confirmedRound() >= asked.number()) {
@@ -93,7 +93,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   @Override
-  public boolean hasFencedEarlierViews(long nowNanos) {
+  public boolean haveEarlierCallsEnded(long nowNanos) {
     return nowNanos - earlierCallsEndNanos >= 0;
   }
 

@@ -3,6 +3,7 @@ package dev.semel.lab.faults;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.semel.engine.port.CallListener;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
@@ -40,9 +41,15 @@ final class FaultySender implements Sender {
   }
 
   @Override
-  public void send(DestinationChannel channel, EffectCall effect, Consumer<Result.OfSend> then) {
-    payFor(injector.faults().callCostMicros);
-    Runnable call = () -> route(channel, then, () -> real.send(channel, effect, then));
+  public void send(DestinationChannel channel, EffectCall effect, CallListener listener) {
+    Faults faults = injector.faults();
+    payFor(faults.callCostMicros);
+    if (faults.jammedTo.isEmpty() && faults.cutOffFrom.isEmpty() && faults.callDelayMillis == 0) {
+      real.send(channel, effect, listener);
+      return;
+    }
+    Consumer<Result.Failed> failed = result -> listener.onResult(effect.sequence(), result);
+    Runnable call = () -> route(channel, failed, () -> real.send(channel, effect, listener));
     if (!isJammed(channel)) {
       call.run();
     } else if (effect.sequence() % 2 == 0) {

@@ -82,7 +82,7 @@ final class PeerOutbox {
     sender.send(
         channel,
         new EffectCall.Fenced(intent.sequence, intent.effect().path(), intent.body(), null, 0),
-        result -> {
+        (_, result) -> {
           if (result instanceof Result.Accepted accepted) {
             onAnswer.accept(new Work.Acknowledge(intent.id(), accepted.answer()));
           } else {

@@ -1,5 +1,6 @@
 package dev.semel.simulator.service;
 
+import dev.semel.engine.port.CallListener;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.Range;
@@ -40,7 +41,8 @@ final class FakeSender implements Sender {
   }
 
   @Override
-  public void send(DestinationChannel channel, EffectCall effect, Consumer<Result.OfSend> then) {
+  public void send(DestinationChannel channel, EffectCall effect, CallListener listener) {
+    Consumer<Result.OfSend> then = result -> listener.onResult(effect.sequence(), result);
     var call = services.number(channel, effect);
     history.record(new Event.Sent(call));
     Exchange<Result.OfSend> exchange = new Exchange<>(channel, Result.OfSend.class, then);

@@ -1,7 +1,7 @@
 package dev.semel.engine.outbox.send;
 
-import dev.semel.engine.outbox.backlog.ReadyQueues;
 import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.port.Destination;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * One that hangs there is passed after the timeout divided by the reserve's size, so the first such
  * call has timed out before the reserve is used up.
  */
-final class CallSlots {
+final class ConcurrencyLimit {
   private static final int PARTS_FOR_RESERVE = 8;
 
   private final int all;
@@ -23,7 +23,7 @@ final class CallSlots {
   private @Nullable OpenEffect inReserve;
   private long reservedNanos;
 
-  CallSlots(Destination destination) {
+  ConcurrencyLimit(Destination destination) {
     all = destination.concurrency();
     int reserve = all / PARTS_FOR_RESERVE;
     unreserved = all - reserve;

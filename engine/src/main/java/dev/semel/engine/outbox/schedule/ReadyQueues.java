@@ -1,4 +1,4 @@
-package dev.semel.engine.outbox.backlog;
+package dev.semel.engine.outbox.schedule;
 
 import dev.semel.base.Invariant;
 import dev.semel.engine.outbox.effect.OpenEffect;
@@ -7,15 +7,22 @@ import dev.semel.engine.state.DecisionLog;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One destination's effects that are ready to be sent. New effects, old ones and retries wait in
- * separate queues, which are served in weighted round-robin order.
+ * separate queues, which are served in weighted round-robin order. Among the old ones and among the
+ * retries, keys take turns.
  */
 public final class ReadyQueues {
+  // New effects get six turns in eight. The node slows down when a quarter of calls fail, so with
+  // this share old effects and retries that keep failing do not slow new effects that succeed.
+  private static final int TURNS = 8;
+  private static final int TURN_OF_THE_OLD = 3;
+  private static final int TURN_OF_RETRIES = 7;
+
   /** The oldest new effect always keeps this turn, so that none waits for ever. */
   private static final int TURN_OF_THE_OLDEST = 6;
 
@@ -29,18 +36,10 @@ public final class ReadyQueues {
   private final ArrayDeque<OpenEffect> fresh = new ArrayDeque<>();
 
   /** Inherited from an earlier view, or loaded from the store. */
-  private final ArrayDeque<OpenEffect> old = new ArrayDeque<>();
+  private final KeyTurns old = new KeyTurns();
 
-  private final ArrayDeque<OpenEffect> retries = new ArrayDeque<>();
-
-  /**
-   * The round-robin order. New effects get six turns in eight. The node slows down when a quarter
-   * of calls fail, so with this share old effects and retries that keep failing do not slow new
-   * effects that succeed.
-   */
-  private final List<ArrayDeque<OpenEffect>> all =
-      List.of(fresh, fresh, fresh, old, fresh, fresh, fresh, retries);
-
+  private final KeyTurns retries = new KeyTurns();
+  private int size;
   private int turn;
 
   /** The keys whose latest calls failed or may be hanging, least recent first. */
@@ -54,36 +53,40 @@ public final class ReadyQueues {
   }
 
   public void addFresh(OpenEffect effect, long nowNanos) {
+    effect.moveTo(Stage.QUEUED);
+    size++;
     effect.recent = true;
     effect.dueNanos = nowNanos + RECENT_NANOS;
     fresh.add(effect);
   }
 
   public void addOld(OpenEffect effect) {
-    effect.stage = Stage.QUEUED;
+    effect.moveTo(Stage.QUEUED);
     old.add(effect);
+    size++;
   }
 
   public void addRetry(OpenEffect effect) {
-    effect.stage = Stage.QUEUED;
+    effect.moveTo(Stage.QUEUED);
     retries.add(effect);
+    size++;
   }
 
   public int size() {
-    return fresh.size() + old.size() + retries.size();
+    return size;
   }
 
   public int oldCount() {
     return old.size();
   }
 
-  int retryCount() {
+  public int retryCount() {
     return retries.size();
   }
 
   /** Whether any effect waits only for its turn. */
   public boolean hasCommitted() {
-    return hasFresh() || !old.isEmpty() || !retries.isEmpty();
+    return size > fresh.size() || hasFresh();
   }
 
   /** Whether a new effect has committed and waits for its first call. */
@@ -97,15 +100,15 @@ public final class ReadyQueues {
    * @param anyEffect if false, only an effect that is already in doubt will do
    * @param anyRetry if false, retries lose their turn
    */
-  @SuppressWarnings("ReferenceEquality")
   public boolean seek(boolean anyEffect, boolean anyRetry) {
-    for (int i = 0; i < all.size(); i++, turn = (turn + 1) % all.size()) {
-      ArrayDeque<OpenEffect> queue = all.get(turn);
-      OpenEffect head = queue.peek();
-      if (head != null
-          && log.isCommitted(head.op)
-          && (anyEffect || head.isInDoubt())
-          && (anyRetry || queue != retries)) {
+    for (int i = 0; i < TURNS && size > 0; i++, turn = (turn + 1) % TURNS) {
+      OpenEffect head =
+          switch (turn) {
+            case TURN_OF_THE_OLD -> old.peek();
+            case TURN_OF_RETRIES -> anyRetry ? retries.peek() : null;
+            default -> fresh.peek();
+          };
+      if (head != null && log.isCommitted(head.op) && (anyEffect || head.isInDoubt())) {
         return true;
       }
     }
@@ -118,13 +121,15 @@ public final class ReadyQueues {
    * @param newestFirst whether calls are scarce because they fail. The effects that have waited
    *     longest may be the cause, so most turns of new effects then go to the newest.
    */
-  @SuppressWarnings("ReferenceEquality")
   public OpenEffect take(boolean newestFirst) {
-    ArrayDeque<OpenEffect> queue = all.get(turn);
-    boolean oldest = !newestFirst || queue != fresh || turn == TURN_OF_THE_OLDEST;
-    turn = (turn + 1) % all.size();
-    if (oldest) {
-      return queue.remove();
+    int taken = turn;
+    turn = (turn + 1) % TURNS;
+    if (taken == TURN_OF_THE_OLD || taken == TURN_OF_RETRIES) {
+      size--;
+      return (taken == TURN_OF_THE_OLD ? old : retries).remove();
+    } else if (!newestFirst || taken == TURN_OF_THE_OLDEST) {
+      size--;
+      return fresh.remove();
     }
     OpenEffect effect = newestOfUnsuspectedKey();
     return takeFresh(effect != null ? effect : newestCommitted());
@@ -133,6 +138,7 @@ public final class ReadyQueues {
   /** Removes a new effect that is near the end of its queue. */
   public OpenEffect takeFresh(OpenEffect effect) {
     Invariant.check(fresh.removeLastOccurrence(effect), "a new effect is in the fresh queue");
+    size--;
     return effect;
   }
 
@@ -194,10 +200,20 @@ public final class ReadyQueues {
     Invariant.check(
         fresh.remove(effect) || old.remove(effect) || retries.remove(effect),
         "a queued effect is in one of the queues");
+    size--;
   }
 
-  /** The oldest new effect, if more than {@code keep} wait and a checkpoint has stored it. */
-  public @Nullable OpenEffect pollSurplus(int keep, long checkpointOp) {
-    return fresh.size() > keep && fresh.getFirst().op <= checkpointOp ? fresh.remove() : null;
+  /** Offers the oldest new effects to {@code spill}, until it declines or {@code keep} are left. */
+  void spillFresh(int keep, Predicate<OpenEffect> spill) {
+    while (fresh.size() > keep && spill.test(fresh.getFirst())) {
+      fresh.remove();
+      size--;
+    }
+  }
+
+  /** Offers every retry to {@code spill}, and drops those that it takes. */
+  void spillRetries(Predicate<OpenEffect> spill) {
+    retries.offerEach(spill);
+    size = fresh.size() + old.size() + retries.size();
   }
 }

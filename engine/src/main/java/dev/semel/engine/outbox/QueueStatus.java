@@ -1,0 +1,111 @@
+package dev.semel.engine.outbox;
+
+import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.Sequences;
+import dev.semel.engine.outbox.close.KeptRefusals;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OutboxContext;
+import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.limit.Breaker;
+import dev.semel.engine.outbox.schedule.Scheduler;
+import dev.semel.engine.outbox.send.CallProtocol;
+import dev.semel.engine.outbox.send.FencedProtocol;
+import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.report.DestinationReport;
+
+/** What operators are told about one destination queue. It changes nothing. */
+public final class QueueStatus {
+  private final OutboxContext context;
+  private final DestinationState destinationState;
+  private final Sequences sequences;
+  private final boolean undeclared;
+  private final CallProtocol protocol;
+  private final Breaker breaker;
+  private final ProgressLog progress;
+  private final KeptRefusals refusals;
+  private final Scheduler scheduler;
+  private final long inheritedThrough;
+
+  QueueStatus(
+      OutboxContext context,
+      DestinationState destinationState,
+      Sequences sequences,
+      boolean undeclared,
+      CallProtocol protocol,
+      Breaker breaker,
+      ProgressLog progress,
+      KeptRefusals refusals,
+      Scheduler scheduler) {
+    this.context = context;
+    this.destinationState = destinationState;
+    this.sequences = sequences;
+    this.undeclared = undeclared;
+    this.protocol = protocol;
+    this.breaker = breaker;
+    this.progress = progress;
+    this.refusals = refusals;
+    this.scheduler = scheduler;
+    this.inheritedThrough = sequences.issued();
+  }
+
+  /** Whether an earlier primary may still be making a call for this effect. */
+  public boolean mayHaveEarlierCall(OpenEffect effect) {
+    return effect.isInDoubt() && effect.sequence <= earlierCallsThrough();
+  }
+
+  /** The highest sequence for which an earlier primary may still be making a call, or 0. */
+  public long earlierCallsThrough() {
+    return protocol.haveEarlierCallsEnded(context.view().ports().nanos()) ? 0 : inheritedThrough;
+  }
+
+  /** Whether some inherited effect that is not loaded yet is unknown or has a pending outcome. */
+  public boolean hasUnloadedStuck() {
+    return progress.anyUnloaded();
+  }
+
+  /** Why its effects that wait for a call are not being sent. */
+  public String whyWaiting() {
+    DestinationRecord record = destinationState.record();
+    if (undeclared) {
+      return "this node declares no destination of this name and kind";
+    } else if (record.halted()) {
+      return "the destination is halted: " + record.alarm();
+    } else if (record.paused()) {
+      return "the destination is paused";
+    } else if (protocol instanceof FencedProtocol fence && !fence.isConfirmed()) {
+      return "the destination has not confirmed the fence: " + destinationState.lastError();
+    } else if (breaker.reason() != null) {
+      return "the breaker is open: " + breaker.reason();
+    } else if (destinationState.isUnreachable()) {
+      return "calls to the destination fail: " + destinationState.lastError();
+    }
+    return "it waits its turn";
+  }
+
+  DestinationReport report(int inFlight, long inheritedOpen) {
+    DestinationRecord record = destinationState.record();
+    DestinationChannel channel = destinationState.channel();
+    long open = sequences.open() - progress.pendingOutcomes() - refusals.size();
+    return new DestinationReport(
+        record.name(),
+        channel.number(),
+        record.kind(),
+        open,
+        inFlight,
+        progress.unknown(),
+        refusals.size(),
+        Math.min(open, inheritedOpen),
+        sequences.open() == 0
+            ? 0
+            : Math.max(0, context.clock().seconds() - scheduler.oldestSeconds()),
+        protocol instanceof FencedProtocol fence && fence.isConfirmed() ? channel.view() : -1,
+        record.paused(),
+        undeclared ? open > 0 : destinationState.isUnreachable(),
+        record.halted() ? record.alarm() : null,
+        breaker.reason(),
+        undeclared && open > 0,
+        protocol instanceof FencedProtocol fence && fence.isOutdated(),
+        destinationState.lastError());
+  }
+}

@@ -1,0 +1,191 @@
+package dev.semel.engine.outbox.effect;
+
+import dev.semel.base.Invariant;
+import dev.semel.engine.entry.CommandId;
+import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.outbox.limit.MemoryShare;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One destination's open effects in memory, each in a slot or as an {@link OpenEffect}. An effect
+ * leaves its slot for an object when it has to wait, or when its first call decides nothing.
+ */
+public final class EffectTable {
+  private final DestinationState destinationState;
+  private final OpenCommands commands;
+  private final MemoryShare memory;
+  private final EffectSlots slots = new EffectSlots();
+  private final Long2ObjectOpenHashMap<OpenEffect> objects = new Long2ObjectOpenHashMap<>();
+
+  // For each of those objects, the group time of its command, split by whether it has a handler.
+  private final Multiset secondsWithout = new Multiset();
+  private final Multiset secondsWithHandler = new Multiset();
+
+  /** The effect between {@link #lend} and {@link #takeBack}, unless it has been removed. */
+  private @Nullable OpenEffect lent;
+
+  public EffectTable(DestinationState destinationState, OpenCommands commands, MemoryShare memory) {
+    this.destinationState = destinationState;
+    this.commands = commands;
+    this.memory = memory;
+  }
+
+  public EffectSlots slots() {
+    return slots;
+  }
+
+  public MemoryShare memory() {
+    return memory;
+  }
+
+  /** The effect's object, or null if it is in a slot, only in the store, or closed. */
+  public @Nullable OpenEffect get(long sequence) {
+    return objects.get(sequence);
+  }
+
+  public Stream<OpenEffect> objects() {
+    return Stream.concat(objects.values().stream(), Stream.ofNullable(lent));
+  }
+
+  public void addToSlot(long sequence, EffectRow row, long op) {
+    if (slots.isHeldUpByFirst()) {
+      inFlight(slots.first());
+    }
+    int bytes = OpenEffect.bytesOf(row);
+    slots.add(sequence, row, op, bytes);
+    memory.add(bytes);
+    commands.add(row.commandId());
+  }
+
+  public void add(OpenEffect effect) {
+    index(effect);
+    recount(effect);
+    commands.add(effect.row.commandId());
+  }
+
+  /** Counts an effect at its present size, which grows when its row gets an answer. */
+  public void recount(OpenEffect effect) {
+    int bytes = OpenEffect.bytesOf(effect.row);
+    memory.add((long) bytes - effect.bytes);
+    effect.bytes = bytes;
+  }
+
+  /** The object of an effect whose call is in flight. It is made now if the effect has a slot. */
+  public OpenEffect inFlight(long sequence) {
+    if (!slots.holds(sequence)) {
+      return Objects.requireNonNull(objects.get(sequence), "a call in flight has an open effect");
+    }
+    OpenEffect effect = index(leaveSlot(sequence));
+    effect.moveTo(Stage.IN_FLIGHT);
+    effect.attempts = 1;
+    effect.recent = true;
+    return effect;
+  }
+
+  /** Makes objects of the unsent effects that were emitted up to this op, oldest first. */
+  public void takeUnsentThrough(long op, Consumer<OpenEffect> then) {
+    while (slots.hasUnsentThrough(op)) {
+      then.accept(index(leaveSlot(slots.takeUnsent())));
+    }
+  }
+
+  /** Makes objects of all effects in slots, and gives the unsent ones to {@code unsent}. */
+  public void emptySlots(Consumer<OpenEffect> unsent) {
+    takeUnsentThrough(Long.MAX_VALUE, unsent);
+    slots.forEach(this::inFlight);
+  }
+
+  /**
+   * Makes an object of an answered effect, for its handler. Most handlers close their effects at
+   * once, so it is indexed only if it is still open at {@link #takeBack}.
+   */
+  public OpenEffect lend(long sequence) {
+    lent = leaveSlot(sequence);
+    lent.attempts = 1;
+    return lent;
+  }
+
+  public void takeBack() {
+    if (lent != null) {
+      index(lent);
+      lent = null;
+    }
+  }
+
+  /** Frees a slot, and returns whether a client may wait for the command that this has ended. */
+  public boolean removeSlot(long sequence) {
+    slots.remove(sequence);
+    memory.add(-slots.bytes(sequence));
+    return commands.remove(slots.commandId(sequence));
+  }
+
+  /** Like {@link #removeSlot}, for an object. */
+  public boolean remove(OpenEffect effect) {
+    long commandId = effect.row.commandId();
+    if (effect.equals(lent)) {
+      lent = null;
+    } else {
+      Invariant.check(effect.equals(objects.remove(effect.sequence)), "an effect has one object");
+      seconds(effect).remove(CommandId.seconds(commandId));
+    }
+    memory.add(-effect.bytes);
+    return commands.remove(commandId);
+  }
+
+  public void shrink() {
+    slots.shrink();
+  }
+
+  public void forEachCommandId(LongConsumer action) {
+    slots.forEach(sequence -> action.accept(slots.commandId(sequence)));
+    objects().forEach(effect -> action.accept(effect.row.commandId()));
+  }
+
+  /** Adds the sequences whose answers are not in the log. */
+  public void addUnanswered(RangeList open) {
+    slots.forEach(open::add);
+    objects()
+        .filter(effect -> !effect.isAnswered())
+        .mapToLong(effect -> effect.sequence)
+        .sorted()
+        .forEach(open::add);
+  }
+
+  /** About the group time of the oldest command here. Of the slots, it asks only the first. */
+  public long oldestSeconds() {
+    long inSlot =
+        slots.isEmpty() ? Long.MAX_VALUE : CommandId.seconds(slots.commandId(slots.first()));
+    return Math.min(inSlot, Math.min(secondsWithHandler.least(), secondsWithout.least()));
+  }
+
+  /** The group time of the oldest command that has an effect with a handler here. */
+  public long oldestWithHandlerSeconds() {
+    long commandId = slots.leastCommandIdWithHandler();
+    long inSlot = commandId == Long.MAX_VALUE ? commandId : CommandId.seconds(commandId);
+    return Math.min(inSlot, secondsWithHandler.least());
+  }
+
+  private OpenEffect leaveSlot(long sequence) {
+    OpenEffect effect =
+        new OpenEffect(destinationState, sequence, slots.row(sequence), slots.op(sequence));
+    effect.bytes = slots.bytes(sequence);
+    slots.remove(sequence);
+    return effect;
+  }
+
+  private OpenEffect index(OpenEffect effect) {
+    Invariant.check(objects.put(effect.sequence, effect) == null, "an effect has one object");
+    seconds(effect).add(CommandId.seconds(effect.row.commandId()));
+    return effect;
+  }
+
+  private Multiset seconds(OpenEffect effect) {
+    return effect.row.intent().hasHandler() ? secondsWithHandler : secondsWithout;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.semel.engine.outbox.schedule;
+
+import dev.semel.engine.outbox.effect.OpenEffect;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A queue in which keys take turns, so that one key's many effects keep no other key waiting. */
+final class KeyTurns {
+  /** The key whose turn it is comes first. No key's queue is empty. */
+  private final Object2ObjectLinkedOpenHashMap<String, ArrayDeque<OpenEffect>> byKey =
+      new Object2ObjectLinkedOpenHashMap<>();
+
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  void add(OpenEffect effect) {
+    byKey.computeIfAbsent(keyOf(effect), _ -> new ArrayDeque<>(1)).add(effect);
+    size++;
+  }
+
+  @Nullable OpenEffect peek() {
+    return size == 0 ? null : byKey.get(byKey.firstKey()).getFirst();
+  }
+
+  OpenEffect remove() {
+    ArrayDeque<OpenEffect> effects = byKey.getAndMoveToLast(byKey.firstKey());
+    if (effects.size() == 1) {
+      byKey.removeLast();
+    }
+    size--;
+    return effects.remove();
+  }
+
+  boolean remove(OpenEffect effect) {
+    ArrayDeque<OpenEffect> effects = byKey.get(keyOf(effect));
+    if (effects == null || !effects.remove(effect)) {
+      return false;
+    } else if (effects.isEmpty()) {
+      byKey.remove(keyOf(effect));
+    }
+    size--;
+    return true;
+  }
+
+  /** Offers each effect to {@code take}, and keeps in their order those that it declines. */
+  void offerEach(Predicate<OpenEffect> take) {
+    List<OpenEffect> all = byKey.values().stream().flatMap(ArrayDeque::stream).toList();
+    byKey.clear();
+    size = 0;
+    all.stream().filter(take.negate()).forEach(this::add);
+  }
+
+  private static String keyOf(OpenEffect effect) {
+    return effect.row.appKey().key();
+  }
+}

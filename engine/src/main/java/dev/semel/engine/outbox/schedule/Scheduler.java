@@ -1,0 +1,224 @@
+package dev.semel.engine.outbox.schedule;
+
+import dev.semel.base.Invariant;
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.EffectTable;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
+import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.effect.RangeList;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.state.ViewContext;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Orders one destination's waiting effects by the time at which they are due. Those that are due
+ * move to the {@link ReadyQueues}. When memory is short, those that are due last are spilled. A
+ * checkpoint has stored their rows by then, so spilling writes nothing and keeps only a sequence.
+ */
+public final class Scheduler {
+  /** The reason that operators see for a spilled retry, whose last error was only in memory. */
+  public static final String WHY_SPILLED =
+      "it failed, and was set aside with many others to be tried in turn";
+
+  /** An unknown effect is looked at this often, so that the age of the oldest stays current. */
+  private static final long PARKED_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** A spilled retry loses its count of attempts, so it rests for the longest back-off. */
+  private static final long LEAST_SPILLED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ViewContext view;
+  private final DestinationState destinationState;
+  private final EffectTable table;
+  private final ReadyQueues ready;
+  private final ProgressLog progress;
+  private final Consumer<OpenEffect> onDue;
+
+  /** The effects in memory that are backing off or parked. */
+  private final TreeSet<OpenEffect> byDueTime = new TreeSet<>(Scheduler::compare);
+
+  private final InheritedEffects inherited;
+  private final SpilledEffects unsent;
+  private final SpilledEffects stuck;
+  private long checkpointOp;
+  private long trimDueNanos;
+
+  public Scheduler(
+      ViewContext view,
+      DestinationState destinationState,
+      EffectTable table,
+      InheritedEffects inherited,
+      ReadyQueues ready,
+      ProgressLog progress,
+      Consumer<OpenEffect> onDue) {
+    this.view = view;
+    this.destinationState = destinationState;
+    this.table = table;
+    this.inherited = inherited;
+    this.ready = ready;
+    this.progress = progress;
+    this.onDue = onDue;
+    trimDueNanos = view.ports().nanos();
+    unsent = new SpilledEffects(trimDueNanos);
+    stuck = new SpilledEffects(trimDueNanos);
+  }
+
+  public InheritedEffects inherited() {
+    return inherited;
+  }
+
+  /** The spilled effects of this view that have had no call. They are all due. */
+  public SpilledEffects unsent() {
+    return unsent;
+  }
+
+  /** The spilled effects that have failed, are unknown, or have a pending outcome. */
+  public SpilledEffects stuck() {
+    return stuck;
+  }
+
+  /** Whether effects that need only their turn are waiting in the store. */
+  public boolean hasBacklog() {
+    return !inherited.isEmpty() || !unsent.isEmpty();
+  }
+
+  public void backOff(OpenEffect effect, long nanos) {
+    effect.moveTo(Stage.BACKING_OFF);
+    schedule(effect, nanos);
+  }
+
+  /** Tries the call or the handler of an effect that has been loaded because it is due. */
+  public void resume(OpenEffect effect) {
+    onDue.accept(effect);
+  }
+
+  /** Logs that an effect needs an operator, and parks it. */
+  public void makeUnknown(OpenEffect effect, String why) {
+    progress.amend(effect, new EffectProgress.Unknown(why));
+    effect.addDoubt(Doubt.UNANSWERED);
+    park(effect);
+    String name = destinationState.record().name();
+    view.ports().warn("effect " + effect + " for " + name + " is unknown: " + why, null);
+  }
+
+  public void park(OpenEffect effect) {
+    effect.moveTo(Stage.PARKED);
+    schedule(effect, PARKED_NANOS);
+  }
+
+  /** Removes an effect that is backing off or parked, because an operator is acting on it. */
+  public void release(OpenEffect effect) {
+    Invariant.check(byDueTime.remove(effect), "an effect that is set aside has a due time");
+  }
+
+  public void tick(long nowNanos) {
+    while (!byDueTime.isEmpty() && nowNanos - byDueTime.first().dueNanos >= 0) {
+      OpenEffect effect = byDueTime.removeFirst();
+      if (effect.stage() == Stage.PARKED) {
+        schedule(effect, PARKED_NANOS);
+      } else {
+        onDue.accept(effect);
+      }
+    }
+    if (nowNanos - trimDueNanos >= 0) {
+      trimDueNanos = nowNanos + TRIM_PERIOD_NANOS;
+      table.shrink();
+      trim();
+    }
+  }
+
+  /** Spills what the store now has, if too many or too large effects wait. */
+  public void onCheckpoint(long op) {
+    checkpointOp = op;
+    inherited.onCheckpoint(op);
+    trim();
+    int window = view.limits().window();
+    long nowNanos = view.ports().nanos();
+    ready.spillFresh(table.memory().isFull() ? 0 : window, each -> spill(each, unsent, nowNanos));
+    if (ready.retryCount() > window || table.memory().isFull()) {
+      ready.spillRetries(effect -> spill(effect, stuck, nowNanos));
+    }
+  }
+
+  /** Spills the stored effects that are due last, until the rest fit in the window. */
+  public void trim() {
+    for (Iterator<OpenEffect> effects = byDueTime.descendingIterator();
+        effects.hasNext()
+            && (byDueTime.size() > view.limits().window() / 2 || table.memory().isFull()); ) {
+      OpenEffect effect = effects.next();
+      long nowNanos = view.ports().nanos();
+      // The added second makes up for the rounding, so that a Retry-After is never cut short.
+      long waitNanos = Math.max(effect.dueNanos - nowNanos + SECOND_NANOS, LEAST_SPILLED_NANOS);
+      if (spill(effect, stuck, nowNanos + waitNanos)) {
+        effects.remove();
+      }
+    }
+  }
+
+  /** Whether an effect that is only in the store may belong to this command. */
+  public boolean mayHoldCommand(long commandId) {
+    return inherited.mayHoldCommand(commandId)
+        || unsent.mayHoldCommand(commandId)
+        || stuck.mayHoldCommand(commandId);
+  }
+
+  /** About the group time of the oldest command with an open effect that has been loaded. */
+  public long oldestSeconds() {
+    return Math.min(table.oldestSeconds(), oldestSpilledSeconds());
+  }
+
+  /**
+   * A lower bound on the group time of the commands whose open effects have handlers. It is 0 while
+   * such an effect may be inherited and not loaded, since its age is unknown.
+   */
+  public long oldestWithHandlerSeconds(long lastWithHandler) {
+    return inherited.mayHoldThrough(lastWithHandler)
+        ? 0
+        : Math.min(table.oldestWithHandlerSeconds(), oldestSpilledSeconds());
+  }
+
+  /** The sequences up to {@code issued} whose acknowledgements are certainly decided. */
+  public List<Range> closedRanges(long issued) {
+    RangeList open = new RangeList();
+    inherited.addTo(open);
+    unsent.addTo(open);
+    stuck.addTo(open);
+    table.addUnanswered(open);
+    return open.gapsThrough(issued);
+  }
+
+  private long oldestSpilledSeconds() {
+    return Math.min(unsent.oldestSeconds(), stuck.oldestSeconds());
+  }
+
+  private void schedule(OpenEffect effect, long nanos) {
+    effect.dueNanos = view.ports().nanos() + nanos;
+    byDueTime.add(effect);
+  }
+
+  /** Drops an effect from the table, unless the store still lacks its current row. */
+  private boolean spill(OpenEffect effect, SpilledEffects to, long dueNanos) {
+    if (effect.op > checkpointOp) {
+      return false;
+    }
+    table.remove(effect);
+    to.add(effect, dueNanos);
+    view.counters().count(Event.EFFECT_SPILLED);
+    return true;
+  }
+
+  private static int compare(OpenEffect one, OpenEffect other) {
+    int byTime = Long.signum(one.dueNanos - other.dueNanos);
+    return byTime != 0 ? byTime : Long.compare(one.sequence, other.sequence);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.semel.engine.outbox.schedule;
+
+import dev.semel.engine.entry.CommandId;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.RangeList;
+import java.util.Iterator;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * The sequences of effects that have left memory, ordered by the second in which they are due. Each
+ * second is a compressed bitmap, so an effect costs two bytes at most, and usually a bit.
+ */
+public final class SpilledEffects {
+  private static final class Page {
+    final Roaring64NavigableMap sequences = new Roaring64NavigableMap();
+
+    /** The lowest command ID that was ever in this page. */
+    long leastCommandId = Long.MAX_VALUE;
+  }
+
+  /** No page is empty. */
+  private final TreeMap<Long, Page> pagesByDueSecond = new TreeMap<>();
+
+  private final long originNanos;
+  private long lastCommandId;
+
+  SpilledEffects(long nowNanos) {
+    this.originNanos = nowNanos;
+  }
+
+  public boolean isEmpty() {
+    return pagesByDueSecond.isEmpty();
+  }
+
+  /** The effect is due from the start of the second that holds {@code dueNanos}. */
+  void add(OpenEffect effect, long dueNanos) {
+    Page page = pagesByDueSecond.computeIfAbsent(second(dueNanos), _ -> new Page());
+    page.sequences.addLong(effect.sequence);
+    page.leastCommandId = Math.min(page.leastCommandId, effect.row.commandId());
+    lastCommandId = Math.max(lastCommandId, effect.row.commandId());
+  }
+
+  public boolean contains(long sequence) {
+    return pagesByDueSecond.values().stream().anyMatch(page -> page.sequences.contains(sequence));
+  }
+
+  public void remove(long sequence) {
+    for (Iterator<Page> pages = pagesByDueSecond.values().iterator(); pages.hasNext(); ) {
+      Roaring64NavigableMap sequences = pages.next().sequences;
+      if (sequences.contains(sequence)) {
+        sequences.removeLong(sequence);
+        if (sequences.isEmpty()) {
+          pages.remove();
+        }
+        return;
+      }
+    }
+  }
+
+  public boolean anyDue(long nowNanos) {
+    return !isEmpty() && pagesByDueSecond.firstKey() <= second(nowNanos);
+  }
+
+  /** The first {@code limit} sequences that are due, in the order in which they came due. */
+  public long[] due(int limit, long nowNanos) {
+    return pagesByDueSecond.headMap(second(nowNanos), true).values().stream()
+        .flatMapToLong(page -> page.sequences.stream())
+        .limit(limit)
+        .toArray();
+  }
+
+  /** The first {@code limit} sequences above {@code sequence}, in ascending order. */
+  public long[] above(long sequence, int limit) {
+    Roaring64NavigableMap all = new Roaring64NavigableMap();
+    pagesByDueSecond.values().forEach(page -> all.or(page.sequences));
+    return LongStream.range(all.rankLong(Math.max(0, sequence)), all.getLongCardinality())
+        .limit(limit)
+        .map(all::select)
+        .toArray();
+  }
+
+  boolean mayHoldCommand(long commandId) {
+    return !isEmpty() && commandId <= lastCommandId;
+  }
+
+  /** A lower bound on the group time of these effects' commands. */
+  long oldestSeconds() {
+    long oldest = Long.MAX_VALUE;
+    for (Page page : pagesByDueSecond.values()) {
+      oldest = Math.min(oldest, CommandId.seconds(page.leastCommandId));
+    }
+    return oldest;
+  }
+
+  /** Adds these sequences. A page that is mostly full is added as one range, with its gaps. */
+  void addTo(RangeList open) {
+    for (Page page : pagesByDueSecond.values()) {
+      Roaring64NavigableMap sequences = page.sequences;
+      if (2 * sequences.getLongCardinality() > sequences.last() - sequences.first()) {
+        open.add(sequences.first(), sequences.last());
+      } else {
+        sequences.forEach(open::add);
+      }
+    }
+  }
+
+  private long second(long nanos) {
+    return TimeUnit.NANOSECONDS.toSeconds(nanos - originNanos);
+  }
+}

@@ -1,0 +1,10 @@
+package dev.semel.engine.port;
+
+/**
+ * Hears how calls ended. One listener serves many calls, so that a call needs no callback of its
+ * own.
+ */
+@FunctionalInterface
+public interface CallListener {
+  void onResult(long sequence, Result.OfSend result);
+}
