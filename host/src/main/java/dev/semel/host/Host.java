@@ -133,15 +133,15 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * Takes a frame that another host gave to its network. A loop's channel is best read on the loop
-   * with the same index, modulo the number of loops here.
+   * Takes a frame that another host gave to its network, and keeps no reference to it. A loop's
+   * channel is best read on the loop with the same index, modulo the number of loops here.
    */
-  public void receive(int channel, byte[] frame) {
+  public void receive(int channel, byte[] frame, int length) {
     if (!started) {
       return;
     }
     try {
-      ByteReader in = new ByteReader(frame);
+      ByteReader in = new ByteReader(frame, 0, length);
       Envelope envelope = Envelope.readFrom(in);
       if (envelope.kind() == Envelope.Kind.HEARTBEAT) {
         control.onHeartbeat(envelope, Heartbeat.readFrom(in));

@@ -103,8 +103,9 @@ class DecoderFuzzTest {
     fuzz(
         List.of(new Envelope(Envelope.Kind.REPLICATION, 300, POSITION, -7)),
         (envelope, out) -> {
-          byte[] frame = envelope.around(new ByteWriter());
-          out.raw(frame, 0, frame.length);
+          ByteWriter frame = Envelope.newFrame();
+          envelope.writeInto(frame);
+          out.raw(frame.array(), 0, frame.size());
         },
         Envelope::readFrom);
   }

@@ -25,7 +25,7 @@ public final class Halt {
     int exitCode = FATAL;
     try {
       Throwable reason = cause instanceof UncheckedIOException wrapper ? wrapper.getCause() : cause;
-      Logger log = LoggerFactory.getLogger(Node.class);
+      Logger log = LoggerFactory.getLogger(Halt.class);
       if (reason instanceof NewerFormat newer) {
         exitCode = REFUSED;
         log.error("{}", newer.getMessage());

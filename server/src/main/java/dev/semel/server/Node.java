@@ -272,10 +272,10 @@ public final class Node {
     }
 
     @Override
-    public void receive(int channel, byte[] frame) {
+    public void receive(int channel, byte[] frame, int length) {
       Host host = supervisor.host();
       if (host != null) {
-        Halt.unlessSucceeds(() -> host.receive(channel, frame));
+        Halt.unlessSucceeds(() -> host.receive(channel, frame, length));
       }
     }
 

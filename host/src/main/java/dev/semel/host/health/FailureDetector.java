@@ -173,7 +173,7 @@ public final class FailureDetector {
   }
 
   private void send(int node, Peer to) {
-    ByteWriter body = new ByteWriter(128);
+    ByteWriter body = Envelope.newFrame();
     new Heartbeat(
             rollbackDetector.positionOf(to.lastPosition.disk()),
             to.vouched,

@@ -219,7 +219,7 @@ public final class Group
 
   @Override
   public void send(Member to, SnapshotMessage message) {
-    ByteWriter body = new ByteWriter().varint(number);
+    ByteWriter body = Envelope.newFrame().varint(number);
     message.writeTo(body);
     context.send(to, Network.SNAPSHOT_CHANNEL, Envelope.Kind.SNAPSHOT, body);
   }

@@ -65,7 +65,7 @@ final class LoopOutput {
   }
 
   void send(Member to, int group, Message message) {
-    ByteWriter frame = frames.computeIfAbsent(to, _ -> new ByteWriter());
+    ByteWriter frame = frames.computeIfAbsent(to, _ -> Envelope.newFrame());
     MessageCodec.write(message, frame.varint(group));
     if (frame.size() >= FULL_BYTES) {
       flushFrame(to, frame);
@@ -113,9 +113,9 @@ final class LoopOutput {
   }
 
   private void flushFrame(Member to, ByteWriter frame) {
-    if (frame.size() > 0) {
+    if (frame.size() > Envelope.BYTES) {
       context.send(to, channel, Envelope.Kind.REPLICATION, frame);
-      frame.truncate(0);
+      frame.truncate(Envelope.BYTES);
     }
   }
 }

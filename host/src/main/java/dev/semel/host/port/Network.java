@@ -15,6 +15,9 @@ public interface Network {
   /** No frame is longer. */
   int MAX_FRAME_BYTES = 32 << 20;
 
-  /** Never blocks. Drops the frame if the peer is unreachable or its queue is full. */
-  void send(int node, int channel, byte[] frame);
+  /**
+   * Copies the first {@code length} bytes as one frame, and never blocks. It drops the frame if the
+   * peer is unreachable or its queue is full.
+   */
+  void send(int node, int channel, byte[] frame, int length);
 }

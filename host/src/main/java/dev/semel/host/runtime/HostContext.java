@@ -97,12 +97,9 @@ public final class HostContext {
     return new DurablePosition(identity.disk(), identity.boot(), log.durable());
   }
 
-  public void send(Member to, int channel, Envelope.Kind kind, ByteWriter body) {
-    ports
-        .network()
-        .send(
-            to.node(),
-            channel,
-            new Envelope(kind, self.node(), position(), to.disk()).around(body));
+  /** Sends a frame that {@link Envelope#newFrame} started. The caller may then reuse it. */
+  public void send(Member to, int channel, Envelope.Kind kind, ByteWriter frame) {
+    new Envelope(kind, self.node(), position(), to.disk()).writeInto(frame);
+    ports.network().send(to.node(), channel, frame.array(), frame.size());
   }
 }

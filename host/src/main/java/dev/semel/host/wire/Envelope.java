@@ -4,7 +4,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.vsr.log.Member;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 
 /**
  * The start of every frame. It names the disks at both ends, so that a node with a new disk is
@@ -23,23 +23,35 @@ public record Envelope(Kind kind, int fromNode, DurablePosition position, long t
     SNAPSHOT
   }
 
+  /** The size is fixed, so that a frame can be filled before its envelope is known. */
+  public static final int BYTES = 37;
+
   private static final Kind[] KINDS = Kind.values();
 
   public Member sender() {
     return new Member(fromNode, position.disk());
   }
 
-  /** The whole frame. */
-  public byte[] around(ByteWriter body) {
-    ByteWriter head = new ByteWriter().int8(kind.ordinal()).varint(fromNode);
-    position.writeTo(head);
-    head.int64(toDisk);
-    byte[] frame = Arrays.copyOf(head.array(), head.size() + body.size());
-    System.arraycopy(body.array(), 0, frame, head.size(), body.size());
-    return frame;
+  /** Starts a frame, with room for the envelope that {@link #writeInto} adds last. */
+  public static ByteWriter newFrame() {
+    return new ByteWriter(256).raw(new byte[BYTES], 0, BYTES);
+  }
+
+  public void writeInto(ByteWriter frame) {
+    ByteBuffer.wrap(frame.array())
+        .put((byte) kind.ordinal())
+        .putInt(fromNode)
+        .putLong(position.disk())
+        .putLong(position.boot())
+        .putLong(position.offset())
+        .putLong(toDisk);
   }
 
   public static Envelope readFrom(ByteReader in) {
-    return new Envelope(in.oneOf(KINDS), in.varint32(), DurablePosition.readFrom(in), in.int64());
+    return new Envelope(
+        in.oneOf(KINDS),
+        in.int32(),
+        new DurablePosition(in.int64(), in.int64(), in.int64()),
+        in.int64());
   }
 }

@@ -84,7 +84,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     admitted.values().forEach(Channel::close);
   }
 
-  private final class Reader extends SimpleChannelInboundHandler<byte[]> {
+  private final class Reader extends SimpleChannelInboundHandler<Frames.Payload> {
     private final Channel channel;
     private final Frames frames;
     private final String summary;
@@ -98,16 +98,16 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, byte[] frame) {
+    protected void channelRead0(ChannelHandlerContext context, Frames.Payload frame) {
       if (ended) {
         return;
       }
       if (sender != null) {
-        inbox.receive(sender.channelId(), frame);
+        inbox.receive(sender.channelId(), frame.array, frame.length);
         return;
       }
       try {
-        greet(Hello.decode(frame));
+        greet(Hello.decode(frame.copy()));
       } catch (ByteReader.Malformed e) {
         refuse(String.valueOf(e.getMessage()));
       }

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
  * many times a second. Thread-safe.
  */
 final class ConnectionWarnings {
-  private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionWarnings.class);
 
   private final LogLimiter limiter = LogLimiter.perPeriod(200, Duration.ofMinutes(1));
 
@@ -23,7 +23,6 @@ final class ConnectionWarnings {
   }
 
   synchronized void warn(String summary, String reason) {
-
     String line = summary + ": " + reason;
     if (limiter.allows(line, System.nanoTime())) {
       LOG.warn("{}", line);

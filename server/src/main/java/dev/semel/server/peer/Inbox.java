@@ -2,7 +2,8 @@ package dev.semel.server.peer;
 
 /** Hears what other nodes send. Called on event loops, so it must not block. */
 public interface Inbox {
-  void receive(int channel, byte[] frame);
+  /** The frame is the first {@code length} bytes, which are valid only during this call. */
+  void receive(int channel, byte[] frame, int length);
 
   /** The connection that carried a node's heartbeats has closed, after its last frame. */
   void onDisconnected(int node);

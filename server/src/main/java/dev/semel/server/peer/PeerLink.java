@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.base.Backoff;
 import dev.semel.server.map.Address;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,8 +18,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +54,9 @@ final class PeerLink {
   private volatile long noDialBeforeNanos = System.nanoTime();
 
   // The rest belongs to the loop.
-  private final List<byte[]> waiting = new ArrayList<>();
+  private final ArrayDeque<ByteBuf> waiting = new ArrayDeque<>();
   private State state = State.DOWN;
   private @Nullable Channel channel;
-  private boolean flushScheduled;
 
   private enum State {
     DOWN,
@@ -80,11 +80,12 @@ final class PeerLink {
   }
 
   /** Queues a frame, from any thread, and says whether there was room. */
-  boolean send(byte[] frame) {
+  boolean send(byte[] payload, int length) {
     if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
       return false;
     }
-    queuedBytes.addAndGet(frame.length);
+    ByteBuf frame = Frames.encode(ByteBufAllocator.DEFAULT, payload, length);
+    queuedBytes.addAndGet(frame.readableBytes());
     if (loop.inEventLoop()) {
       enqueue(frame);
     } else {
@@ -108,37 +109,35 @@ final class PeerLink {
         });
   }
 
-  private void enqueue(byte[] frame) {
+  private void enqueue(ByteBuf frame) {
     waiting.add(frame);
     if (state == State.DOWN && System.nanoTime() - noDialBeforeNanos >= 0) {
       dial();
     } else if (state == State.DOWN || state == State.CLOSED) {
       dropWaiting();
-    } else if (state == State.OPEN && !flushScheduled) {
-      // Runs after the tasks already queued, so that one write carries this turn's frames.
-      flushScheduled = true;
-      loop.execute(this::flush);
+    } else {
+      flush();
     }
   }
 
+  /** A host sends a peer one frame a turn, so there is nothing to gain by waiting for another. */
   private void flush() {
-    flushScheduled = false;
-    if (state != State.OPEN || channel == null) {
+    Channel open = channel;
+    if (state != State.OPEN || open == null) {
       return;
     }
-    for (byte[] frame : waiting) {
-      int length = frame.length;
-      channel
-          .write(Frames.encode(channel.alloc(), frame))
-          .addListener(_ -> queuedBytes.addAndGet(-length));
+    while (!waiting.isEmpty()) {
+      int length = waiting.element().readableBytes();
+      open.write(waiting.remove()).addListener(_ -> queuedBytes.addAndGet(-length));
     }
-    waiting.clear();
-    channel.flush();
+    open.flush();
   }
 
   private void dropWaiting() {
-    waiting.forEach(frame -> queuedBytes.addAndGet(-frame.length));
-    waiting.clear();
+    while (!waiting.isEmpty()) {
+      queuedBytes.addAndGet(-waiting.element().readableBytes());
+      waiting.remove().release();
+    }
   }
 
   private void dial() {
@@ -200,16 +199,16 @@ final class PeerLink {
   }
 
   /** Says hello and reads the answer, the only frame that ever comes back. */
-  private final class Greeter extends SimpleChannelInboundHandler<byte[]> {
+  private final class Greeter extends SimpleChannelInboundHandler<Frames.Payload> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       context.writeAndFlush(Frames.encode(context.alloc(), hello.encode()));
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, byte[] refusal) {
+    protected void channelRead0(ChannelHandlerContext context, Frames.Payload refusal) {
       if (refusal.length > 0) {
-        warnings.warn(summary(), "it refuses: " + new String(refusal, UTF_8));
+        warnings.warn(summary(), "it refuses: " + new String(refusal.copy(), UTF_8));
         context.close();
       } else if (state == State.DIALLING) {
         context

@@ -69,10 +69,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public void send(int node, int channelId, byte[] frame) {
+  public void send(int node, int channelId, byte[] frame, int length) {
     Peer peer = peers.get(node);
-    if (peer != null && linkTo(peer, node, channelId).send(frame)) {
-      sentBytes.add(frame.length);
+    if (peer != null && linkTo(peer, node, channelId).send(frame, length)) {
+      sentBytes.add(length);
     } else {
       droppedFrames.increment();
     }

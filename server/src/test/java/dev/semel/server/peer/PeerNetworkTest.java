@@ -25,6 +25,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -65,9 +66,13 @@ class PeerNetworkTest {
       ends.add(this);
     }
 
+    void send(int node, int channel, byte[] frame) {
+      network.send(node, channel, frame, frame.length);
+    }
+
     @Override
-    public void receive(int channel, byte[] frame) {
-      arrivals.add(new Arrival(frame, Thread.currentThread()));
+    public void receive(int channel, byte[] frame, int length) {
+      arrivals.add(new Arrival(Arrays.copyOf(frame, length), Thread.currentThread()));
     }
 
     @Override
@@ -102,7 +107,7 @@ class PeerNetworkTest {
       for (int length : new int[] {0, 1, 5000, 700_000, 9, Network.MAX_FRAME_BYTES}) {
         frames.add(new byte[length]);
         random.nextBytes(frames.getLast());
-        one.network.send(2, channelId, frames.getLast());
+        one.send(2, channelId, frames.getLast());
       }
       for (byte[] frame : frames) {
         Arrival arrival = two.arrivals.take();
@@ -129,14 +134,14 @@ class PeerNetworkTest {
   void framesForAPeerThatDoesNotReadAreDroppedInsteadOfQueued() throws Exception {
     End one = new End(1, null);
     End two = new End(2, null);
-    one.network.send(2, 0, new byte[1]);
+    one.send(2, 0, new byte[1]);
     two.arrivals.take();
     CountDownLatch wake = new CountDownLatch(1);
     two.channels.loopOf(0).submit(() -> wake.await(60, SECONDS));
 
     byte[] frame = new byte[1 << 20];
     for (int i = 0; i < 500; i++) {
-      one.network.send(2, 0, frame);
+      one.send(2, 0, frame);
     }
 
     assertThat(one.network.droppedFrames()).isGreaterThan(400);
@@ -205,7 +210,7 @@ class PeerNetworkTest {
     for (PeerTls tls : new PeerTls[] {trustingUs, null}) {
       End stranger = new End(1, tls);
       for (int i = 0; i < 20; i++) {
-        stranger.network.send(2, Network.HEARTBEAT_CHANNEL, new byte[] {7});
+        stranger.send(2, Network.HEARTBEAT_CHANNEL, new byte[] {7});
         assertThat(two.arrivals.poll(50, MILLISECONDS)).isNull();
       }
       stranger.network.close();
@@ -215,7 +220,7 @@ class PeerNetworkTest {
 
   private static byte[] sendUntilHeard(End from, int id, End to) throws InterruptedException {
     while (true) {
-      from.network.send(id, Network.HEARTBEAT_CHANNEL, new byte[] {1});
+      from.send(id, Network.HEARTBEAT_CHANNEL, new byte[] {1});
       Arrival arrival = to.arrivals.poll(20, MILLISECONDS);
       if (arrival != null) {
         return arrival.frame();

@@ -58,11 +58,11 @@ public final class FaultInjector implements Ports {
 
   @Override
   public Network network(Network real) {
-    return (node, track, frame) -> {
+    return (node, track, frame, length) -> {
       if (faults.muteTo.contains(node)) {
         count(FaultCounts.DROPPED_FRAMES, 1);
       } else {
-        real.send(node, track, frame);
+        real.send(node, track, frame, length);
       }
     };
   }

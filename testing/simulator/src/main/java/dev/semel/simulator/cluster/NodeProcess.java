@@ -25,6 +25,7 @@ import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +105,7 @@ public final class NodeProcess implements HostListener {
     Host running = host;
     if (running != null) {
       Loop reader = channel < 0 ? sockets : loops.get(channel % loops.size());
-      reader.execute(() -> running.receive(channel, frame));
+      reader.execute(() -> running.receive(channel, frame, frame.length));
     }
   }
 
@@ -218,8 +219,9 @@ public final class NodeProcess implements HostListener {
         this);
   }
 
-  private void send(int node, int channel, byte[] frame) {
+  private void send(int node, int channel, byte[] bytes, int length) {
     if (fakeProcess.isAlive()) {
+      byte[] frame = Arrays.copyOf(bytes, length);
       if (channel == Network.HEARTBEAT_CHANNEL) {
         lastHeartbeats.put(node, frame);
       }
