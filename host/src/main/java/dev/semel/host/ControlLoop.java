@@ -144,8 +144,12 @@ final class ControlLoop {
             checkpointer.backlogBytes(),
             capacity.judge(clock.nanos(), balancer.load(groups), groupLoops.commonLagNanos()),
             transfers.transferTargets());
-    if (context.clusterHealth.hasLostAnyOf(before)) {
-      groupLoops.onNodeDown();
+    if (context.clusterHealth.hasLostAnyOf(before)
+        || context
+            .clusterHealth
+            .transferTargets()
+            .anyMatch(it -> it.node() == context.self.node())) {
+      groupLoops.wakeAll();
     }
   }
 

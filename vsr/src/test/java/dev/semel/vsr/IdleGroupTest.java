@@ -13,6 +13,15 @@ class IdleGroupTest extends Script {
   }
 
   @Test
+  void aCommitGetsNoRoundOfItsOwnAndStillReachesTheBackups() {
+    a.append("x");
+    runMillis(10);
+
+    assertThat(roundsToBInASecond()).isEqualTo(4);
+    assertThat(b.replica.log().commit()).isEqualTo(a.replica.log().lastOp());
+  }
+
+  @Test
   void aNodeThatIsDownDoesNotKeepTheOthersBusy() {
     crash(e);
     a.append("x");

@@ -83,7 +83,7 @@ class OldDiskTest extends Script {
     runMillis(62_000);
     primary().append("y");
     long op = primary().append("z");
-    runMillis(100);
+    runMillis(300);
     List.of(c, d, e).forEach(node -> node.forgetThrough(op));
 
     a.restart();

@@ -39,10 +39,7 @@ import org.slf4j.LoggerFactory;
  * snapshot, is checkpointed while it is held, and is dropped when it has left the group.
  */
 public final class Group
-    implements GroupLoop.Resident,
-        HostedReplica.Owner,
-        SnapshotSource.Owner,
-        SnapshotReceiver.Owner {
+    implements Resident.Work, HostedReplica.Owner, SnapshotSource.Owner, SnapshotReceiver.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Group.class);
 
   final GroupExecutor executor;
@@ -89,6 +86,7 @@ public final class Group
 
   public void hold(StoredReplica stored) {
     held = new HostedReplica(this, executor, context, stored, provenance);
+    executor.wake();
   }
 
   public void rememberProvenance(Provenance stored) {
@@ -358,13 +356,15 @@ public final class Group
   }
 
   @Override
-  public boolean isIdle() {
-    return receiver == null && (held == null || held.isIdle());
+  public Resident.Pace pace() {
+    if (receiver != null) {
+      return Resident.Pace.BUSY;
+    }
+    return held == null ? Resident.Pace.PASSIVE : held.pace();
   }
 
   @Override
   public void seal() {
-    executor.onSealing();
     ifHeld(HostedReplica::seal);
   }
 

@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Methods that do not say "from any thread" must be called from one of the group's tasks.
  */
 final class GroupExecutor implements Executor {
-  private record Task(Runnable work, @Nullable Runnable ifEnded) {}
+  private record Task(Runnable action, @Nullable Runnable ifEnded) {}
 
   private record Waiter(long ticket, LongConsumer whenDurable) {}
 
   final int group;
   final RandomGenerator random;
 
-  private final GroupLoop.Resident resident;
+  private final Resident.Work work;
   private final Queue<Task> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainComing = new AtomicBoolean();
   private final AtomicLong tasksRun = new AtomicLong();
@@ -47,16 +47,15 @@ final class GroupExecutor implements Executor {
   private volatile @Nullable GroupLoop holder;
 
   private long lastTicket;
-  private boolean unsealed;
 
-  GroupExecutor(int group, GroupLoop.Resident resident, GroupLoop first, RandomGenerator random) {
+  GroupExecutor(int group, Resident.Work work, GroupLoop first, RandomGenerator random) {
     this.group = group;
-    this.resident = resident;
+    this.work = work;
     this.random = random;
     loop = first;
     holder = first;
     stay = new Stay(first, 0, 0);
-    first.add(resident);
+    first.add(stay.resident);
   }
 
   /** From any thread. It may be out of date by the time that it is used. */
@@ -102,7 +101,7 @@ final class GroupExecutor implements Executor {
       return;
     }
     long nanos = nanos();
-    ending.loop.remove(resident);
+    ending.loop.remove(ending.resident);
     ending.over = true;
     holder = null;
     loop = target;
@@ -124,22 +123,14 @@ final class GroupExecutor implements Executor {
     return stay.loop.sender;
   }
 
-  /** Ends the loop's rest, because the group needs its ticks. */
+  /** Ends the rest of the group and its loop, because the group needs its ticks. */
   void wake() {
+    stay.resident.wake();
     stay.loop.ticker.wake();
   }
 
   void requestSeal(Urgency urgency) {
-    if (!unsealed) {
-      unsealed = true;
-      stay.loop.addUnsealed(resident);
-    }
-    stay.loop.requestSeal(urgency);
-  }
-
-  /** The loop has taken the group from those that wait for a seal. */
-  void onSealing() {
-    unsealed = false;
+    stay.loop.requestSeal(stay.resident, urgency);
   }
 
   void send(Member to, Message message) {
@@ -180,7 +171,7 @@ final class GroupExecutor implements Executor {
     }
     while (current.equals(holder) && !mailbox.isEmpty()) {
       Task task = mailbox.remove();
-      run(task.work(), task.ifEnded());
+      run(task.action(), task.ifEnded());
     }
   }
 
@@ -192,16 +183,16 @@ final class GroupExecutor implements Executor {
   }
 
   private void arrive(GroupLoop target, long nanos) {
+    boolean unsealed = stay.resident.hasOpenBatch();
     target.ticker.wake();
     stay = new Stay(target, nanos - target.clock.nanos(), lastTicket + 1 - target.output.ticket());
-    target.add(resident);
+    target.add(stay.resident);
     if (!waiters.isEmpty()) {
       // The last loop has appended these writes, so this loop's next chunk comes after them.
       target.output.await(stay);
     }
     if (unsealed) {
-      target.addUnsealed(resident);
-      target.requestSeal(Urgency.PROMPT);
+      requestSeal(Urgency.PROMPT);
     }
     holder = target;
     drain(target);
@@ -210,6 +201,7 @@ final class GroupExecutor implements Executor {
   /** The group's time on one loop. It hears which of that loop's chunks are durable. */
   private final class Stay implements LongConsumer {
     final GroupLoop loop;
+    final Resident resident = new Resident(work);
     final long clockOffsetNanos;
     final long ticketOffset;
 

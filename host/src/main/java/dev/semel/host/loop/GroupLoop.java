@@ -3,14 +3,12 @@ package dev.semel.host.loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.semel.base.Interval;
 import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.Urgency;
 import dev.semel.host.port.Loop;
 import dev.semel.host.port.WorkerLoop;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.RunClock;
-import dev.semel.host.status.GroupStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,25 +24,8 @@ import java.util.List;
 final class GroupLoop implements Loop {
   private static final long OVERLOADED_NANOS = MILLISECONDS.toNanos(200);
 
-  /** What a rest adds to the time between two ticks, if every group is idle. */
-  private static final long IDLE_REST_NANOS = 4 * RunClock.TICK_NANOS;
-
-  /** The same for a loop that has no group. */
+  /** How long a loop that has no group rests between two ticks. */
   private static final long EMPTY_REST_NANOS = SECONDS.toNanos(1);
-
-  /** A group, as its loop drives it. */
-  interface Resident {
-    void tick();
-
-    /** Whether nothing here would suffer from a late tick. */
-    boolean isIdle();
-
-    /** Appends and sends the open batch, if there is one. */
-    void seal();
-
-    /** Publishes the group's status. */
-    void report();
-  }
 
   final int index;
   final RunClock clock;
@@ -56,10 +37,11 @@ final class GroupLoop implements Loop {
   private final HostContext context;
   private final WorkerLoop worker;
   private final List<Resident> residents = new ArrayList<>();
+
+  /** The groups to be sealed at the end of this turn. */
   private final ArrayDeque<Resident> unsealed = new ArrayDeque<>();
-  private final Interval reports = new Interval(GroupStatus.PERIOD_NANOS);
+
   private final Runnable endTurn = () -> run(this::endTurn);
-  private boolean sealWanted;
   private boolean endRequested;
 
   /** Whether a task of the host is running, so that another must wait for it to return. */
@@ -146,14 +128,16 @@ final class GroupLoop implements Loop {
     }
   }
 
-  void addUnsealed(Resident resident) {
-    unsealed.add(resident);
+  /** Ends the rest of the loop and of all its groups. */
+  void wakeAll() {
+    residents.forEach(Resident::wake);
+    ticker.wake();
   }
 
-  /** Has the unsealed groups sealed at the end of this turn, or if lazily, by the next tick. */
-  void requestSeal(Urgency urgency) {
-    if (urgency == Urgency.PROMPT) {
-      sealWanted = true;
+  /** Has a group's batch sealed at the end of this turn, or if lazily, at a coming tick. */
+  void requestSeal(Resident resident, Urgency urgency) {
+    if (resident.wantSeal(urgency, clock.nanos())) {
+      unsealed.add(resident);
       requestEndOfTurn();
     }
   }
@@ -167,16 +151,13 @@ final class GroupLoop implements Loop {
 
   private void endTurn() {
     output.releaseDurable();
-    if (sealWanted) {
-      sealWanted = false;
-      for (int waiting = unsealed.size(); waiting > 0; waiting--) {
-        unsealed.remove().seal();
-      }
+    for (int waiting = unsealed.size(); waiting > 0; waiting--) {
+      unsealed.remove().seal();
     }
     output.flush();
     endRequested = false;
     // A sync that ended before the output said what it awaits has not woken this loop.
-    if (sealWanted || output.hasDurable()) {
+    if (!unsealed.isEmpty() || output.hasDurable()) {
       requestEndOfTurn();
     }
   }
@@ -185,21 +166,14 @@ final class GroupLoop implements Loop {
   private long tick() {
     tickedNanos = context.nanoTime();
     admission.onTick(tickedNanos);
-    boolean reportDue = reports.take(clock.nanos());
-    boolean idle = true;
+    long nowNanos = clock.nanos();
+    long dueNanos = nowNanos + EMPTY_REST_NANOS;
     for (Resident resident : residents) {
-      resident.tick();
-      if (reportDue) {
-        resident.report();
+      dueNanos = Math.min(dueNanos, resident.tickIfDue(nowNanos));
+      if (resident.isSealOverdue(nowNanos)) {
+        requestSeal(resident, Urgency.PROMPT);
       }
-      idle = idle && resident.isIdle();
     }
-    if (!unsealed.isEmpty()) {
-      requestSeal(Urgency.PROMPT);
-    }
-    if (residents.isEmpty()) {
-      return EMPTY_REST_NANOS;
-    }
-    return idle ? IDLE_REST_NANOS : 0;
+    return Math.max(0, dueNanos - nowNanos - RunClock.TICK_NANOS);
   }
 }

@@ -128,9 +128,9 @@ public final class GroupLoops {
     }
   }
 
-  /** A node has gone down, which a resting loop must not be slow to see. */
-  public void onNodeDown() {
-    groupLoops.forEach(groupLoop -> groupLoop.execute(groupLoop.ticker::wake));
+  /** The cluster's health has changed in a way that resting groups must not be slow to see. */
+  public void wakeAll() {
+    groupLoops.forEach(groupLoop -> groupLoop.execute(groupLoop::wakeAll));
   }
 
   /** Moves primaries between the loops, by the work since the last call. One thread calls it. */

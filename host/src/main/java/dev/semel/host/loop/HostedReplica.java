@@ -137,16 +137,21 @@ public final class HostedReplica {
   }
 
   void onMessage(Member from, Message message) {
+    if (!(message instanceof Message.Prepare || message instanceof Message.PrepareOk)) {
+      executor.wake(); // Any other message means that something unusual is under way.
+    }
     replica.onMessage(from, message);
     afterStep();
   }
 
   void onSnapshotInstalled(Checkpoint checkpoint) {
+    executor.wake();
     replica.onSnapshotInstalled(checkpoint);
     afterStep();
   }
 
   void restore(long restoreView) {
+    executor.wake();
     replica.restore(restoreView);
     afterStep();
   }
@@ -174,7 +179,7 @@ public final class HostedReplica {
   void tick() {
     replica.tick();
     afterStep();
-    if (engine == null && context.clusterHealth.isTransferTarget(group, replica.primary())) {
+    if (isTransferTarget()) {
       prewarmer.expect(replica.log());
     }
     prewarmer.tick(replica.log());
@@ -239,11 +244,19 @@ public final class HostedReplica {
     closeEngine();
   }
 
-  boolean isIdle() {
-    return !engineIsBusy
-        && waitingHandOver == null
-        && !pendingRequests.isOpen()
-        && replica.isSteady();
+  Resident.Pace pace() {
+    if (engineIsBusy
+        || waitingHandOver != null
+        || pendingRequests.isOpen()
+        || isTransferTarget()
+        || !replica.isSteady()) {
+      return Resident.Pace.BUSY;
+    }
+    return engine == null ? Resident.Pace.PASSIVE : Resident.Pace.IDLE;
+  }
+
+  private boolean isTransferTarget() {
+    return engine == null && context.clusterHealth.isTransferTarget(group, replica.primary());
   }
 
   GroupStatus status(boolean takingSnapshot) {

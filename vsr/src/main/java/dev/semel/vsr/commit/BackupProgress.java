@@ -81,10 +81,14 @@ final class BackupProgress {
     return Math.max(firstOp, acknowledgedOp);
   }
 
-  /** Whether the backup has answered the round, holds the log, and was told that it committed. */
-  boolean isInStep(long round) {
-    long lastOp = state.log.lastOp();
-    return echoedRound == round && acknowledgedOp == lastOp && sentCommit == lastOp;
+  /**
+   * Whether the backup has answered the round, holds the log, and was told that the view's first
+   * entry committed. It has no urgent use for later commits, so they wait for the next prepare.
+   */
+  boolean isInStep(long round, long viewStartOp) {
+    return echoedRound == round
+        && acknowledgedOp == state.log.lastOp()
+        && sentCommit >= viewStartOp;
   }
 
   boolean isOutOfReach() {

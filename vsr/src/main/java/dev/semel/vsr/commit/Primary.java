@@ -294,7 +294,8 @@ public final class Primary implements Role, PrimaryLog {
   /** Whether a round would tell nobody anything. A node that is down would not hear it. */
   private boolean areBackupsInStep() {
     for (BackupProgress progress : backups) {
-      if (!progress.isInStep(round) && state.looksAtLeast(Health.SLOW_DISK, progress.backup())) {
+      if (!progress.isInStep(round, viewStartOp)
+          && state.looksAtLeast(Health.SLOW_DISK, progress.backup())) {
         return false;
       }
     }

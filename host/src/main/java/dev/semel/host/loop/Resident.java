@@ -1,0 +1,103 @@
+package dev.semel.host.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.semel.engine.port.Urgency;
+import dev.semel.host.status.GroupStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group as the loop that holds it sees it: when it next needs a tick, a report and a seal. Those
+ * that can wait fall on multiples of the loop's clock, so that groups share wake-ups and frames.
+ */
+final class Resident {
+  /** A batch that no client waits for is sealed at the next multiple of this, at the latest. */
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(50);
+
+  /** How often a group needs a tick. */
+  enum Pace {
+    /** At each of the loop's ticks, because something is under way that timeouts drive. */
+    BUSY(0),
+    /** A primary with nothing to do but seal lazy batches, renew leases and start rounds. */
+    IDLE(IDLE_NANOS),
+    /** A backup in a working view, or no replica at all. News of trouble wakes it. */
+    PASSIVE(GroupStatus.PERIOD_NANOS);
+
+    private final long periodNanos;
+
+    Pace(long periodNanos) {
+      this.periodNanos = periodNanos;
+    }
+  }
+
+  /** The group's side. */
+  interface Work {
+    void tick();
+
+    /** Publishes the group's status. */
+    void report();
+
+    Pace pace();
+
+    /** Appends and sends the open batch, if there is one. */
+    void seal();
+  }
+
+  private final Work work;
+  private long tickDueNanos;
+  private long reportDueNanos;
+  private long sealDueNanos = Long.MAX_VALUE;
+  private @Nullable Urgency sealWanted;
+
+  Resident(Work work) {
+    this.work = work;
+  }
+
+  /** Has the loop's next tick include this group. */
+  void wake() {
+    tickDueNanos = 0;
+  }
+
+  /** Ticks the group if that is due, and returns when its next tick is. */
+  long tickIfDue(long nowNanos) {
+    if (nowNanos >= tickDueNanos) {
+      work.tick();
+      if (nowNanos >= reportDueNanos) {
+        reportDueNanos = nextMultiple(GroupStatus.PERIOD_NANOS, nowNanos);
+        work.report();
+      }
+      Pace pace = work.pace();
+      tickDueNanos = pace == Pace.BUSY ? nowNanos : nextMultiple(pace.periodNanos, nowNanos);
+    }
+    return tickDueNanos;
+  }
+
+  /** Notes that a batch is open, and returns whether it has only now become urgent. */
+  boolean wantSeal(Urgency urgency, long nowNanos) {
+    if (sealWanted == urgency || sealWanted == Urgency.PROMPT) {
+      return false;
+    }
+    sealWanted = urgency;
+    sealDueNanos = nextMultiple(IDLE_NANOS, nowNanos);
+    return urgency == Urgency.PROMPT;
+  }
+
+  boolean hasOpenBatch() {
+    return sealWanted != null;
+  }
+
+  boolean isSealOverdue(long nowNanos) {
+    return nowNanos >= sealDueNanos;
+  }
+
+  /** The group may ask for its next seal meanwhile. */
+  void seal() {
+    sealWanted = null;
+    sealDueNanos = Long.MAX_VALUE;
+    work.seal();
+  }
+
+  private static long nextMultiple(long periodNanos, long nowNanos) {
+    return (nowNanos / periodNanos + 1) * periodNanos;
+  }
+}
