@@ -45,10 +45,8 @@ class ArchitectureTest {
    */
   private static final List<String> KNOWN_CYCLES =
       List.of(
-          "Acceptor ConnectionWarnings PeerLink PeerNetwork",
           "ChangeTable SortedChanges",
           "DevCommand NodeCommand Semel",
-          "EngineFactory Halt HostSupervisor Node OpenDisk StatusReporter Threads",
           "LeaseChecks ReceiverChecks",
           "Receiver Reservation");
 
