@@ -10,20 +10,17 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import javax.sql.DataSource;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.core.BaseConnection;
@@ -38,21 +35,11 @@ class JdbcPoolTest {
         current_setting('lock_timeout'), current_setting('synchronous_commit'))
       """;
 
-  private static Postgres postgres;
+  @RegisterExtension static final Postgres postgres = new Postgres();
 
   private String url;
   private Connection real;
   private boolean rollbackFails;
-
-  @BeforeAll
-  static void startServer(@TempDir Path folder) throws Exception {
-    postgres = new Postgres(folder);
-  }
-
-  @AfterAll
-  static void stopServer() throws Exception {
-    postgres.crash();
-  }
 
   @AfterEach
   void disconnect() throws SQLException {

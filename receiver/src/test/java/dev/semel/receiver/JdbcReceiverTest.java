@@ -26,20 +26,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.postgresql.ds.PGSimpleDataSource;
 
 @Tag("external")
 @Timeout(value = 3, unit = MINUTES)
 class JdbcReceiverTest extends ReceiverContract {
-  private static Postgres postgres;
+  @RegisterExtension static final Postgres postgres = new Postgres();
 
   private final PGSimpleDataSource database = new PGSimpleDataSource();
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -47,16 +45,6 @@ class JdbcReceiverTest extends ReceiverContract {
   private final HttpClient http = HttpClient.newHttpClient();
   private String url;
   private JdbcReceiver receiver;
-
-  @BeforeAll
-  static void startServer(@TempDir Path folder) throws Exception {
-    postgres = new Postgres(folder);
-  }
-
-  @AfterAll
-  static void stopServer() throws Exception {
-    postgres.crash();
-  }
 
   @BeforeEach
   void createDatabase() throws SQLException {

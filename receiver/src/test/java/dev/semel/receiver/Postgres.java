@@ -14,16 +14,20 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** A PostgreSQL server of the test's own, on loopback. Its programs are found by pg_config. */
-final class Postgres {
-  private final Path folder;
-  private final Path programs;
-  private final int port;
+/** A PostgreSQL server for one test class, on loopback. Its programs are found by pg_config. */
+final class Postgres implements BeforeAllCallback, AfterAllCallback {
+  private Path folder;
+  private Path programs;
+  private int port;
   private int databases;
 
-  Postgres(Path folder) throws Exception {
-    this.folder = folder;
+  @Override
+  public void beforeAll(ExtensionContext context) throws Exception {
+    folder = Files.createTempDirectory("postgres-");
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwxrwx"));
     programs = Path.of(run(List.of("pg_config", "--bindir")).strip());
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -31,6 +35,15 @@ final class Postgres {
     }
     asOwner("initdb", "-D", "data", "-U", "test", "-A", "trust", "--no-sync");
     start();
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws Exception {
+    try {
+      crash();
+    } finally {
+      run(List.of("rm", "-r", folder.toString()));
+    }
   }
 
   /** Commits are asynchronous by default here, which the receiver has to override. */
