@@ -86,7 +86,7 @@ final class JournalRecords {
       Source source = new Source(number(in), (int) number(in), (int) number(in));
       long number = number(in);
       switch (type) {
-        case FENCE -> state.raiseFence(source, number);
+        case FENCE -> state.of(source).fence().raise(number);
         case HIGHEST -> state.of(source).raiseHighest(number);
         case TAKEN -> state.of(source).put(number, takenEffect(in));
         case RELEASED -> state.of(source).forget(number, number);

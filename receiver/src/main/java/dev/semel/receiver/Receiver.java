@@ -89,7 +89,7 @@ public final class Receiver {
     Call.Effect effect = (Call.Effect) call;
     TakenEffect reserved = new TakenEffect(effect.fingerprint(), null);
     store(effect.id(), reserved);
-    Reservation reservation = new Reservation(this, effect.id(), reserved, reply);
+    Reservation reservation = reservation(effect.id(), reserved, reply);
     journal.whenDurable(() -> action.accept(reservation));
   }
 
@@ -101,15 +101,19 @@ public final class Receiver {
    * @return what the reply will be once it is durable; for the service's own records only
    */
   public synchronized Answer transact(Call call, Supplier<Outcome> action, Consumer<Answer> reply) {
-    Answer answer = decideWithoutService(call);
-    if (answer == null) {
-      Call.Effect effect = (Call.Effect) call;
-      Outcome outcome = action.get();
-      store(effect.id(), new TakenEffect(effect.fingerprint(), outcome));
-      answer = new Answer.Accepted(outcome);
-    }
+    Answer answer = decide(call, action);
     answer(answer, reply);
     return answer;
+  }
+
+  /**
+   * As {@link #transact(Call, Supplier, Consumer)}, for a service that waits for the journal once
+   * for many calls. The answer must not leave until a task that the service gives to {@link
+   * Journal#whenDurable} after this call has run. Only {@link Refusal#UNAVAILABLE} may leave at
+   * once.
+   */
+  public synchronized Answer transact(Call.Effect call, Supplier<Outcome> action) {
+    return decide(call, action);
   }
 
   /** The highest view seen from the source's group, durable or not. */
@@ -124,9 +128,13 @@ public final class Receiver {
     return open.build().toArray();
   }
 
+  private Reservation reservation(EffectId id, TakenEffect reserved, Consumer<Answer> reply) {
+    return new Reservation(id, outcome -> finish(id, reserved, outcome, reply));
+  }
+
   /** Ends a reservation with an outcome, or without one gives its ID back. */
   @SuppressWarnings("ReferenceEquality") // A later reservation of the same ID would be equal.
-  synchronized void finish(
+  private synchronized void finish(
       EffectId id, TakenEffect reserved, @Nullable Outcome outcome, Consumer<Answer> reply) {
     SourceState source = state.of(id.source());
     if (source.get(id.sequence()) != reserved) {
@@ -144,6 +152,17 @@ public final class Receiver {
     }
   }
 
+  private Answer decide(Call call, Supplier<Outcome> action) {
+    Answer known = decideWithoutService(call);
+    if (known != null) {
+      return known;
+    }
+    Call.Effect effect = (Call.Effect) call;
+    Outcome outcome = action.get();
+    store(effect.id(), new TakenEffect(effect.fingerprint(), outcome));
+    return new Answer.Accepted(outcome);
+  }
+
   /** Null means that the call may take its effect. */
   private @Nullable Answer decideWithoutService(Call call) {
     if (journal.isCongested()) {
@@ -153,20 +172,18 @@ public final class Receiver {
     if (!call.isFor(identity)) {
       return Refusal.WRONG_STORE;
     }
-    long fence = state.fence(call.source());
-    if (call.view() < fence) {
-      return new Answer.StaleView(fence);
+    SourceState source = state.of(call.source());
+    Fence fence = source.fence();
+    if (call.view() < fence.view()) {
+      return new Answer.StaleView(fence.view());
     }
-    if (call.view() > fence) {
-      state.raiseFence(call.source(), call.view());
+    if (call.view() > fence.view()) {
+      fence.raise(call.view());
       records.fence(call.source(), call.view());
     }
     ClockTime lease = call.lease();
     long leaseEndMillis =
-        lease == null
-            ? Long.MAX_VALUE
-            : state.extendLease(call.source(), lease.millisOn(clock.identity()));
-    SourceState source = state.of(call.source());
+        lease == null ? Long.MAX_VALUE : fence.extendLease(lease.millisOn(clock.identity()));
     return call instanceof Call.Effect effect
         ? decideEffect(effect, source, leaseEndMillis)
         : decideControl(call, source);
@@ -241,7 +258,7 @@ public final class Receiver {
 
   private void restate(Source source) {
     SourceState known = state.of(source);
-    records.fence(source, state.fence(source));
+    records.fence(source, known.fence().view());
     records.highest(source, known.highest());
     records.closed(source, known.closed());
     known.forEach((sequence, effect) -> records.taken(source, sequence, effect));
@@ -253,7 +270,7 @@ public final class Receiver {
         (sequence, effect) -> {
           if (effect.outcome() == null) {
             EffectId id = new EffectId(source, sequence);
-            interrupted.add(new Reservation(this, id, effect, answer -> {}));
+            interrupted.add(reservation(id, effect, answer -> {}));
           }
         });
   }

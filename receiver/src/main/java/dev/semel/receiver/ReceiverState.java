@@ -18,12 +18,6 @@ final class ReceiverState {
     }
   }
 
-  /** A group's highest view, and the end of the latest lease that this view has shown. */
-  private static final class Fence {
-    long view;
-    long leaseEndMillis;
-  }
-
   private final Map<Group, Fence> fences = new HashMap<>();
   private final Map<Source, SourceState> sources = new LinkedHashMap<>();
   private @Nullable String identity;
@@ -38,35 +32,20 @@ final class ReceiverState {
 
   long fence(Source source) {
     Fence fence = fences.get(new Group(source));
-    return fence == null ? 0 : fence.view;
+    return fence == null ? 0 : fence.view();
   }
 
-  /** The source is remembered too, so that restating every source restates every fence. */
-  void raiseFence(Source source, long view) {
-    Fence fence = fenceOf(source);
-    if (view > fence.view) {
-      fence.view = view;
-      fence.leaseEndMillis = 0;
-    }
-    sources.putIfAbsent(source, new SourceState());
-  }
-
-  /** Notes a lease of the group's current view, and returns the end of that view's latest. */
-  long extendLease(Source source, long endMillis) {
-    Fence fence = fenceOf(source);
-    fence.leaseEndMillis = Math.max(fence.leaseEndMillis, endMillis);
-    return fence.leaseEndMillis;
-  }
-
+  /** Every fence is made with a source, so restating every source restates every fence. */
   SourceState of(Source source) {
-    return sources.computeIfAbsent(source, key -> new SourceState());
+    SourceState known = sources.get(source);
+    if (known == null) {
+      known = new SourceState(fences.computeIfAbsent(new Group(source), group -> new Fence()));
+      sources.put(source, known);
+    }
+    return known;
   }
 
   List<Source> sources() {
     return List.copyOf(sources.keySet());
-  }
-
-  private Fence fenceOf(Source source) {
-    return fences.computeIfAbsent(new Group(source), group -> new Fence());
   }
 }

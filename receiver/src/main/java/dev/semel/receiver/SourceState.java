@@ -14,17 +14,32 @@ final class SourceState {
   }
 
   // Sequences are dense, so blocks of consecutive sequences keep the tree some fifty times smaller
-  // than a node
-  // for each effect would, while one stuck effect holds on to only one small array.
+  // than a node for each effect would, while one stuck effect holds on to only one small array.
   private static final int BLOCK_SIZE = 64;
 
   /** Blocks by sequence / BLOCK_SIZE. No sequence in them is closed. */
   private final TreeMap<Long, @Nullable TakenEffect[]> blocks = new TreeMap<>();
 
+  private final Fence fence;
+
+  /** The block that was last added to, which most calls go to as well, and its key; -1 for none. */
+  private @Nullable TakenEffect[] recentBlock = {};
+
+  private long recentKey = -1;
+
   private Ranges closed = Ranges.EMPTY;
 
   /** The highest sequence ever taken. */
   private long highest;
+
+  SourceState(Fence fence) {
+    this.fence = fence;
+  }
+
+  /** The fence that it shares with its group's other sources. */
+  Fence fence() {
+    return fence;
+  }
 
   long highest() {
     return highest;
@@ -47,9 +62,11 @@ final class SourceState {
   }
 
   void put(long sequence, TakenEffect effect) {
-    @Nullable TakenEffect[] block =
-        blocks.computeIfAbsent(sequence / BLOCK_SIZE, key -> new TakenEffect[BLOCK_SIZE]);
-    block[slot(sequence)] = effect;
+    if (sequence / BLOCK_SIZE != recentKey) {
+      recentKey = sequence / BLOCK_SIZE;
+      recentBlock = blocks.computeIfAbsent(recentKey, key -> new TakenEffect[BLOCK_SIZE]);
+    }
+    recentBlock[slot(sequence)] = effect;
     raiseHighest(sequence);
   }
 
@@ -92,6 +109,7 @@ final class SourceState {
       }
       if (empty) {
         touched.remove();
+        recentKey = -1;
       }
     }
   }

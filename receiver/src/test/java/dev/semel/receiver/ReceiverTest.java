@@ -39,6 +39,18 @@ class ReceiverTest extends ReceiverContract {
   }
 
   @Test
+  void oneWaitForTheJournalCoversEveryEarlierTransaction() throws Exception {
+    assertThat(receiver.transact(effect(1, 1), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+    receiver.transact(effect(2, 1), () -> DONE);
+    journal.whenDurable(() -> {});
+    journal.sync();
+    receiver.transact(effect(3, 1), () -> DONE);
+    restart();
+
+    assertThat(receiver.openSequences(SOURCE)).containsExactly(1, 2);
+  }
+
+  @Test
   void theServiceActsOnlyOnceItsReservationIsDurable() throws Exception {
     receiver.reserve(effect(1, 1), reservations::add, replies::add);
     assertThat(reservations).isEmpty();

@@ -72,10 +72,15 @@ final class HeaderText {
     long number = 0;
     for (; isDigit(peek()); at++) {
       int digit = peek() - '0';
-      expect(number <= (max - digit) / 10);
+      expect(number <= Long.MAX_VALUE / 10);
       number = 10 * number + digit;
+      expect(number >= 0);
     }
-    expect(at > start && number >= min && (text.charAt(start) != '0' || at == start + 1));
+    expect(
+        at > start
+            && number >= min
+            && number <= max
+            && (text.charAt(start) != '0' || at == start + 1));
     return number;
   }
 
