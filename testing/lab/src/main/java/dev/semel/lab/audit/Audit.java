@@ -23,7 +23,9 @@ import java.util.stream.Stream;
  * verdict comes seconds after the load ends. It can also start late, or after the load.
  */
 public final class Audit implements AutoCloseable {
-  private static final long IDLE_MILLIS = 50;
+  /** A round of requests costs as much as checking some thousand records. */
+  private static final long IDLE_MILLIS = 200;
+
   private static final long START_NOTICE_MICROS = 300_000;
   private static final long COMPARE_CLOCKS_MICROS = 5_000_000;
 
@@ -84,7 +86,7 @@ public final class Audit implements AutoCloseable {
           throw e;
         }
       }
-      Thread.sleep(2 * IDLE_MILLIS);
+      Thread.sleep(IDLE_MILLIS);
     }
   }
 

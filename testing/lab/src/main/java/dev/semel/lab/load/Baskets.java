@@ -24,8 +24,8 @@ final class Baskets {
   private static final double SIZE_SIGMA = 0.9;
   private static final int LARGEST_TO_MEDIAN = 20;
 
-  private static final String BASE_64 =
-      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+  private static final byte[] BASE_64 =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_".getBytes(US_ASCII);
   private static final String[] CHANNELS = {"\"email\"", "\"sms\"", "\"push\""};
   private static final int[] CHANNEL_FACTS = {Facts.EMAIL, Facts.SMS, Facts.PUSH};
   private static final String[] STREET_NAMES = {
@@ -40,12 +40,13 @@ final class Baskets {
   private final RandomGenerator random;
   private final double medianItems;
   private final int mostItems;
-  private final StringBuilder json = new StringBuilder();
+  private final AsciiBuilder json;
 
   Baskets(RandomGenerator random, int medianBytes) {
     this.random = random;
     this.medianItems = (medianBytes - BYTES_BESIDE_ITEMS) / (double) BYTES_AN_ITEM;
     this.mostItems = (medianBytes * LARGEST_TO_MEDIAN - BYTES_BESIDE_ITEMS) / BYTES_AN_ITEM;
+    this.json = new AsciiBuilder(2 * medianBytes * LARGEST_TO_MEDIAN);
   }
 
   static String orderId(long number) {
@@ -54,11 +55,11 @@ final class Baskets {
 
   Basket next(long number) {
     boolean badCard = random.nextDouble() < BAD_CARDS;
-    json.setLength(0);
+    json.clear();
     json.append("{\"id\":\"").append(orderId(number));
     json.append("\",\"card\":\"").append(badCard ? "declined_" : "tok_");
     appendRandom(22);
-    json.append("\",\"address\":\"").append(random.nextInt(1, 400)).append(' ');
+    json.append("\",\"address\":\"").append(random.nextInt(1, 400)).append(" ");
     json.append(pick(STREET_NAMES)).append(pick(STREET_KINDS)).append(", ").append(pick(TOWNS));
     json.append("; drop ");
     appendRandom(100);
@@ -67,14 +68,14 @@ final class Baskets {
     json.append("],\"channels\":[");
     int facts = appendChannels() | (badCard ? Facts.BAD_CARD : 0);
     json.append("]}");
-    return new Basket(json.toString().getBytes(US_ASCII), cents, facts);
+    return new Basket(json.toBytes(), cents, facts);
   }
 
   /** 128 random bits. */
   String idempotencyKey() {
-    json.setLength(0);
+    json.clear();
     appendRandom(22);
-    return json.toString();
+    return new String(json.toBytes(), US_ASCII);
   }
 
   private int appendItems() {
@@ -87,7 +88,7 @@ final class Baskets {
       json.append(i == 0 ? "{\"sku\":\"" : ",{\"sku\":\"");
       json.append(random.nextInt(1_000_000, 10_000_000));
       json.append("\",\"quantity\":").append(quantity).append(",\"cents\":").append(cents);
-      json.append('}');
+      json.append("}");
       total += quantity * cents;
     }
     return total;
@@ -108,7 +109,7 @@ final class Baskets {
     long bits = 0;
     for (int i = 0; i < characters; i++) {
       bits = i % 10 == 0 ? random.nextLong() : bits >>> 6;
-      json.append(BASE_64.charAt((int) (bits & 63)));
+      json.appendCharacter(BASE_64[(int) (bits & 63)]);
     }
   }
 

@@ -94,12 +94,12 @@ public record Conditions(
 
   /** Picks the same effects at every attempt. */
   boolean isStuck(int group, long sequence) {
-    return scatter(((long) group << 48) ^ sequence) < stuckRate;
+    return stuckRate > 0 && scatter(((long) group << 48) ^ sequence) < stuckRate;
   }
 
   /** Picks the same orders in every run, but other ones for each action. */
   boolean refuses(long order, int action) {
-    return scatter(order + action) < refusalRate;
+    return refusalRate > 0 && scatter(order + action) < refusalRate;
   }
 
   /** A number in [0, 1) that depends only on the input, and evenly so. */

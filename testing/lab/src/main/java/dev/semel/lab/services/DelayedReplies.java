@@ -8,11 +8,12 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's replies, waiting for their delay to pass or for a hold to end. They sit on a timing
- * wheel, since a hundred thousand wait at once and those of a tick should leave in one write.
+ * One loop's replies, waiting for their delay to pass, their decision to be durable, or a hold to
+ * end. They sit on a timing wheel, since a hundred thousand wait at once and those of a tick should
+ * leave in one write.
  */
 final class DelayedReplies {
-  private static final int TICK_MILLIS = 4;
+  private static final int TICK_MILLIS = 5;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
   private static final int SLOTS = 2 * Conditions.MAX_DELAY_MILLIS / TICK_MILLIS;
 
@@ -20,6 +21,7 @@ final class DelayedReplies {
   private static final int MAX_HELD = 1_000_000;
 
   private final EventLoop loop;
+  private final Turns turns;
   private final BooleanSupplier onHold;
   private final List<@Nullable List<PendingReply>> wheel = new ArrayList<>();
   private final List<PendingReply> held = new ArrayList<>();
@@ -32,8 +34,9 @@ final class DelayedReplies {
   private boolean ticking;
   private volatile int heldCount;
 
-  DelayedReplies(EventLoop loop, BooleanSupplier onHold) {
+  DelayedReplies(EventLoop loop, Turns turns, BooleanSupplier onHold) {
     this.loop = loop;
+    this.turns = turns;
     this.onHold = onHold;
     for (int slot = 0; slot < SLOTS; slot++) {
       wheel.add(null);
@@ -80,7 +83,9 @@ final class DelayedReplies {
       if (held.size() < MAX_HELD) {
         held.add(reply);
       }
-    } else if (!reply.trySend()) {
+    } else if (reply.turn() <= turns.durable()) {
+      reply.responder().respond(reply.response());
+    } else {
       addAt(retryTick, reply);
     }
   }

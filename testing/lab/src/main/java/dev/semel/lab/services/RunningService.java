@@ -43,11 +43,11 @@ public final class RunningService implements AutoCloseable {
   public record Doubt(long open, long closed) {}
 
   /**
-   * The journal syncs at most every 5 ms. Replies are delayed far longer anyway, and the nodes may
-   * share the disk.
+   * The journal syncs at most every 10 ms. Most replies are delayed far longer anyway, and the
+   * nodes may share the disk.
    */
   private static final FileJournal.Settings JOURNAL =
-      new FileJournal.Settings(Duration.ofMillis(5), 16 << 20);
+      new FileJournal.Settings(Duration.ofMillis(10), 16 << 20);
 
   private static final ObjectMapper JSON = new ObjectMapper();
 

@@ -18,11 +18,13 @@ import dev.semel.receiver.http.BadRequest;
 import dev.semel.receiver.http.FencedHttp;
 import io.netty.channel.EventLoop;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a service's requests: applies its faults, asks the receiver, and writes the ledger. */
@@ -32,7 +34,7 @@ final class ServiceHandler implements HttpHandler {
       new HttpResponse(429, Headers.of("retry-after", "1"), new byte[0]);
 
   /** What belongs to one event loop. */
-  private record LoopState(SplittableRandom random, DelayedReplies replies) {}
+  private record LoopState(SplittableRandom random, Turns turns, DelayedReplies replies) {}
 
   /** A call as it arrived, with the delay that was drawn for its reply. */
   private record Arrival(Call call, RequestedAction requested, int delayMillis) {
@@ -108,25 +110,25 @@ final class ServiceHandler implements HttpHandler {
     try {
       call = protocol.read(request.path(), request.headers()::get, request.body());
     } catch (BadRequest e) {
-      responder.respond(PendingReply.response(e.reply()));
+      responder.respond(Responses.of(e.reply()));
       return;
     }
     if (call instanceof Call.Effect effect) {
-      RequestedAction requested =
-          RequestedAction.read(service.actionAt(request.path()), request.body());
-      onEffect(effect, requested, now, responder);
+      onEffect(effect, request, now, responder);
     } else if (now.outage() == Outage.UNAVAILABLE) {
       responder.respond(UNAVAILABLE);
     } else {
+      Consumer<Answer> reply =
+          answer -> responder.respond(Responses.of(FencedHttp.reply(call, answer)));
       decide(
           new Arrival(call, RequestedAction.NONE, 0),
-          now,
-          answer -> responder.respond(PendingReply.response(FencedHttp.reply(call, answer))));
+          () -> receiver.transact(call, () -> RequestedAction.NONE.outcome(now), reply));
     }
   }
 
   private void onEffect(
-      Call.Effect call, RequestedAction requested, Conditions now, Responder responder) {
+      Call.Effect call, HttpRequest request, Conditions now, Responder responder) {
+    RequestedAction requested = CallBody.read(service.actionAt(request.path()), request.body());
     LoopState loopState = loopState(responder.loop());
     HttpResponse fault = fault(call, now, loopState.random());
     if (fault != null) {
@@ -139,14 +141,23 @@ final class ServiceHandler implements HttpHandler {
       return;
     }
     Arrival arrival = new Arrival(call, requested, now.drawDelayMillis(loopState.random()));
-    PendingReply reply = new PendingReply(responder);
-    Answer answer = decide(arrival, now, reply);
-    boolean lost =
-        answer instanceof Answer.Accepted && loopState.random().nextDouble() < now.lostRate();
-    if (!lost) {
-      reply.encode(FencedHttp.reply(call, answer));
-      loopState.replies().add(reply, arrival.delayMillis());
+    Answer answer = decide(arrival, () -> receiver.transact(call, () -> requested.outcome(now)));
+    long turn = loopState.turns().current();
+    HttpResponse response;
+    if (!(answer instanceof Answer.Accepted accepted)) {
+      response = Responses.of(FencedHttp.reply(call, answer));
+    } else if (loopState.random().nextDouble() < now.lostRate()) {
+      return;
+    } else {
+      String id = Objects.requireNonNull(request.headers().get(FencedHttp.EFFECT));
+      response = Responses.accepted(id, accepted.outcome());
     }
+    // A call that was turned away for a stalled disk must not wait for that disk.
+    loopState
+        .replies()
+        .add(
+            new PendingReply(responder, response, answer == Refusal.UNAVAILABLE ? 0 : turn),
+            arrival.delayMillis());
   }
 
   /** The response with which the conditions turn this call away, if they do. */
@@ -173,14 +184,14 @@ final class ServiceHandler implements HttpHandler {
     }
   }
 
-  private Answer decide(Arrival arrival, Conditions now, Consumer<Answer> reply) {
+  private Answer decide(Arrival arrival, Supplier<Answer> decision) {
     Call call = arrival.call();
     synchronized (ledger) {
       TakeOvers.Watch watch = takeOvers.of(call.source());
       long[] inDoubt = watch.inDoubtAt(call);
       // The audit dates an acceptance by this time, so no wait for the lock may follow it.
       long micros = WallClock.micros();
-      Answer answer = receiver.transact(call, () -> arrival.requested().outcome(now), reply);
+      Answer answer = decision.get();
       LedgerRecord.Answer kind = inLedgerTerms(answer);
       if (kind != LedgerRecord.Answer.STALE_VIEW && kind != LedgerRecord.Answer.UNAVAILABLE) {
         watch.onAdmitted(call, inDoubt, micros);
@@ -212,6 +223,8 @@ final class ServiceHandler implements HttpHandler {
   }
 
   private synchronized LoopState newLoopState(EventLoop loop) {
-    return new LoopState(seeds.split(), new DelayedReplies(loop, () -> conditions.holdReplies()));
+    Turns turns = new Turns(loop, journal);
+    return new LoopState(
+        seeds.split(), turns, new DelayedReplies(loop, turns, () -> conditions.holdReplies()));
   }
 }

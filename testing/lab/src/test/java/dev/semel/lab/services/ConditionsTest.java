@@ -31,7 +31,7 @@ class ConditionsTest {
   void paymentDeclinesOnlyTheCardsThatTheLoadMarks() {
     assertThat(refusals(Action.CHARGE, payment)).isZero();
     RequestedAction marked =
-        RequestedAction.read(Action.CHARGE, "{\"card\":\"declined_x\"}".getBytes(UTF_8));
+        CallBody.read(Action.CHARGE, "{\"card\":\"declined_x\"}".getBytes(UTF_8));
     assertThat(marked.outcome(payment).status()).isEqualTo(402);
   }
 
@@ -39,10 +39,10 @@ class ConditionsTest {
   void stockNotesTheOrdersTotalAndSellsOut() {
     String body =
         """
-        {"order":"o","customer":"c","cents":9,"items":[
-          {"sku":"milk","quantity":2,"cents":3},{"sku":"gone-eggs","quantity":3,"cents":1}]}
+        {"order":"o","customer":"c","cents":9,"items":[\
+        {"sku":"milk","quantity":2,"cents":3},{"sku":"gone-eggs","quantity":3,"cents":1}]}\
         """;
-    RequestedAction job = RequestedAction.read(Action.RESERVE_STOCK, body.getBytes(UTF_8));
+    RequestedAction job = CallBody.read(Action.RESERVE_STOCK, body.getBytes(UTF_8));
     assertThat(job.amount()).isEqualTo(9);
     assertThat(job.outcome(Service.STOCK.referenceConditions()).status()).isEqualTo(409);
   }

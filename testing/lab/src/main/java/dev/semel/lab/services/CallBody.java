@@ -1,0 +1,180 @@
+package dev.semel.lab.services;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import dev.semel.lab.record.Action;
+import dev.semel.lab.record.LedgerRecord;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Reads the JSON of one of Larkfield's calls. A general parser would be a service's largest cost.
+ * This one knows only what Larkfield sends: objects, arrays, strings and whole numbers, with no
+ * space between them. It checks the whole body, so that a call which was cut short is refused.
+ */
+final class CallBody {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x80 * EACH_BYTE;
+
+  /** The body, its list of items, and an item. */
+  private static final int MAX_DEPTH = 3;
+
+  private static final byte[] ORDER = "\"order\":".getBytes(US_ASCII);
+  private static final byte[] CUSTOMER = "\"customer\":".getBytes(US_ASCII);
+  private static final byte[] CENTS = "\"cents\":".getBytes(US_ASCII);
+  private static final byte[] DECLINED_CARD = "\"card\":\"declined".getBytes(US_ASCII);
+  private static final byte[] SOLD_OUT_ITEM = "\"sku\":\"gone".getBytes(US_ASCII);
+
+  private final byte[] body;
+  private int at;
+  private long order;
+  private int customer;
+  private long cents;
+  private boolean doomed;
+
+  private CallBody(byte[] body) {
+    this.body = body;
+  }
+
+  /** Gives {@link RequestedAction#NONE} for anything but one of Larkfield's bodies. */
+  static RequestedAction read(Action action, byte[] body) {
+    CallBody in = new CallBody(body);
+    try {
+      in.object(1);
+      check(in.at == body.length);
+    } catch (IOException malformed) {
+      return RequestedAction.NONE;
+    }
+    return new RequestedAction(action, in.order, in.customer, (int) in.cents, in.doomed);
+  }
+
+  private void object(int depth) throws IOException {
+    check(skip('{'));
+    do {
+      if (skip(ORDER)) {
+        order = LedgerRecord.orderNumber(text());
+      } else if (skip(CUSTOMER)) {
+        customer = text().hashCode();
+      } else if (depth == 1 && skip(CENTS)) {
+        cents = number();
+      } else {
+        doomed |= comesNext(DECLINED_CARD) || comesNext(SOLD_OUT_ITEM);
+        skipString();
+        check(skip(':'));
+        skipValue(depth);
+      }
+    } while (skip(','));
+    check(skip('}'));
+  }
+
+  private void skipValue(int depth) throws IOException {
+    if (peek() == '"') {
+      skipString();
+    } else if (depth < MAX_DEPTH && skip('[')) {
+      do {
+        object(depth + 2);
+      } while (skip(','));
+      check(skip(']'));
+    } else {
+      number();
+    }
+  }
+
+  private long number() throws IOException {
+    boolean negative = skip('-');
+    int start = at;
+    long number = 0;
+    while (peek() >= '0' && peek() <= '9') {
+      number = 10 * number + body[at++] - '0';
+    }
+    check(at > start);
+    return negative ? -number : number;
+  }
+
+  private String text() throws IOException {
+    int start = at;
+    if (skipString()) {
+      return new String(body, start + 1, at - start - 2, ISO_8859_1);
+    }
+    try (JsonParser escaped = JSON.createParser(body, start, at - start)) {
+      return escaped.nextTextValue();
+    }
+  }
+
+  /** Says whether the string is plain ASCII, with no escape. */
+  private boolean skipString() throws IOException {
+    check(skip('"'));
+    boolean plain = true;
+    while (true) {
+      skipPlainWords();
+      int next = peek();
+      check(next >= ' ');
+      at += next == '\\' ? 2 : 1;
+      if (next == '"') {
+        return plain;
+      }
+      plain &= next != '\\' && next < 0x80;
+    }
+  }
+
+  /** Goes eight bytes at a time, up to a quote, a backslash, or anything but printable ASCII. */
+  private void skipPlainWords() {
+    for (; at + Long.BYTES <= body.length; at += Long.BYTES) {
+      long word = (long) WORDS.get(body, at);
+      // Taking one from a byte that is zero, or a space from one below it, sets its high bit.
+      long special =
+          (word
+                  | (word - ' ' * EACH_BYTE)
+                  | ((word ^ ('"' * EACH_BYTE)) - EACH_BYTE)
+                  | ((word ^ ('\\' * EACH_BYTE)) - EACH_BYTE))
+              & HIGH_BITS;
+      if (special != 0) {
+        at += Long.numberOfTrailingZeros(special) / Byte.SIZE;
+        return;
+      }
+    }
+  }
+
+  private boolean comesNext(byte[] expected) {
+    if (at + expected.length > body.length) {
+      return false;
+    }
+    for (int i = 0; i < expected.length; i++) {
+      if (body[at + i] != expected[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean skip(byte[] expected) {
+    boolean found = comesNext(expected);
+    at += found ? expected.length : 0;
+    return found;
+  }
+
+  private boolean skip(char expected) {
+    boolean found = peek() == expected;
+    at += found ? 1 : 0;
+    return found;
+  }
+
+  /** The next byte, or -1 at the end. */
+  private int peek() {
+    return at < body.length ? Byte.toUnsignedInt(body[at]) : -1;
+  }
+
+  private static void check(boolean wellFormed) throws IOException {
+    if (!wellFormed) {
+      throw new IOException("not one of Larkfield's calls");
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.semel.lab.services;
+
+import dev.semel.http.Headers;
+import dev.semel.http.HttpResponse;
+import dev.semel.receiver.Outcome;
+import dev.semel.receiver.http.FencedHttp;
+import dev.semel.receiver.http.Reply;
+import io.netty.util.AsciiString;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The receiver's replies as HTTP responses. Header names and results take the form that HTTP/2
+ * sends only once a connection.
+ */
+final class Responses {
+  private static final Map<String, AsciiString> CONSTANTS = new ConcurrentHashMap<>();
+  private static final AsciiString RESULT = constant(FencedHttp.RESULT);
+  private static final AsciiString EFFECT = constant(FencedHttp.EFFECT);
+  private static final AsciiString ACCEPTED = constant("accepted");
+
+  private Responses() {}
+
+  /** Nearly every reply is this one. An ID has one spelling, so the request's own is sent back. */
+  static HttpResponse accepted(String effectId, Outcome outcome) {
+    Headers headers = new Headers().add(RESULT, ACCEPTED).add(EFFECT, effectId);
+    return new HttpResponse(outcome.status(), headers, outcome.body());
+  }
+
+  static HttpResponse of(Reply reply) {
+    Headers headers = new Headers();
+    reply
+        .headers()
+        .forEach(
+            (name, value) ->
+                headers.add(
+                    constant(name), name.equals(FencedHttp.RESULT) ? constant(value) : value));
+    return new HttpResponse(reply.status(), headers, reply.body());
+  }
+
+  private static AsciiString constant(String text) {
+    return CONSTANTS.computeIfAbsent(text, AsciiString::cached);
+  }
+}
