@@ -21,14 +21,16 @@ final class JournalRecords {
   private static final int RANGES_A_RECORD = Outcome.MAX_BODY_BYTES / (2 * MAX_NUMBER_BYTES);
 
   private final Journal journal;
-  private final ByteBuffer record = ByteBuffer.allocate(MAX_HEAD_BYTES + Outcome.MAX_BODY_BYTES);
+  private final byte[] bytes = new byte[MAX_HEAD_BYTES + Outcome.MAX_BODY_BYTES];
+  private final ByteBuffer record = ByteBuffer.wrap(bytes);
+  private int length;
 
   JournalRecords(Journal journal) {
     this.journal = journal;
   }
 
   void identity(String identity) {
-    record.clear().put(IDENTITY);
+    begin(IDENTITY);
     putBytes(identity.getBytes(StandardCharsets.US_ASCII));
     end();
   }
@@ -45,7 +47,8 @@ final class JournalRecords {
 
   void taken(Source source, long sequence, TakenEffect effect) {
     begin(TAKEN, source, sequence);
-    record.putInt(effect.fingerprint());
+    record.putInt(length, effect.fingerprint());
+    length += Integer.BYTES;
     Outcome outcome = effect.outcome();
     if (outcome == null) {
       putNumber(IN_PROGRESS);
@@ -113,8 +116,14 @@ final class JournalRecords {
     return Ranges.of(bounds);
   }
 
+  private void begin(byte type) {
+    record.clear();
+    bytes[0] = type;
+    length = 1;
+  }
+
   private void begin(byte type, Source source, long number) {
-    record.clear().put(type);
+    begin(type);
     putNumber(source.cluster());
     putNumber(source.group());
     putNumber(source.destination());
@@ -122,12 +131,13 @@ final class JournalRecords {
   }
 
   private void end() {
-    journal.append(record.flip());
+    journal.append(record.limit(length));
   }
 
-  private void putBytes(byte[] bytes) {
-    putNumber(bytes.length);
-    record.put(bytes);
+  private void putBytes(byte[] content) {
+    putNumber(content.length);
+    System.arraycopy(content, 0, bytes, length, content.length);
+    length += content.length;
   }
 
   private static byte[] bytes(ByteBuffer in) {
@@ -140,9 +150,9 @@ final class JournalRecords {
   private void putNumber(long number) {
     long rest = number;
     for (; rest >= 0x80; rest >>>= 7) {
-      record.put((byte) (rest | 0x80));
+      bytes[length++] = (byte) (rest | 0x80);
     }
-    record.put((byte) rest);
+    bytes[length++] = (byte) rest;
   }
 
   private static long number(ByteBuffer in) {

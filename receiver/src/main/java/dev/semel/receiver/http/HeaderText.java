@@ -7,6 +7,8 @@ import java.util.HexFormat;
 
 /** Parses one header's value, strictly: each ID and number has exactly one spelling. */
 final class HeaderText {
+  private static final int MAX_DIGITS = 19;
+
   private final String name;
   private final String text;
   private final String form;
@@ -57,10 +59,12 @@ final class HeaderText {
   }
 
   private Source readSource() throws BadRequest {
+    long cluster = 0;
     for (; at < Source.CLUSTER_DIGITS; at++) {
-      expect(isDigit(peek()) || (peek() >= 'a' && peek() <= 'f'));
+      char digit = peek();
+      expect(isDigit(digit) || (digit >= 'a' && digit <= 'f'));
+      cluster = 16 * cluster + HexFormat.fromHexDigit(digit);
     }
-    long cluster = HexFormat.fromHexDigitsToLong(text, 0, at);
     expectDash();
     int group = (int) number(0, Integer.MAX_VALUE);
     expectDash();
@@ -70,12 +74,13 @@ final class HeaderText {
   private long number(long min, long max) throws BadRequest {
     int start = at;
     long number = 0;
-    for (; isDigit(peek()); at++) {
-      int digit = peek() - '0';
-      expect(number <= Long.MAX_VALUE / 10);
-      number = 10 * number + digit;
-      expect(number >= 0);
+    int end = start;
+    for (; end < text.length() && isDigit(text.charAt(end)); end++) {
+      number = 10 * number + (text.charAt(end) - '0');
     }
+    at = end;
+    // A number of that many digits which is too large for a long has come out negative.
+    expect(end - start <= MAX_DIGITS);
     expect(
         at > start
             && number >= min

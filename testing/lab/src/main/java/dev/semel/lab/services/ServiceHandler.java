@@ -108,7 +108,7 @@ final class ServiceHandler implements HttpHandler {
     }
     Call call;
     try {
-      call = protocol.read(request.path(), request.headers()::get, request.body());
+      call = protocol.read(request.path(), name -> header(request, name), request.body());
     } catch (BadRequest e) {
       responder.respond(Responses.of(e.reply()));
       return;
@@ -149,7 +149,7 @@ final class ServiceHandler implements HttpHandler {
     } else if (loopState.random().nextDouble() < now.lostRate()) {
       return;
     } else {
-      String id = Objects.requireNonNull(request.headers().get(FencedHttp.EFFECT));
+      String id = Objects.requireNonNull(header(request, FencedHttp.EFFECT));
       response = Responses.accepted(id, accepted.outcome());
     }
     // A call that was turned away for a stalled disk must not wait for that disk.
@@ -158,6 +158,20 @@ final class ServiceHandler implements HttpHandler {
         .add(
             new PendingReply(responder, response, answer == Refusal.UNAVAILABLE ? 0 : turn),
             arrival.delayMillis());
+  }
+
+  /**
+   * {@link Headers#get} would compare a character at a time. HTTP/2 gives the same name object for
+   * every request, and that keeps its string.
+   */
+  private static @Nullable String header(HttpRequest request, String name) {
+    Headers headers = request.headers();
+    for (int i = 0; i < headers.size(); i++) {
+      if (name.equals(headers.name(i).toString())) {
+        return headers.value(i).toString();
+      }
+    }
+    return null;
   }
 
   /** The response with which the conditions turn this call away, if they do. */

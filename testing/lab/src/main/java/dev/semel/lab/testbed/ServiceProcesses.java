@@ -19,7 +19,10 @@ import picocli.CommandLine;
 public final class ServiceProcesses implements AutoCloseable {
   public static final List<String> JVM_OPTIONS =
       List.of(
-          "-XX:+UseG1GC",
+          // A call costs a tenth less than with G1, and hardly anything lives to reach the old
+          // space.
+          "-XX:+UseParallelGC",
+          "-XX:+UseCompactObjectHeaders",
           "-XX:+UseTransparentHugePages",
           // A heap that grows or shrinks stalls a service for seconds, in page faults.
           "-Xmn512m",
