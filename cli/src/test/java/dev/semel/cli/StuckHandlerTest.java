@@ -22,6 +22,7 @@ import dev.semel.server.fixtures.Jars;
 import dev.semel.server.fixtures.Sticker;
 import dev.semel.server.map.StatusJson;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -29,23 +30,25 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A run that nothing can stop costs one node a restart, and reaches no other. */
+/** A run that nothing can stop costs one node a restart at most, and reaches no other. */
 class StuckHandlerTest extends ProcessTest {
   private static final List<Integer> NODES = List.of(1, 2, 3);
+  private static final int TRIAL_RUNS = 20;
 
   private final EventLoopGroup loops = Transport.loops("service", 1);
   private final AtomicInteger actions = new AtomicInteger();
   private FencedService service;
   private SemelClient client;
 
-  @BeforeEach
-  void start() throws Exception {
+  private void start(int groups) throws Exception {
     service =
         new FencedService(
             folder.resolve("service"), _ -> Outcome.of(200, "action " + actions.incrementAndGet()));
@@ -55,7 +58,7 @@ class StuckHandlerTest extends ProcessTest {
     Jars.of(folder, Sticker.class);
     cluster.configure(
         """
-      groups = 1
+      groups = %d
       loops = 1
       applications = ["Sticker.jar"]
       settings.sticker.cure = '%s'
@@ -64,7 +67,7 @@ class StuckHandlerTest extends ProcessTest {
       url = "http://127.0.0.1:%d"
       headers.authorization = "Bearer %s"
       """
-            .formatted(folder.resolve("cure"), port, FencedService.TOKEN),
+            .formatted(groups, folder.resolve("cure"), port, FencedService.TOKEN),
         3);
     cluster.startAll();
     client = SemelClient.builder(cluster.urls()).threads(1).deadline(LocalCluster.PATIENCE).build();
@@ -79,6 +82,8 @@ class StuckHandlerTest extends ProcessTest {
 
   @Test
   void aCommandThatIsRetriedHaltsOneNodeAndStaysBarredUntilItIsLifted() throws Exception {
+    start(1);
+    passTrial("match");
     assertFails(command("bad", "match"));
 
     int halted = theHaltedNode();
@@ -112,6 +117,8 @@ class StuckHandlerTest extends ProcessTest {
 
   @Test
   void anOutcomeHandlerHaltsOneNodeAndWaitsAtEveryLaterPrimary() throws Exception {
+    start(1);
+    passTrial("call");
     client.send(command("bad", "call")).join();
 
     int halted = theHaltedNode();
@@ -134,7 +141,45 @@ class StuckHandlerTest extends ProcessTest {
     Files.createFile(folder.resolve("cure"));
     Run.on(cluster, "handlers", "lift", theBar().id()).succeeded();
     eventually(() -> assertThat(answered("bad")).isTrue());
-    assertThat(actions).hasValue(2);
+    assertThat(actions).hasValue(TRIAL_RUNS + 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wait, 200", "match, 0"})
+  void aHandlerThatSticksOnEveryKeyOnEveryNodeAtOnceHaltsNone(String name, int earlierRuns)
+      throws Exception {
+    start(3);
+    for (int run = 0; run < earlierRuns; run++) {
+      client.send(command("good" + run, name)).join();
+    }
+
+    IntStream.range(0, 30)
+        .mapToObj(key -> client.send(command("bad" + key, name)))
+        .toList()
+        .forEach(answer -> assertFails(answer));
+
+    eventually(() -> assertThat(nodesThatLeftARunBehind()).isGreaterThan(1));
+    assertThat(deadNodes()).isEmpty();
+    assertThat(Run.on(cluster, "status").out()).contains("of sticker is barred on every key");
+    client.send(command("good", "call")).join();
+    eventually(() -> assertThat(answered("good")).isTrue());
+  }
+
+  private int nodesThatLeftARunBehind() throws IOException {
+    int count = 0;
+    for (int id : NODES) {
+      count += cluster.node(id).output().contains("and is left behind") ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** A handler's first runs are on a spare thread, where they cannot halt a node. */
+  private void passTrial(String name) {
+    for (int run = 0; run < TRIAL_RUNS; run++) {
+      String key = "earlier" + run;
+      client.send(command(key, name)).join();
+      eventually(() -> assertThat(name.equals("match") || answered(key)).isTrue());
+    }
   }
 
   private int theHaltedNode() {
@@ -166,7 +211,11 @@ class StuckHandlerTest extends ProcessTest {
   }
 
   private void assertFails(Call call) {
-    assertThatThrownBy(client.send(call)::join)
+    assertFails(client.send(call));
+  }
+
+  private static void assertFails(CompletableFuture<?> answer) {
+    assertThatThrownBy(answer::join)
         .cause()
         .isInstanceOfSatisfying(SemelException.class, it -> assertThat(it.status()).isEqualTo(500));
   }

@@ -77,7 +77,7 @@ public abstract class WriteSet<R> implements Transaction {
 
   private final List<Emitted> emitted = new ArrayList<>();
   private long decidedBytes;
-  private boolean ended;
+  private volatile boolean ended;
 
   /** The handler's own copy of the input, which it may change. */
   private byte @Nullable [] rawInput;
@@ -109,8 +109,13 @@ public abstract class WriteSet<R> implements Transaction {
       spend(reply.length);
       return reply;
     } finally {
-      ended = true;
+      end();
     }
+  }
+
+  /** Refuses every later use of the records, on whichever thread the handler may still run. */
+  public final void end() {
+    ended = true;
   }
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */

@@ -51,17 +51,18 @@ final class RowFetcher {
     return !byHash.isEmpty() && find(ref) != null;
   }
 
+  /** Only queues the row, so that all the rows that one run lacks are read together. */
   void fetch(RowRef ref) {
     Fetch fetch = new Fetch(new RowRef(ref.key, ref.hash));
     link(fetch);
     unstarted.add(fetch);
-    if (batches == 0 || unstarted.size() >= ROWS_WORTH_A_BATCH) {
-      startBatches();
-    }
   }
 
   void await(RowRef ref, RowWaiter waiter) {
     Objects.requireNonNull(find(ref), "the row is being fetched").waiters.add(waiter);
+    if (batches == 0 || unstarted.size() >= ROWS_WORTH_A_BATCH) {
+      startBatches();
+    }
   }
 
   /** Gives up the waiters that allow it. The others keep waiting. */

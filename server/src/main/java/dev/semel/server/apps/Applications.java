@@ -14,25 +14,35 @@ import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
-import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The applications that a node runs: those on its class path and those in the given jars. */
 public final class Applications implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Applications.class);
+
   private final Map<String, Application> byName = new TreeMap<>();
   private final Map<String, Settings> settings = new HashMap<>();
-  private final Watchdog watchdog = new Watchdog();
-  private final Function<String, Guard> guards;
+  private final HandlerThreads threads = new HandlerThreads();
+  private final Bars bars;
+  private final Runnable halt;
 
   /**
    * Finds the applications.
    *
    * @param settings the cluster file's {@code [settings.APPLICATION]} tables
-   * @param halt ends the process, which is the only way to end a run that cannot be stopped
+   * @param halt ends the process, which is the only way to end a run that holds a loop
    * @throws BadSetting naming the jar or the setting at fault
    */
   public Applications(
       List<Path> jars, Map<String, Map<String, String>> settings, Bars bars, Runnable halt) {
-    guards = handler -> new Guard(handler, watchdog, bars, halt);
+    this.bars = bars;
+    this.halt = halt;
+    if (!jars.isEmpty() && !Fiber.isAvailable()) {
+      LOG.warn(
+          "The JVM lacks --add-opens=java.base/java.lang=ALL-UNNAMED, so a handler that waits for"
+              + " a socket or a lock for too long will halt this node");
+    }
     try {
       addAll(Applications.class.getClassLoader());
       jars.forEach(this::addJar);
@@ -55,7 +65,7 @@ public final class Applications implements AutoCloseable {
 
   @Override
   public void close() {
-    watchdog.close();
+    threads.close();
   }
 
   /**
@@ -89,8 +99,10 @@ public final class Applications implements AutoCloseable {
 
   private int addAll(ClassLoader loader) {
     int before = byName.size();
+    JarLoader jar = loader instanceof JarLoader own ? own : null;
     for (Application found : ServiceLoader.load(Application.class, loader)) {
-      Application guarded = new GuardedApplication(found, guards);
+      Application guarded =
+          new GuardedApplication(found, handler -> new Guard(handler, jar, threads, bars, halt));
       if (byName.putIfAbsent(guarded.name(), guarded) != null) {
         throw new BadSetting("two applications are named " + guarded.name());
       }

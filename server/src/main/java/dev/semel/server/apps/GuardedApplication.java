@@ -79,8 +79,7 @@ final class GuardedApplication implements Application {
           destinations,
           (tx, body) ->
               guard.run(
-                  tx.key(),
-                  () -> ValueJson.write(handler.handle(tx, ValueJson.readInput(body, input)))));
+                  tx, () -> ValueJson.write(handler.handle(tx, ValueJson.readInput(body, input)))));
     }
 
     @Override
@@ -89,7 +88,7 @@ final class GuardedApplication implements Application {
       registry.query(
           name,
           (records, parameters) ->
-              guard.run(records.key(), () -> ValueJson.write(handler.handle(records, parameters))));
+              guard.run(records, () -> ValueJson.write(handler.handle(records, parameters))));
     }
 
     @Override
@@ -99,7 +98,7 @@ final class GuardedApplication implements Application {
           name,
           (tx, outcome) ->
               guard.run(
-                  tx.key(),
+                  tx,
                   () -> {
                     handler.handle(tx, outcome);
                     return outcome;

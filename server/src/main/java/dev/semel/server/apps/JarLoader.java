@@ -54,6 +54,15 @@ final class JarLoader extends ClassLoader {
     }
   }
 
+  /** Whether the innermost frame of a stack that is not the JDK's is this jar's. */
+  boolean isInnermostCallerOfJdk(StackTraceElement[] stack) {
+    return Stream.of(stack)
+        .filter(frame -> frame.getModuleName() == null)
+        .findFirst()
+        .filter(frame -> getName().equals(frame.getClassLoaderName()))
+        .isPresent();
+  }
+
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     if (isShared(name)) {

@@ -51,8 +51,8 @@ final class RunTimer {
     this.clock = clock;
   }
 
-  boolean ownerIsAlive() {
-    return owner.isAlive();
+  boolean ownerHasEnded() {
+    return owner.getState() == Thread.State.TERMINATED;
   }
 
   synchronized void enter(Listener listener) {

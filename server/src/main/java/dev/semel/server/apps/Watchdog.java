@@ -7,14 +7,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** The thread that ticks the {@link RunTimer} of every thread that runs handlers. */
 final class Watchdog implements AutoCloseable {
   private final List<RunTimer> timers = new CopyOnWriteArrayList<>();
-  private final ThreadLocal<RunTimer> ownTimer = ThreadLocal.withInitial(this::newTimer);
   private final Thread thread =
-      Thread.ofPlatform().daemon().name("handler-watchdog").start(this::watch);
+      Thread.ofPlatform().daemon().name("handler-watchdog").start(this::tickAll);
 
-  /** Starts to time this thread, until it calls {@link RunTimer#leave}. */
-  RunTimer enter(RunTimer.Listener listener) {
-    RunTimer timer = ownTimer.get();
-    timer.enter(listener);
+  /** Starts to watch the calling thread, or a virtual thread that the caller carries. */
+  RunTimer watch(Thread runner) {
+    RunTimer timer = new RunTimer(runner, ThreadClock.ofCurrentThread());
+    timers.add(timer);
     return timer;
   }
 
@@ -23,17 +22,11 @@ final class Watchdog implements AutoCloseable {
     thread.interrupt();
   }
 
-  private RunTimer newTimer() {
-    RunTimer timer = new RunTimer(Thread.currentThread(), ThreadClock.ofCurrentThread());
-    timers.add(timer);
-    return timer;
-  }
-
-  private void watch() {
+  private void tickAll() {
     try {
       while (true) {
         Thread.sleep(Duration.ofNanos(RunTimer.TICK_NANOS));
-        timers.removeIf(timer -> !timer.ownerIsAlive());
+        timers.removeIf(timer -> timer.ownerHasEnded());
         timers.forEach(RunTimer::tick);
       }
     } catch (InterruptedException closed) {

@@ -16,6 +16,8 @@ import dev.semel.server.fixtures.Spinner;
 import dev.semel.server.settings.BadSetting;
 import dev.semel.testkit.Sandbox;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,24 +93,52 @@ class ApplicationsTest {
     assertThat(warningsAtHalt).isNotDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadOfASocketIsStopped(boolean onTrial) throws IOException {
+    Sandbox semel = blockerAfter("receive", onTrial ? 0 : Guard.TRIAL_RUNS);
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> semel.command("key", "receive", "\"" + silent.getLocalPort() + '"'))
+          .hasMessageContaining("ran for too long");
+      assertThat(warningsAtHalt).isNotDone();
+      awaitNoBars();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"write, true", "write, false", "initialize, true"})
+  void aRunThatCannotBeStoppedIsBarredAndLeftBehind(String command, boolean onTrial)
+      throws IOException {
+    Sandbox semel = blockerAfter(command, onTrial ? 0 : Guard.TRIAL_RUNS);
+
+    synchronized (Blocker.LOCK) {
+      CompletableFuture<?> run =
+          CompletableFuture.runAsync(() -> semel.command("key", command, "\"late\""));
+      assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
+      assertThat(bars.find("command " + command + " of blocker", "key")).isNotNull();
+    }
+
+    awaitNoBars();
+    assertThat(warningsAtHalt).isNotDone();
+    assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
+    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
+  }
+
   @Test
-  void aRunThatCannotBeStoppedIsBarredBeforeTheNodeHalts() throws Exception {
-    Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
+  void aRunThatHoldsTheLoopsOwnThreadIsBarredBeforeTheNodeHalts() throws Exception {
+    Sandbox semel = blockerAfter("initialize", Guard.TRIAL_RUNS);
     CompletableFuture<?> run;
 
     synchronized (Blocker.LOCK) {
-      run = CompletableFuture.runAsync(() -> semel.command("key", "write", "\"late\""));
+      run = CompletableFuture.runAsync(() -> semel.command("key", "initialize", "\"late\""));
       assertThat(warningsAtHalt.get())
           .containsExactly(
-              "the command write of blocker is barred on one key; see `semel handlers list`");
-      assertThat(bars.find("command write of blocker", "key")).isNotNull();
+              "the command initialize of blocker is barred on one key; see `semel handlers list`");
     }
 
     // This halt is a pretence, so the run goes on once it has the lock.
     assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
     assertThat(bars.warnings()).as("a run that ends takes its bar back").isEmpty();
-    assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
-    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
   }
 
   @Test
@@ -121,10 +152,22 @@ class ApplicationsTest {
   }
 
   @Test
-  void aHandlerThatUsesLocksAndThreadsRunsOnTheCallersThread() throws IOException {
+  void aHandlerThatUsesLocksAndThreadsIsCarriedByTheCallersThreadAfterItsTrial()
+      throws IOException {
     Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
-    assertThat(semel.query("key", "thread").as(Long.class))
-        .isEqualTo(Thread.currentThread().threadId());
+    String caller = "@" + Thread.currentThread().getName();
+    for (int run = 0; run < Guard.TRIAL_RUNS; run++) {
+      assertThat(semel.query("key", "thread").as(String.class)).doesNotEndWith(caller);
+    }
+    assertThat(semel.query("key", "thread").as(String.class)).endsWith(caller);
+  }
+
+  @Test
+  void aHandlerMayWaitForAVirtualThreadAndLeaveItselfInterrupted() throws IOException {
+    Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
+    for (int run = 0; run < 50 * Guard.TRIAL_RUNS; run++) {
+      assertThat(semel.command("key", "fork", "\"hi\"").as(String.class)).isEqualTo("hi!");
+    }
   }
 
   @Test
@@ -158,6 +201,19 @@ class ApplicationsTest {
     assertThat(outboxDestinations(jar, Map.of())).isEmpty();
     assertThat(outboxDestinations(jar, Map.of("outcome-retention", "1d"))).isEmpty();
     assertThat(outboxDestinations(jar, Map.of("destinations", "mail"))).containsExactly("mail");
+  }
+
+  private Sandbox blockerAfter(String command, int runs) throws IOException {
+    Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
+    for (int run = 0; run < runs; run++) {
+      semel.command("earlier", command, "\"\"");
+    }
+    return semel;
+  }
+
+  /** A run that ends takes its bar back. */
+  private void awaitNoBars() {
+    Awaitility.await().forever().until(() -> bars.warnings().isEmpty());
   }
 
   private List<String> outboxDestinations(List<Path> jars, Map<String, String> settings) {

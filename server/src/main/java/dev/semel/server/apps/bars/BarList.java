@@ -23,8 +23,11 @@ public record BarList(List<Bar> bars) {
    */
   static final int MAX_LIFTED = 100;
 
-  /** One restart can be the fault of one key's data. A second shows a fault of the handler. */
-  private static final int RESTARTS_THAT_BAR_ALL = 2;
+  /** One stuck node can be the fault of one key's data. A second shows a fault of the handler. */
+  private static final int PROCESSES_THAT_BAR_ALL = 2;
+
+  /** Each run that is left behind may keep a thread, so one node must not gather them for ever. */
+  private static final int BARS_THAT_BAR_ALL = 8;
 
   public BarList {
     if (bars == null || bars.stream().anyMatch(Objects::isNull)) {
@@ -54,16 +57,13 @@ public record BarList(List<Bar> bars) {
   }
 
   /**
-   * Whether the handler may not run on any key. Processes are counted, not bars, since one stuck
-   * run that holds a lock can make runs on a node's other loops stick too.
+   * Whether the handler may not run on any key. A few bars of one process are not enough, since one
+   * stuck run that holds a lock can make runs on a node's other loops stick too.
    */
   public boolean barsEveryKey(String handler) {
-    return inForce().stream()
-            .filter(bar -> bar.handler().equals(handler))
-            .mapToInt(Bar::process)
-            .distinct()
-            .count()
-        >= RESTARTS_THAT_BAR_ALL;
+    List<Bar> own = inForce().stream().filter(bar -> bar.handler().equals(handler)).toList();
+    return own.size() >= BARS_THAT_BAR_ALL
+        || own.stream().mapToInt(Bar::process).distinct().count() >= PROCESSES_THAT_BAR_ALL;
   }
 
   private static long liftOrder(Bar bar) {

@@ -37,6 +37,15 @@ class BarsTest {
   }
 
   @Test
+  void oneNodeThatKeepsLeavingRunsBehindBarsEveryKey() {
+    for (int key = 0; key < 8; key++) {
+      assertThat(one.find("place", "innocent")).isNull();
+      one.add("place", "key " + key);
+    }
+    assertThat(one.find("place", "innocent")).isNotNull();
+  }
+
+  @Test
   void aNodeThatMissedALiftCannotBringTheBarBack() {
     Bar bar = one.add("place", "a");
     two.merge(one.list());
