@@ -47,8 +47,7 @@ class ArchitectureTest {
       List.of(
           "ChangeTable SortedChanges",
           "DevCommand NodeCommand Semel",
-          "LeaseChecks ReceiverChecks",
-          "Receiver Reservation");
+          "LeaseChecks ReceiverChecks");
 
   private static final List<String> KNOWN_UPWARD_CALLS = List.of("PrimaryPorts.requestFlush");
 
