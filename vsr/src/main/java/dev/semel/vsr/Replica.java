@@ -4,7 +4,6 @@ import dev.semel.base.Invariant;
 import dev.semel.vsr.commit.Backup;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
-import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -42,54 +41,25 @@ import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.Role;
 import dev.semel.vsr.viewchange.NewPrimary;
-import dev.semel.vsr.viewchange.PreVotes;
 import dev.semel.vsr.viewchange.ViewChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of one group. It sorts each event by epoch and view, gives it to the current {@link
- * Role}, and makes every move from one role to the next:
- *
- * <pre>
- * boot → Recovery → ViewChange → Backup or Primary
- *                       ↑______________|  a higher view, or a new epoch
- * </pre>
- *
- * <p>Any role ends in {@link Stopped} if a lost commit is proved.
+ * One replica of one group. It sorts each event by epoch and view, and gives it to the current
+ * {@link Role}. {@link Roles} makes every move from one role to the next.
  *
  * <p>After each call that may change the replica, its host takes every {@link #nextEvent}, and sees
  * whether it {@link #needsFlush}.
  */
 public final class Replica {
-  /**
-   * How many views to skip when the disks may have forgotten some. If a view number were used
-   * twice, entries of two different logs would have the same op and view, and nothing could tell
-   * them apart.
-   */
-  private static final int FORGOTTEN_VIEWS = 1 << 14;
-
   private final ReplicaState state;
   private final ReplicaLog log;
   private final RepairServer repairs;
   private final DivergenceDetector detector;
-  private final long bootNonce;
   private final EpochCatchUp catchUp;
   private final Retirement retirement;
-
-  private Role role;
-  private PreVotes preVotes;
-
-  /**
-   * The view adopted at boot. Until the log holds an entry of a later view, this replica's
-   * view-change reports say that it has restarted.
-   */
-  private long bootView;
-
-  /** Views entered since the last one that committed an entry. */
-  private int failedViews;
-
-  private long viewEnteredNanos;
+  private final Roles roles;
 
   /** The nonce is random, and differs each time that a replica is made. */
   public Replica(
@@ -103,19 +73,10 @@ public final class Replica {
     log = state.log;
     repairs = new RepairServer(state);
     detector = new DivergenceDetector(state);
-    bootNonce = nonce | 1;
+    long bootNonce = nonce | 1;
     catchUp = new EpochCatchUp(state, detector);
     retirement = new Retirement(state, bootNonce);
-    // A crash may have come between writing an entry or a snapshot, and the view that it implied.
-    if (state.viewImpliedByLog() > state.view()) {
-      state.enter(state.viewImpliedByLog());
-    }
-    role = new Recovery(state, bootNonce);
-    preVotes = new PreVotes(state);
-    viewEnteredNanos = state.now();
-    if (provenance.divergence() != null) {
-      role = new Stopped(state, provenance.divergence());
-    }
+    roles = new Roles(state, bootNonce);
   }
 
   public ReplicaLog log() {
@@ -139,7 +100,7 @@ public final class Replica {
    * returns.
    */
   public boolean awaitsAbsentMember() {
-    return role instanceof ViewChange
+    return role() instanceof ViewChange
         && !state.vouches()
         && !state.isRestartWaitOver()
         && members().slots().stream()
@@ -152,43 +113,44 @@ public final class Replica {
    */
   public void restore(long restoreView) {
     state.setProvenance(state.provenance().restoredAt(restoreView));
-    become(new Recovery(state, bootNonce));
-    advance();
+    roles.recover();
+    roles.advance();
   }
 
   public boolean isRecovering() {
-    return role instanceof Recovery;
+    return role() instanceof Recovery;
   }
 
   /** Whether this replica is a backup that lacks much of what its primary has committed. */
   public boolean isBehind() {
-    return role instanceof Backup backup && backup.isBehind();
+    return role() instanceof Backup backup && backup.isBehind();
   }
 
   /** The primary that this replica is or hears from, or null between primaries. */
   public @Nullable Member primary() {
-    return role instanceof Backup || role instanceof Primary ? state.primary() : null;
+    return role() instanceof Backup || role() instanceof Primary ? state.primary() : null;
   }
 
   public @Nullable Primary primaryRole() {
-    return role instanceof Primary primaryRole ? primaryRole : null;
+    return role() instanceof Primary primaryRole ? primaryRole : null;
   }
 
   /** Whether this replica would give {@code other} its entries or its snapshot. */
   public boolean serves(Member other) {
-    return (state.members().contains(other) && !(role instanceof Stopped))
-        || (role instanceof Primary primaryRole && other.equals(primaryRole.learner()));
+    return (state.members().contains(other) && !(role() instanceof Stopped))
+        || (role() instanceof Primary primaryRole && other.equals(primaryRole.learner()));
   }
 
   public void onMessage(Member from, Message message) {
-    if (role instanceof Stopped) {
+    if (role() instanceof Stopped) {
       return;
     }
     switch (message) {
-      case CommitPoint point -> stopIfProved(detector.onCommitPoint(from, point));
+      case CommitPoint point -> roles.stopIfProved(detector.onCommitPoint(from, point));
       // A Diverged message that was sent before an operator chose this log must not stop the
       // replica again.
-      case Diverged news -> stopIfProved(state.pendingRestoreView() == 0 ? news.proof() : null);
+      case Diverged news ->
+          roles.stopIfProved(state.pendingRestoreView() == 0 ? news.proof() : null);
       case RecoveryRequest request -> onRecoveryRequest(from, request);
       case RecoveryResponse response -> onRecoveryResponse(from, response);
       case GetCommitted request when serves(from) -> repairs.onGetCommitted(from, request);
@@ -201,14 +163,14 @@ public final class Replica {
         }
       }
     }
-    advance();
+    roles.advance();
   }
 
   /** Every write with a ticket up to this one is durable. */
   public void onDurable(long ticket) {
     state.onDurable(ticket);
-    role.proceed();
-    advance();
+    role().proceed();
+    roles.advance();
   }
 
   /** The store has durably reached a checkpoint made from this replica's own log. */
@@ -221,9 +183,9 @@ public final class Replica {
 
   /** The store now durably holds another replica's snapshot. */
   public void onSnapshotInstalled(Checkpoint checkpoint) {
-    stepDown();
+    roles.stepDown();
     log.onCheckpoint(checkpoint);
-    advance();
+    roles.advance();
   }
 
   /** Removes and returns the oldest event that the host has not acted on, if there is one. */
@@ -233,41 +195,43 @@ public final class Replica {
 
   /** Whether {@link #flush} has something to send. */
   public boolean needsFlush() {
-    return role instanceof Primary primaryRole && primaryRole.needsFlush();
+    return role() instanceof Primary primaryRole && primaryRole.needsFlush();
   }
 
   /** Sends what a primary has gathered since the last flush. */
   public void flush() {
-    if (role instanceof Primary primaryRole) {
+    if (role() instanceof Primary primaryRole) {
       primaryRole.flush();
-      advance();
+      roles.advance();
     }
   }
 
   /** Whether this replica is in a working view, so that no timeout needs a punctual tick. */
   public boolean isSteady() {
     boolean working =
-        role instanceof Backup || (role instanceof Primary primaryRole && primaryRole.isServing());
-    return working && viewChangeReason() == null;
+        role() instanceof Backup
+            || (role() instanceof Primary primaryRole && primaryRole.isServing());
+    return working && roles.viewChangeReason() == null;
   }
 
   /**
    * To be called every few milliseconds, or every few dozen while the replica {@link #isSteady}.
    */
   public void tick() {
-    role.proceed();
-    if (role instanceof Stopped) {
+    role().proceed();
+    if (role() instanceof Stopped) {
       return;
     }
-    if (role instanceof Recovery) {
+    if (role() instanceof Recovery) {
       detector.offer();
     }
     if (!state.votes()) {
-      retirement.askIfIdle(role instanceof Backup backup ? backup.heardNanos() : viewEnteredNanos);
-    } else if (viewChangeReason() != null) {
-      preVotes.makeOwn();
+      retirement.askIfIdle(
+          role() instanceof Backup backup ? backup.heardNanos() : roles.enteredNanos());
+    } else if (roles.viewChangeReason() != null) {
+      roles.preVotes().makeOwn();
     }
-    advance();
+    roles.advance();
   }
 
   /**
@@ -284,11 +248,11 @@ public final class Replica {
       repairs.sendRecoveryResponse(from, RepairServer.UNASKED);
       return false;
     }
-    if (role instanceof Recovery || !serves(from)) {
+    if (role() instanceof Recovery || !serves(from)) {
       return false;
     }
     if (message.view() > state.view()) {
-      enterView(message.view(), "node " + from.node() + " is in it");
+      roles.enterView(message.view(), "node " + from.node() + " is in it");
     } else if (message.view() < state.view() && !(message instanceof HigherView)) {
       state.host.send(from, new HigherView(state.view()));
     }
@@ -296,13 +260,15 @@ public final class Replica {
   }
 
   private void onMessageInView(Member from, Message message) {
-    NewPrimary newPrimary = newPrimary();
+    NewPrimary newPrimary = roles.newPrimary();
     switch (message) {
       case Prepare prepare -> onPrepare(from, prepare);
-      case PrepareOk ok when role instanceof Primary primary -> primary.onPrepareOk(from, ok);
-      case PrepareNack nack when role instanceof Primary primary -> primary.onNack(from, nack);
-      case StartViewChange preVote when state.votes() -> preVotes.note(from, preVote.wanted());
-      case Announce announce when role instanceof ViewChange change -> change.onAnnounce(announce);
+      case PrepareOk ok when role() instanceof Primary primary -> primary.onPrepareOk(from, ok);
+      case PrepareNack nack when role() instanceof Primary primary -> primary.onNack(from, nack);
+      case StartViewChange preVote when state.votes() ->
+          roles.preVotes().note(from, preVote.wanted());
+      case Announce announce when role() instanceof ViewChange change ->
+          change.onAnnounce(announce);
       case DoViewChange report when newPrimary != null -> newPrimary.onReport(from, report);
       case Abstain _ when newPrimary != null -> newPrimary.onAbstain(from);
       case Entries entries when newPrimary != null -> newPrimary.onEntries(from, entries);
@@ -320,19 +286,15 @@ public final class Replica {
     if (!log.holds(prepare.previousOp(), prepare.previousView())) {
       detector.offerTo(from); // The backup is about to send a nack.
     }
-    if (role instanceof ViewChange) {
-      // The backup needs its own nonce. A response that carried the boot's nonce would make a
-      // learner retire, because it is not among the members yet.
-      role = new Backup(state, ~bootNonce | 2);
-    }
-    if (role instanceof Backup backup) {
+    roles.followPrimary();
+    if (role() instanceof Backup backup) {
       backup.onPrepare(prepare);
     }
   }
 
   private void onFetchSnapshot(Member from, FetchSnapshot advice) {
     state.events.add(new ReplicaEvent.SnapshotNeeded(from, advice.urgent()));
-    NewPrimary newPrimary = newPrimary();
+    NewPrimary newPrimary = roles.newPrimary();
     if (newPrimary != null && advice.view() == state.view()) {
       newPrimary.onFetchSnapshot(from);
     }
@@ -342,8 +304,10 @@ public final class Replica {
     repairs.sendRecoveryResponse(from, request.nonce());
     // A primary that sends a recovery request has restarted and cannot lead this view, so its
     // backups pre-vote at once.
-    if (request.view() == state.view() && from.equals(state.primary()) && role instanceof Backup) {
-      preVotes.makeOwn();
+    if (request.view() == state.view()
+        && from.equals(state.primary())
+        && role() instanceof Backup) {
+      roles.preVotes().makeOwn();
     }
   }
 
@@ -352,19 +316,10 @@ public final class Replica {
       state.events.add(new ReplicaEvent.Retired(response.members()));
     } else if (response.members().epoch() > state.members().epoch()) {
       fetchCommitted(from);
-    } else if (role instanceof Recovery recovery) {
+    } else if (role() instanceof Recovery recovery) {
       recovery.onRecoveryResponse(from, response);
-    } else if (role instanceof Backup backup) {
+    } else if (role() instanceof Backup backup) {
       backup.onRecoveryResponse(from, response);
-    }
-  }
-
-  private void stopIfProved(@Nullable Divergence proof) {
-    if (proof != null) {
-      state.setProvenance(state.provenance().stoppedBy(proof));
-      become(new Stopped(state, proof));
-      state.events.add(new ReplicaEvent.DivergenceProved(proof));
-      role.proceed();
     }
   }
 
@@ -374,8 +329,8 @@ public final class Replica {
    */
   private void fetchCommitted(Member source) {
     // A snapshot may be the only way into that epoch, and a primary never installs one.
-    if (role instanceof Primary) {
-      stepDown();
+    if (role() instanceof Primary) {
+      roles.stepDown();
     }
     catchUp.request(source);
   }
@@ -384,11 +339,11 @@ public final class Replica {
     if (!catchUp.accepts(committed)) {
       return;
     }
-    stepDown();
+    roles.stepDown();
     for (Entry entry : committed.entries()) {
       Invariant.check(log.adopt(List.of(entry)), "committed logs agree");
       log.commitTo(entry.op());
-      followLog();
+      roles.followLog();
     }
     if (Members.epochOf(committed.view()) > state.members().epoch()) {
       catchUp.expedite();
@@ -396,103 +351,7 @@ public final class Replica {
     }
   }
 
-  /** Makes any change of role, view or epoch that the last event has made due. */
-  private void advance() {
-    if (role instanceof Stopped) {
-      return;
-    }
-    followLog();
-    if (failedViews > 0 && state.hasViewCommitted()) {
-      failedViews = 0;
-    }
-    NewPrimary newPrimary = newPrimary();
-    if (newPrimary != null && newPrimary.isWon()) {
-      lead(newPrimary);
-    } else if (role instanceof Recovery recovery && recovery.isDone()) {
-      state.onRecovered();
-      bootView = recovery.highestView();
-      if (bootView > state.view()) {
-        state.enter(bootView);
-      }
-      become(new ViewChange(state, /* mayLead= */ false, bootView, failedViews));
-    }
-    Member successor = role.successor();
-    if (successor != null) {
-      String reason = role instanceof Primary ? "the primary handed over" : "it has the best log";
-      enterView(state.members().nextViewLedBy(successor, state.view()), reason);
-      // Sent before the view is durable here, since a slow disk is one reason to hand over.
-      state.broadcast(new HigherView(state.view()));
-    }
-    long wanted = preVotes.outcome();
-    if (wanted > state.view()) {
-      String viewChangeReason = viewChangeReason();
-      // The highest pre-vote may come every time from one replica that misjudges its peers' health.
-      // So after several failed views, the members take turns instead.
-      long next =
-          failedViews >= ViewChange.FAILURES_BEFORE_TAKING_TURNS ? state.view() + 1 : wanted;
-      enterView(next, viewChangeReason == null ? "a majority pre-voted for it" : viewChangeReason);
-    }
-  }
-
-  private void lead(NewPrimary won) {
-    long firstUnusedView = bootView + FORGOTTEN_VIEWS;
-    if (won.mayHaveForgottenViews() && state.view() < firstUnusedView) {
-      long view = state.members().nextViewLedBy(state.self, firstUnusedView);
-      enterView(view, "it skips the views that an old disk may have forgotten");
-    } else {
-      role = new Primary(state, won.restoreView(), won.restsOnRestartedDisks());
-    }
-  }
-
-  /** Enters the epoch or view that the log shows the group to have reached. */
-  private void followLog() {
-    long view = state.viewImpliedByLog();
-    if (view <= state.view()) {
-      return;
-    }
-    // A non-voter has skipped recovery, and must go through it before its first vote.
-    if (role instanceof Recovery || !state.votes()) {
-      state.enter(view);
-      become(new Recovery(state, bootNonce));
-    } else {
-      boolean newEpoch = log.members().epoch() > state.members().epoch();
-      enterView(view, newEpoch ? "the members changed" : "the log holds its entries");
-    }
-  }
-
-  private void enterView(long view, String reason) {
-    state.enter(view);
-    state.events.add(new ReplicaEvent.ViewEntered(state.primary(), reason));
-    // If the log holds an entry of this view, the view has had a primary and must not get another.
-    become(new ViewChange(state, log.lastView() < view, bootView, failedViews++));
-  }
-
-  /**
-   * Drops the current role, and what it knew about this view, before a snapshot or a later epoch's
-   * entries change the log.
-   */
-  private void stepDown() {
-    if (!(role instanceof Recovery || role instanceof Stopped)) {
-      become(new ViewChange(state, /* mayLead= */ false, bootView, failedViews));
-    }
-  }
-
-  private @Nullable NewPrimary newPrimary() {
-    return role instanceof ViewChange change ? change.newPrimary() : null;
-  }
-
-  private void become(Role next) {
-    if (role instanceof Primary primaryRole) {
-      primaryRole.end();
-    }
-    role = next;
-    preVotes = new PreVotes(state);
-    viewEnteredNanos = state.now();
-  }
-
-  private @Nullable String viewChangeReason() {
-    String viewChangeReason = role.viewChangeReason();
-    boolean resigned = !state.primary().equals(state.self) && preVotes.includes(state.primary());
-    return viewChangeReason == null && resigned ? "the primary resigned" : viewChangeReason;
+  private Role role() {
+    return roles.current();
   }
 }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica is doing in its current view. A role owns the state that ends with it, and sees
- * only messages of that view. {@code Replica} alone moves from one role to the next.
+ * only messages of that view. {@code Roles} alone moves from one role to the next.
  */
 public interface Role {
   /** Sends whatever is due, after a tick or after a write has become durable. */

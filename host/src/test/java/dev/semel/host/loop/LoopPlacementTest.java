@@ -1,0 +1,117 @@
+package dev.semel.host.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LoopPlacementTest {
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
+  private static final int GROUPS = 13;
+
+  private final LoopPlacement placement = new LoopPlacement(3, GROUPS);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  /** The share of a loop's time that each group asks for. */
+  private final double[] demand = new double[GROUPS];
+
+  private int[] loopOf = new int[GROUPS];
+  private int moves;
+
+  @Test
+  void aLightLoadStaysOnTheFirstLoop() {
+    Arrays.fill(demand, 0.03);
+    runSeconds(60);
+
+    assertThat(moves).isZero();
+  }
+
+  @Test
+  void aSurgeIsSpreadEvenlyWithinTwoSeconds() {
+    Arrays.fill(demand, 0.15);
+    runSeconds(2);
+
+    assertThat(loads()).allSatisfy(load -> assertThat(load).isBetween(0.55, 0.8));
+  }
+
+  @Test
+  void aModerateLoadUsesOnlyTheLoopsThatItNeeds() {
+    Arrays.fill(demand, 0.07);
+    runSeconds(10);
+
+    assertThat(loopOf).containsOnly(0, 1);
+  }
+
+  @Test
+  void aSteadyLoadMovesNothingOnceItIsSpread() {
+    Arrays.fill(demand, 0.1);
+    runSeconds(10);
+    moves = 0;
+    runSeconds(600);
+
+    assertThat(moves).isZero();
+  }
+
+  @Test
+  void aHotGroupGetsALoopToItself() {
+    Arrays.fill(demand, 0.03);
+    demand[4] = 0.7;
+    runSeconds(10);
+
+    assertThat(loads()[loopOf[4]]).isEqualTo(0.7);
+  }
+
+  @Test
+  void groupsThatArriveOnOneLoopAfterAFailOverAreEvenedOut() {
+    Arrays.fill(demand, 0.13);
+    Arrays.fill(loopOf, 9, GROUPS, LoopPlacement.NOT_LED);
+    runSeconds(10);
+    Arrays.fill(loopOf, 9, GROUPS, 0);
+    runSeconds(5);
+
+    assertThat(loads()).allSatisfy(load -> assertThat(load).isBetween(0.5, 0.7));
+  }
+
+  @Test
+  void groupsGatherOnTheFirstLoopWhenTheLoadFalls() {
+    Arrays.fill(demand, 0.15);
+    loopOf[0] = LoopPlacement.NOT_LED;
+    runSeconds(5);
+    Arrays.fill(demand, 0.01);
+    runSeconds(10);
+
+    assertThat(loopOf[0]).isEqualTo(LoopPlacement.NOT_LED);
+    assertThat(Arrays.copyOfRange(loopOf, 1, GROUPS)).containsOnly(0);
+  }
+
+  private Double[] loads() {
+    Double[] loads = {0.0, 0.0, 0.0};
+    for (int group = 0; group < GROUPS; group++) {
+      if (loopOf[group] != LoopPlacement.NOT_LED) {
+        loads[loopOf[group]] += demand[group];
+      }
+    }
+    return loads;
+  }
+
+  /** A loop does no more than its time allows, and each measure is off by up to a fifth. */
+  private void runSeconds(int seconds) {
+    for (int period = 0; period < seconds * 10; period++) {
+      Double[] loads = loads();
+      long[] tasks = new long[GROUPS];
+      double busy = 0;
+      for (int group = 0; group < GROUPS; group++) {
+        if (loopOf[group] != LoopPlacement.NOT_LED) {
+          double done = demand[group] / Math.max(1, loads[loopOf[group]]);
+          tasks[group] = Math.round(10_000 * done * random.nextDouble(0.8, 1.2));
+          busy += done * random.nextDouble(0.8, 1.2);
+        }
+      }
+      int[] wanted = placement.review(PERIOD_NANOS, (long) (busy * PERIOD_NANOS), tasks, loopOf);
+      moves += Arrays.equals(wanted, loopOf) ? 0 : 1;
+      loopOf = wanted;
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.semel.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PacedLoopTest {
+  private final EventLoopGroup loops = Transport.loops("paced", 1);
+  private final PacedLoop loop = (PacedLoop) loops.next();
+
+  @AfterEach
+  void stop() {
+    loops.shutdownGracefully(0, 1, SECONDS);
+  }
+
+  @Test
+  void aTurnEndsAfterItsTasksAndTheNextEndNeedsNoInput() {
+    List<String> steps = new ArrayList<>();
+    CompletableFuture<List<String>> done = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.atEndOfTurn(
+              () -> {
+                steps.add("end");
+                loop.atEndOfTurn(() -> done.complete(steps));
+                loop.execute(() -> steps.add("flush"));
+              });
+          loop.execute(() -> steps.add("task"));
+        });
+
+    assertThat(done.join()).containsExactly("task", "end", "flush");
+  }
+
+  @Test
+  void waitingIsNotWork() throws InterruptedException {
+    loop.submit(() -> {}).sync();
+    long before;
+    do {
+      before = loop.busyNanos();
+      Thread.sleep(1);
+    } while (loop.busyNanos() != before);
+
+    assertThat(before).isPositive();
+  }
+
+  /** This rests on when Netty asks its questions, so it must be seen to hold after an upgrade. */
+  @Test
+  void workCountsWhileASocketsHandlerIsStillRunning() throws Exception {
+    CompletableFuture<Long> seen = new CompletableFuture<>();
+    Channel listener =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(Transport.serverChannel())
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object accepted) {
+                    long before = loop.busyNanos();
+                    for (long start = System.nanoTime(); System.nanoTime() - start < 1_000; ) {
+                      Thread.onSpinWait();
+                    }
+                    seen.complete(loop.busyNanos() - before);
+                    context.fireChannelRead(accepted);
+                  }
+                })
+            .childHandler(new ChannelInboundHandlerAdapter())
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .sync()
+            .channel();
+
+    int port = ((InetSocketAddress) listener.localAddress()).getPort();
+    try (Socket caller = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      assertThat(caller.isConnected()).isTrue();
+      assertThat(seen.join()).isGreaterThanOrEqualTo(1_000);
+    }
+  }
+}
