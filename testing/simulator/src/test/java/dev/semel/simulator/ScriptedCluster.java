@@ -36,6 +36,8 @@ import java.util.function.BooleanSupplier;
 
 /** A simulated cluster with no faults and no clients but those of a test's own script. */
 final class ScriptedCluster {
+  static final int LOOPS = 3;
+
   private static final long TIMEOUT_NANOS = 60 * World.SECOND;
 
   /** One command stores bytes that do not compress, and the other counts up. */
@@ -99,7 +101,8 @@ final class ScriptedCluster {
         new ClusterShape(
             nodes,
             groups,
-            1,
+            LOOPS,
+            0,
             World.MILLI,
             World.MILLI,
             missChance,

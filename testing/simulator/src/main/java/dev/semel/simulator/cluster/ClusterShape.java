@@ -18,12 +18,15 @@ import java.util.stream.Stream;
  * A seed's cluster. Every size is tiny, so that a few hundred commands fill segments, outrun
  * windows, spill effects, need snapshots and expire.
  *
+ * @param moveGapNanos the longest time between two moves of a node's groups between its loops. With
+ *     0, only the host moves them, and every node has exactly {@code loops} loops.
  * @param missChance how often a row is not in memory
  */
 public record ClusterShape(
     int nodes,
     int groups,
     int loops,
+    long moveGapNanos,
     long networkNanos,
     long syncNanos,
     double missChance,
@@ -36,6 +39,7 @@ public record ClusterShape(
         prng.oneOf(3, 5, 5, 5, 5, 5, 6, 6, 6, 7, 8),
         prng.oneOf(1, 1, 1, 2, 2, 3),
         prng.oneOf(1, 2, 2, 3),
+        prng.millis(20, 2000),
         prng.millis(0.05, 5),
         prng.millis(0.2, 30),
         prng.oneOf(0.0, 0.05, 0.5, 1.0),

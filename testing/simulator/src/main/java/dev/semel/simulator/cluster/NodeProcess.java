@@ -57,7 +57,8 @@ public final class NodeProcess implements HostListener {
     fakeProcess = new FakeProcess(world, this::onFatal);
     sockets = newLoop();
     // The nodes of one cluster need not have equally many loops.
-    int loopCount = prng.chance(0.8) ? cluster.shape.loops() : prng.between(1, 3);
+    boolean odd = cluster.shape.moveGapNanos() > 0 && prng.chance(0.2);
+    int loopCount = odd ? prng.between(1, 3) : cluster.shape.loops();
     loops = Stream.generate(this::newLoop).limit(loopCount).toList();
     sockets.execute(() -> open(bootstrap, assignment));
   }
@@ -172,8 +173,8 @@ public final class NodeProcess implements HostListener {
               cluster.shape.host(),
               ports());
       host.follow(machine.assignment());
-      if (loops.size() > 1) {
-        keepMovingGroups(host, prng.millis(20, 2000));
+      if (loops.size() > 1 && cluster.shape.moveGapNanos() > 0) {
+        keepMovingGroups(host);
       }
     } catch (DamagedDisk damage) {
       onBadDisk(String.valueOf(damage.getMessage()));
@@ -183,12 +184,12 @@ public final class NodeProcess implements HostListener {
   }
 
   /** The simulator's load would seldom make the host move a group, so chance does it. */
-  private void keepMovingGroups(Host running, long longestGapNanos) {
+  private void keepMovingGroups(Host running) {
     sockets.schedule(
-        prng.nextLong(longestGapNanos),
+        prng.nextLong(cluster.shape.moveGapNanos()),
         () -> {
           running.move(prng.nextInt(cluster.shape.groups()), prng.nextInt(loops.size()));
-          keepMovingGroups(running, longestGapNanos);
+          keepMovingGroups(running);
         });
   }
 

@@ -1,0 +1,70 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.world.World.MILLI;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.Host;
+import dev.semel.host.port.HostSettings;
+import dev.semel.simulator.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Groups that move between a node's event loops, in simulated time. */
+class LoopScriptsTest {
+  private final ScriptedCluster semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS);
+  private final Machine primary = semel.primary(0);
+
+  @Test
+  void backupsFollowTheirPrimaryToItsLoopAndBackWhenTheLoadIsLight() {
+    semel.await(
+        "the backups have followed",
+        () -> {
+          hostOf(primary).move(0, 2);
+          semel.count(0);
+          return isEverywhereOn(2);
+        });
+
+    semel.await("the group is back on the first loop", () -> isEverywhereOn(0));
+  }
+
+  @Test
+  void commandsThatAreOpenDuringAMoveAreAnsweredAndNoViewChanges() {
+    long viewChanges = viewChanges();
+    List<GroupReply> replies = new ArrayList<>();
+    int commands = 600;
+    for (int sent = 0; sent < commands; sent++) {
+      GroupRequest command =
+          new GroupRequest.Command(
+              "ballast", "counter", "count", "moving " + sent, "1".getBytes(UTF_8), 0);
+      primary.withHandler(handler -> handler.submit(0, command, replies::add));
+      hostOf(primary).move(0, sent % ScriptedCluster.LOOPS);
+      for (long endNanos = semel.world.now() + MILLI; semel.world.now() < endNanos; ) {
+        semel.world.step();
+      }
+    }
+    semel.await("every reply", () -> replies.size() == commands);
+
+    assertThat(replies).allMatch(reply -> reply instanceof GroupReply.Done);
+    assertThat(semel.count(0)).isEqualTo(commands + 1);
+    assertThat(viewChanges()).isEqualTo(viewChanges);
+  }
+
+  private boolean isEverywhereOn(int loop) {
+    return semel.cluster.machines().stream().allMatch(it -> hostOf(it).loopOf(0) == loop);
+  }
+
+  private long viewChanges() {
+    return semel.cluster.machines().stream()
+        .mapToLong(it -> hostOf(it).status().viewChanges())
+        .sum();
+  }
+
+  private static Host hostOf(Machine machine) {
+    return requireNonNull(requireNonNull(machine.process()).host());
+  }
+}
