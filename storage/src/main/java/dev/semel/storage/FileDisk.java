@@ -19,7 +19,14 @@ import java.util.stream.Stream;
 
 /** A real folder. Interrupting a thread that is inside it closes the file, and so fails the log. */
 public final class FileDisk implements Disk, Closeable {
-  private static final int FILL_BYTES = 1 << 20;
+  /**
+   * A new file is filled in writes of this size. Linux caches a file in units as large as the
+   * writes that made them, and every later write or sync walks the whole of each unit it touches.
+   */
+  private static final int FILL_BYTES = 64 << 10;
+
+  /** A new file is synced in pieces, or the log's own syncs would queue behind all of it. */
+  private static final int FILL_SYNC_BYTES = 1 << 20;
 
   private final Path folder;
   private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
@@ -44,8 +51,10 @@ public final class FileDisk implements Disk, Closeable {
     byte[] zeros = new byte[(int) Math.min(size, FILL_BYTES)];
     for (long offset = 0; offset < size; offset += zeros.length) {
       write(name, offset, zeros, (int) Math.min(zeros.length, size - offset));
-      // Sync each piece as it is written, or the log's own syncs would queue behind the whole file.
-      file.force(false);
+      long end = offset + zeros.length;
+      if (end % FILL_SYNC_BYTES == 0 || end >= size) {
+        file.force(false);
+      }
     }
   }
 
