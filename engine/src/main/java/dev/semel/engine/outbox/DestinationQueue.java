@@ -83,9 +83,6 @@ public final class DestinationQueue {
   /** Whether the last {@link #advance} left work, other than calls, that a commit may let go on. */
   private boolean unfinished = true;
 
-  /** The time of the last tick, which saves a reading of the clock for each new effect. */
-  private long tickNanos;
-
   DestinationQueue(
       OutboxContext context,
       RateLimiter limiter,
@@ -110,7 +107,7 @@ public final class DestinationQueue {
     InheritedEffects inherited =
         new InheritedEffects(
             reader, applied, view.primaryLog().lastOp(), context.clock().lastCommandId());
-    ready = new ReadyQueues(log);
+    ready = new ReadyQueues(view.primaryLog(), ports, table);
     progress = new ProgressLog(log, destinationState);
     refusals = new KeptRefusals(context, destinationState, sequences);
     acknowledgements = new Acknowledgements(context, number, sequences, table, progress, refusals);
@@ -143,7 +140,7 @@ public final class DestinationQueue {
             progress,
             scheduler,
             acknowledgements,
-            this::onCallEnded);
+            () -> advance(ports.nanos()));
     controls =
         new OperatorControls(
             context,
@@ -214,7 +211,7 @@ public final class DestinationQueue {
       table.addToSlot(sequence, row, log.tipOp());
       permits.onEmit();
     } else {
-      enqueue(add(sequence, row));
+      ready.addFresh(add(sequence, row));
       permits.onEmit();
     }
     return effectId(sequence);
@@ -226,13 +223,9 @@ public final class DestinationQueue {
     return effect;
   }
 
-  private void enqueue(OpenEffect effect) {
-    ready.addFresh(effect, tickNanos);
-  }
-
   /** Makes an object of every effect in memory, so that an operator can see or change it. */
   public void emptySlots() {
-    table.emptySlots(this::enqueue);
+    table.emptySlots(ready::addFresh);
   }
 
   public int number() {
@@ -286,16 +279,12 @@ public final class DestinationQueue {
 
   /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
   void onProgress(long commit, long nowNanos) {
-    if (unfinished || ready.size() > 0) {
-      advance(nowNanos);
-    } else if (fence != null && slots.unsentCount() > 0) {
-      if (slots.hasUnsentThrough(commit) && maySend(nowNanos)) {
-        dispatcher.sendFromSlots(fence);
-      }
-      // An idle queue has no lease, and asks for one while its new effects commit.
-      if (slots.hasUnsentThrough(commit) || !fence.maySend(nowNanos)) {
-        advance(nowNanos);
-      }
+    if (unfinished
+        || ready.hasObjects()
+        || (slots.unsentCount() > 0 && !protocol.maySend(nowNanos))) {
+      advance(nowNanos); // An idle queue has no lease, and asks for one while its effects commit.
+    } else if (slots.hasUnsentThrough(commit) && maySend(nowNanos)) {
+      dispatcher.dispatch(nowNanos);
     }
   }
 
@@ -308,19 +297,19 @@ public final class DestinationQueue {
       }
       return;
     }
-    boolean anyWaits = ready.size() + slots.unsentCount() > 0;
-    protocol.advance(
-        !dispatcher.isIdle() || (anyWaits && !destinationState.record().paused()), nowNanos);
+    boolean paused = destinationState.record().paused();
+    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
     boolean fenced = fence == null || fence.isConfirmed();
     if (fenced && destinationState.allowsCalls()) {
       takeOver.ask(nowNanos);
     }
-    boolean maySend = (anyWaits || dispatcher.isMarking()) && maySend(nowNanos);
-    if (maySend && fence != null) {
-      dispatcher.sendFromSlots(fence);
+    if (paused
+        || !fenced
+        || destinationState.record().halted()
+        || (fence != null && fence.isFailing())) {
+      ready.takeFromSlots(); // They may wait for long, and only an object knows that it is old.
     }
-    table.takeUnsentThrough(context.view().primaryLog().commit(), this::enqueue);
-    if (maySend) {
+    if ((ready.size() > 0 || dispatcher.isMarking()) && maySend(nowNanos)) {
       dispatcher.dispatch(nowNanos);
     }
     // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
@@ -336,7 +325,7 @@ public final class DestinationQueue {
   }
 
   void tick(long nowNanos) {
-    tickNanos = nowNanos;
+
     if (fence != null && fence.isFailing() && destinationState.isUnreachable()) {
       // While the fence fails no effect is sent, so no call is seen to fail. The node must slow
       // down all the same, so that the backlog drains gradually when the receiver returns.
@@ -349,12 +338,6 @@ public final class DestinationQueue {
 
   void onRecoveryBurst() {
     permits.onBurst();
-  }
-
-  private void onCallEnded() {
-    if (dispatcher.inFlight() + 1 >= declared.concurrency() / 2) {
-      advance(ports.nanos());
-    }
   }
 
   /** Acknowledges some of the outcomes that the take-over found, and returns how many. */

@@ -20,10 +20,9 @@ import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.ViewContext;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** A primary's open effects, in one {@link DestinationQueue} for each destination. */
 public final class Outbox {
   /** A take-over acknowledges at most this many outcomes at once, so that other work can run. */
-  private static final int RECOVERED_PER_SLICE = 2048;
+  private static final int RECOVERED_PER_SLICE = 1024;
 
   private final ViewContext view;
   private final DecisionLog log;
@@ -46,11 +45,19 @@ public final class Outbox {
   /** Null where a destination has no queue. */
   private @Nullable DestinationQueue[] queuesByNumber = {};
 
-  private final Map<String, DestinationQueue> queuesByName = new HashMap<>();
+  /** The names of {@link #queues}, or null for one that takes no new effects. */
+  private @Nullable String[] names = {};
 
   private final ExpiryWatermark watermark;
   private boolean opened;
   private boolean recoveredSinceTick;
+
+  /**
+   * Whether the last slice of a take-over was full. No call starts meanwhile, because the outcomes
+   * are owed already, and each call would bring another.
+   */
+  private boolean recovering;
+
   private @Nullable OutcomeListener outcomes;
 
   public Outbox(ViewContext view, DecisionLog log, GroupClock clock, PendingState pending) {
@@ -74,7 +81,7 @@ public final class Outbox {
             metadata.restoredCommandId(),
             commands,
             counts,
-            () -> opened && view.primaryLog().inContact(),
+            () -> opened && !recovering && view.primaryLog().inContact(),
             this::onOutcome,
             this::onClosed);
     // Each destination has its own part, so that one's backlog cannot slow another.
@@ -99,8 +106,6 @@ public final class Outbox {
         queue.destinationState().update(record);
       }
       queuesByNumber[queue.number()] = queue;
-      // Applications name destinations by literals, which then compare by identity.
-      queuesByName.put(queue.name().intern(), queue);
     }
     for (int number = 1; number <= logged.size(); number++) {
       AppliedDestination inherited = logged.get(number - 1);
@@ -113,6 +118,10 @@ public final class Outbox {
       }
     }
     queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
+    names =
+        Stream.of(queues)
+            .map(queue -> queue.isUndeclared() ? null : queue.name().intern())
+            .toArray(String[]::new);
     tick();
   }
 
@@ -128,8 +137,15 @@ public final class Outbox {
   }
 
   /** The queue for new effects to a destination, or null if this node does not declare it. */
+  @SuppressWarnings("ReferenceEquality") // Applications mostly name destinations by literals.
   public @Nullable DestinationQueue queue(String destination) {
-    return queuesByName.get(destination);
+    for (int i = 0; i < names.length; i++) {
+      if (names[i] == destination) {
+        return queues[i];
+      }
+    }
+    int index = Arrays.asList(names).indexOf(destination);
+    return index < 0 ? null : queues[index];
   }
 
   public List<DestinationQueue> queues() {
@@ -277,7 +293,8 @@ public final class Outbox {
     for (DestinationQueue queue : queues) {
       budget -= queue.recover(budget);
     }
-    if (budget == 0) {
+    recovering = budget == 0;
+    if (recovering) {
       queues().forEach(DestinationQueue::onRecoveryBurst);
       log.requestFlush();
     }

@@ -37,8 +37,9 @@ final class StreamSlots {
     return nextId <= Integer.MAX_VALUE;
   }
 
+  @SuppressWarnings("ShortCircuitBoolean") // Reading both arrays here overlaps their cache misses.
   boolean holds(int id) {
-    return id != 0 && (int) cells[CELLS * index(id) + ID] == id;
+    return (handlers[index(id)] != null) & ((int) cells[CELLS * index(id) + ID] == id);
   }
 
   /** Returns the ID of the request's stream. */

@@ -17,14 +17,22 @@ public final class EffectSlots {
   /** A full ring grows if more than one slot in this many is in use. */
   private static final int SPARSE = 4;
 
-  // The cells of one slot. The last holds the size in bytes, and in its lowest bit whether the
+  // The cells of one slot. The op is 0 while it is free. The last holds the size in bytes, and in
+  // its lowest bit whether the
   // effect has a handler.
   private static final int OP = 0;
   private static final int COMMAND_ID = 1;
   private static final int SIZE = 2;
   private static final int CELLS = 3;
 
-  private @Nullable EffectRow[] rows = new EffectRow[LEAST_CAPACITY];
+  // The references of one slot. The row is out of the cache by the time that its entry commits, so
+  // a call finds the path and the body here.
+  private static final int ROW = 0;
+  private static final int PATH = 1;
+  private static final int BODY = 2;
+
+  private int capacity = LEAST_CAPACITY;
+  private @Nullable Object[] references = new Object[CELLS * LEAST_CAPACITY];
   private long[] cells = new long[CELLS * LEAST_CAPACITY];
   private int count;
 
@@ -36,8 +44,12 @@ public final class EffectSlots {
   /** The op that emitted the sequence {@link #unsent}, if there is one. */
   private long unsentOp;
 
+  @SuppressWarnings("ShortCircuitBoolean")
   public boolean holds(long sequence) {
-    return sequence >= first && sequence < end && rows[index(sequence)] != null;
+    // Both arrays are read here, so that their cache misses overlap.
+    return sequence >= first
+        && sequence < end
+        && (isUsed(sequence) & references[CELLS * index(sequence) + ROW] != null);
   }
 
   public int unsentCount() {
@@ -57,7 +69,15 @@ public final class EffectSlots {
   }
 
   public EffectRow row(long sequence) {
-    return Objects.requireNonNull(rows[index(sequence)], "the slot is empty");
+    return (EffectRow) reference(sequence, ROW);
+  }
+
+  public String path(long sequence) {
+    return (String) reference(sequence, PATH);
+  }
+
+  public byte[] body(long sequence) {
+    return (byte[]) reference(sequence, BODY);
   }
 
   public int bytes(long sequence) {
@@ -87,7 +107,7 @@ public final class EffectSlots {
 
   /** Whether the oldest effect must leave, because a few slow calls would make the ring grow. */
   boolean isHeldUpByFirst() {
-    return end - first == rows.length && count <= rows.length / SPARSE && first < unsent;
+    return end - first == capacity && count <= capacity / SPARSE && first < unsent;
   }
 
   void add(long sequence, EffectRow row, long op, int bytes) {
@@ -97,11 +117,13 @@ public final class EffectSlots {
       end = sequence;
     }
     Invariant.check(sequence == end, "effects get their slots in order of sequence");
-    if (end - first == rows.length) {
-      resize(2 * rows.length);
+    if (end - first == capacity) {
+      resize(2 * capacity);
     }
     int index = index(sequence);
-    rows[index] = row;
+    references[CELLS * index + ROW] = row;
+    references[CELLS * index + PATH] = row.intent().path();
+    references[CELLS * index + BODY] = row.intent().body();
     cells[CELLS * index + OP] = op;
     cells[CELLS * index + COMMAND_ID] = row.commandId();
     cells[CELLS * index + SIZE] = (long) bytes << 1 | (row.intent().hasHandler() ? 1 : 0);
@@ -112,26 +134,30 @@ public final class EffectSlots {
 
   void remove(long sequence) {
     Invariant.check(holds(sequence) && sequence < unsent, "a slot is freed once, after its turn");
-    rows[index(sequence)] = null;
+    int at = CELLS * index(sequence);
+    cells[at + OP] = 0;
+    references[at + ROW] = null;
+    references[at + PATH] = null;
+    references[at + BODY] = null;
     count--;
     if (sequence == first) {
       do {
         first++;
-      } while (first < unsent && rows[index(first)] == null);
+      } while (first < unsent && !isUsed(first));
     }
   }
 
   /** Gives back the memory that a burst has left unused. */
   void shrink() {
-    if (rows.length > LEAST_CAPACITY && end - first < rows.length / (2 * SPARSE)) {
-      resize(rows.length / 2);
+    if (capacity > LEAST_CAPACITY && end - first < capacity / (2 * SPARSE)) {
+      resize(capacity / 2);
     }
   }
 
   /** Visits the sequences in ascending order. The action may remove the one that it is given. */
   void forEach(LongConsumer action) {
     for (long sequence = first; sequence < end; sequence++) {
-      if (rows[index(sequence)] != null) {
+      if (isUsed(sequence)) {
         action.accept(sequence);
       }
     }
@@ -141,23 +167,32 @@ public final class EffectSlots {
   long leastCommandIdWithHandler() {
     long least = Long.MAX_VALUE;
     for (long sequence = first; sequence < end; sequence++) {
-      if (rows[index(sequence)] != null && hasHandler(sequence)) {
+      if (isUsed(sequence) && hasHandler(sequence)) {
         least = Math.min(least, commandId(sequence));
       }
     }
     return least;
   }
 
-  private void resize(int capacity) {
-    @Nullable EffectRow[] newRows = new EffectRow[capacity];
-    long[] newCells = new long[CELLS * capacity];
+  private void resize(int newCapacity) {
+    @Nullable Object[] newReferences = new Object[CELLS * newCapacity];
+    long[] newCells = new long[CELLS * newCapacity];
     for (long sequence = first; sequence < end; sequence++) {
-      int to = (int) sequence & (capacity - 1);
-      newRows[to] = rows[index(sequence)];
-      System.arraycopy(cells, CELLS * index(sequence), newCells, CELLS * to, CELLS);
+      int to = CELLS * ((int) sequence & (newCapacity - 1));
+      System.arraycopy(references, CELLS * index(sequence), newReferences, to, CELLS);
+      System.arraycopy(cells, CELLS * index(sequence), newCells, to, CELLS);
     }
-    rows = newRows;
+    references = newReferences;
     cells = newCells;
+    capacity = newCapacity;
+  }
+
+  private boolean isUsed(long sequence) {
+    return op(sequence) != 0;
+  }
+
+  private Object reference(long sequence, int which) {
+    return Objects.requireNonNull(references[CELLS * index(sequence) + which], "the slot is empty");
   }
 
   private long cell(long sequence, int which) {
@@ -165,6 +200,6 @@ public final class EffectSlots {
   }
 
   private int index(long sequence) {
-    return (int) sequence & (rows.length - 1);
+    return (int) sequence & (capacity - 1);
   }
 }

@@ -12,7 +12,8 @@ import java.util.function.BooleanSupplier;
  * What the queues of one outbox share.
  *
  * @param restoredCommandId the commands up to this one ran before the log was last restored
- * @param maySend whether the view is opened and its majority is in contact
+ * @param maySend whether the view is opened, its majority is in contact, and no take-over goes
+ *     first
  * @param onOutcome takes an effect's answer, and sees to it that the effect is closed or postponed
  */
 public record OutboxContext(

@@ -64,11 +64,6 @@ public final class CallPermits {
     return true;
   }
 
-  /** Whether this many calls may all start now, with no permits. */
-  public boolean isUnlimited(int queued) {
-    return queued <= BACKLOG && !hasRateLimit && !rate.isPaced();
-  }
-
   /** Whether failures have lowered the node's rate, and it has not yet recovered. */
   public boolean isSlowed() {
     return rate.isSlowed();

@@ -1,9 +1,12 @@
 package dev.semel.engine.outbox.schedule;
 
 import dev.semel.base.Invariant;
+import dev.semel.engine.outbox.effect.EffectSlots;
+import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
-import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.vsr.port.PrimaryLog;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -30,7 +33,15 @@ public final class ReadyQueues {
   private static final int SUSPECTED_KEYS = 16;
   private static final int LONGEST_SEARCH = 1024;
 
-  private final DecisionLog log;
+  private final PrimaryLog log;
+
+  private final PrimaryPorts ports;
+  private final EffectTable table;
+
+  /**
+   * The newest effects wait here. They come after those in {@link #fresh}, and share their turns.
+   */
+  private final EffectSlots slots;
 
   /** Emitted in this view, in order of sequence. The last of them may not have committed. */
   private final ArrayDeque<OpenEffect> fresh = new ArrayDeque<>();
@@ -39,7 +50,10 @@ public final class ReadyQueues {
   private final KeyTurns old = new KeyTurns();
 
   private final KeyTurns retries = new KeyTurns();
+
+  /** How many effects are in those three queues. */
   private int size;
+
   private int turn;
 
   /** The keys whose latest calls failed or may be hanging, least recent first. */
@@ -48,16 +62,26 @@ public final class ReadyQueues {
   /** No new effect up to this sequence is preferred to older ones any more. */
   private long searchedThrough;
 
-  public ReadyQueues(DecisionLog log) {
+  public ReadyQueues(PrimaryLog log, PrimaryPorts ports, EffectTable table) {
     this.log = log;
+    this.ports = ports;
+    this.table = table;
+    this.slots = table.slots();
   }
 
-  public void addFresh(OpenEffect effect, long nowNanos) {
+  public void addFresh(OpenEffect effect) {
     effect.moveTo(Stage.QUEUED);
     size++;
     effect.recent = true;
-    effect.dueNanos = nowNanos + RECENT_NANOS;
+    effect.dueNanos = ports.nanos() + RECENT_NANOS;
     fresh.add(effect);
+  }
+
+  /** Makes objects of the committed effects in slots, because only those can be chosen among. */
+  public void takeFromSlots() {
+    if (slots.hasUnsentThrough(log.commit())) {
+      table.takeUnsentThrough(log.commit(), this::addFresh);
+    }
   }
 
   public void addOld(OpenEffect effect) {
@@ -73,7 +97,12 @@ public final class ReadyQueues {
   }
 
   public int size() {
-    return size;
+    return size + slots.unsentCount();
+  }
+
+  /** Whether a retry or any other effect that is not in a slot waits here. */
+  public boolean hasObjects() {
+    return size > 0;
   }
 
   public int oldCount() {
@@ -91,7 +120,9 @@ public final class ReadyQueues {
 
   /** Whether a new effect has committed and waits for its first call. */
   public boolean hasFresh() {
-    return !fresh.isEmpty() && log.isCommitted(fresh.getFirst().op);
+    return size == 0 || fresh.isEmpty()
+        ? slots.hasUnsentThrough(log.commit())
+        : fresh.getFirst().op <= log.commit();
   }
 
   /**
@@ -101,18 +132,36 @@ public final class ReadyQueues {
    * @param anyRetry if false, retries lose their turn
    */
   public boolean seek(boolean anyEffect, boolean anyRetry) {
-    for (int i = 0; i < TURNS && size > 0; i++, turn = (turn + 1) % TURNS) {
+    if (size == 0) {
+      return hasFresh();
+    }
+    for (int i = 0; i < TURNS; i++, turn = (turn + 1) % TURNS) {
+      if (isTurnOfSlots() && hasFresh()) {
+        return true;
+      }
       OpenEffect head =
           switch (turn) {
             case TURN_OF_THE_OLD -> old.peek();
             case TURN_OF_RETRIES -> anyRetry ? retries.peek() : null;
             default -> fresh.peek();
           };
-      if (head != null && log.isCommitted(head.op) && (anyEffect || head.isInDoubt())) {
+      if (head != null && head.op <= log.commit() && (anyEffect || head.isInDoubt())) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Whether the turn that {@link #seek} found is for {@link #takeSlot}, and not for {@link #take}.
+   */
+  public boolean isTurnOfSlots() {
+    return size == 0 || (turn != TURN_OF_THE_OLD && turn != TURN_OF_RETRIES && fresh.isEmpty());
+  }
+
+  public long takeSlot() {
+    turn = (turn + 1) % TURNS;
+    return slots.takeUnsent();
   }
 
   /**
@@ -150,7 +199,7 @@ public final class ReadyQueues {
       OpenEffect effect = effects.next();
       if (effect.sequence <= searchedThrough) {
         break;
-      } else if (log.isCommitted(effect.op)) {
+      } else if (effect.op <= log.commit()) {
         if (!isSuspected(effect)) {
           return effect;
         }
@@ -189,7 +238,7 @@ public final class ReadyQueues {
   private OpenEffect newestCommitted() {
     Iterator<OpenEffect> effects = fresh.descendingIterator();
     OpenEffect effect = effects.next();
-    while (!log.isCommitted(effect.op)) {
+    while (effect.op > log.commit()) {
       effect = effects.next();
     }
     return effect;
@@ -205,6 +254,9 @@ public final class ReadyQueues {
 
   /** Offers the oldest new effects to {@code spill}, until it declines or {@code keep} are left. */
   void spillFresh(int keep, Predicate<OpenEffect> spill) {
+    if (fresh.size() + slots.unsentCount() > keep) {
+      takeFromSlots();
+    }
     while (fresh.size() > keep && spill.test(fresh.getFirst())) {
       fresh.remove();
       size--;

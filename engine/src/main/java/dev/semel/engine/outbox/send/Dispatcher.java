@@ -16,18 +16,15 @@ import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.port.CallListener;
-import dev.semel.engine.port.DestinationChannel;
+import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
-import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.state.DecisionLog;
-import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one destination's effects within its limits. The {@link CallProtocol} judges each result,
@@ -48,7 +45,11 @@ public final class Dispatcher implements CallListener {
   private final ProgressLog progress;
   private final Scheduler scheduler;
   private final Acknowledgements acknowledgements;
-  private final Runnable onCallEnded;
+
+  /** Runs when a call has ended for which effects may have been waiting. */
+  private final Runnable onRoom;
+
+  private final int halfConcurrency;
   private final PrimaryPorts ports;
   private final Counters counters;
   private final DecisionLog log;
@@ -61,7 +62,7 @@ public final class Dispatcher implements CallListener {
   private final EffectTable table;
   private final EffectSlots slots;
   private final EffectCounts counts;
-  private final PrimaryLog primaryLog;
+
   private final ConcurrencyLimit concurrency;
 
   /** Effects that wait for their marks to commit, in order of op. */
@@ -80,11 +81,12 @@ public final class Dispatcher implements CallListener {
       ProgressLog progress,
       Scheduler scheduler,
       Acknowledgements acknowledgements,
-      Runnable onCallEnded) {
+      Runnable onRoom) {
     this.progress = progress;
     this.scheduler = scheduler;
     this.acknowledgements = acknowledgements;
-    this.onCallEnded = onCallEnded;
+    this.onRoom = onRoom;
+    this.halfConcurrency = destinationState.channel().destination().concurrency() / 2;
     this.ports = context.view().ports();
     this.counters = context.view().counters();
     this.log = context.log();
@@ -97,7 +99,7 @@ public final class Dispatcher implements CallListener {
     this.table = table;
     this.slots = table.slots();
     this.counts = context.counts();
-    this.primaryLog = context.view().primaryLog();
+
     this.concurrency = new ConcurrencyLimit(destinationState.channel().destination());
     this.heldUntilNanos = ports.nanos();
   }
@@ -119,28 +121,6 @@ public final class Dispatcher implements CallListener {
     heldUntilNanos = ports.nanos() + HOLD_NANOS;
   }
 
-  /**
-   * Sends the committed effects that are in slots, unless others wait or some limit is near. Only
-   * the {@link ReadyQueues} can choose among effects, so any that stay unsent must go there.
-   */
-  public void sendFromSlots(FencedProtocol fence) {
-    int count = slots.unsentCount();
-    if (ready.size() > 0
-        || !concurrency.hasUnreserved(inFlight + count)
-        || !permits.isUnlimited(count)
-        || memory.isFull()) {
-      return;
-    }
-    Sender sender = ports.sender();
-    DestinationChannel channel = destinationState.channel();
-    for (long commit = primaryLog.commit(); slots.hasUnsentThrough(commit); ) {
-      long sequence = slots.takeUnsent();
-      permits.onFirstAttempt();
-      onCallStarted(slots.bytes(sequence));
-      sender.send(channel, fence.call(sequence, slots.row(sequence).intent()), this);
-    }
-  }
-
   /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
   public void dispatch(long nowNanos) {
     if (nowNanos - heldUntilNanos < 0) {
@@ -149,21 +129,11 @@ public final class Dispatcher implements CallListener {
     while (!marking.isEmpty() && log.isCommitted(marking.getFirst().op)) {
       send(marking.remove(), nowNanos);
     }
-    for (int started = 1; memory.hasRoomForCall(); started++) {
+    for (int started = 1;
+        ready.size() > 0 && memory.hasRoomForCall() && startNext(nowNanos);
+        started++) {
       if (started % CALLS_A_CLOCK_READING == 0 && ports.nanos() - nowNanos > SLICE_NANOS) {
         return;
-      }
-      OpenEffect effect = takeNext(nowNanos);
-      if (effect == null) {
-        return;
-      }
-      EffectProgress.Marked mark = protocol.prepare(effect, nowNanos);
-      if (mark != null) {
-        progress.amend(effect, mark);
-        effect.moveTo(Stage.MARKING);
-        marking.add(effect);
-      } else {
-        send(effect, nowNanos);
       }
     }
   }
@@ -180,27 +150,52 @@ public final class Dispatcher implements CallListener {
     }
   }
 
-  /** Removes the effect to send next from the ready queues, if it has a slot and a permit. */
-  private @Nullable OpenEffect takeNext(long nowNanos) {
+  /**
+   * Sends or marks the effect whose turn it is. Returns false if there is none, or no room for it.
+   */
+  private boolean startNext(long nowNanos) {
     boolean admitsNew = protocol.admitsNewEffects(nowNanos);
+    boolean scarce = permits.isSlowed() || protocol.isProbing();
     int used = inFlight + marking.size();
+    boolean nearlyFull = !concurrency.hasUnreserved(used + 1);
+    if (scarce || nearlyFull) {
+      ready.takeFromSlots();
+    }
     OpenEffect effect;
     if (concurrency.hasUnreserved(used)) {
       if (!ready.seek(admitsNew, concurrency.admitsRetry()) || !tryAcquire(admitsNew, nowNanos)) {
-        return null;
+        return false;
+      } else if (ready.isTurnOfSlots() && protocol instanceof FencedProtocol fence) {
+        sendSlot(ready.takeSlot(), fence);
+        return true;
       }
-      effect = ready.take(permits.isSlowed() || protocol.isProbing());
+      effect = ready.take(scarce);
     } else {
       effect = admitsNew ? concurrency.nextForReserve(used, ready, nowNanos) : null;
       if (effect == null || !tryAcquire(true, nowNanos)) {
-        return null;
+        return false;
       }
       concurrency.onReserved(ready.takeFresh(effect), nowNanos);
     }
-    if (!concurrency.hasUnreserved(used + 1)) {
-      ready.suspectKeyOf(effect); // It may be this key's calls that fill the slots.
+    if (nearlyFull) {
+      ready.suspectKeyOf(effect); // It may be this key's calls that use up the concurrency.
     }
-    return effect;
+    EffectProgress.Marked mark = protocol.prepare(effect, nowNanos);
+    if (mark != null) {
+      progress.amend(effect, mark);
+      effect.moveTo(Stage.MARKING);
+      marking.add(effect);
+    } else {
+      send(effect, nowNanos);
+    }
+    return true;
+  }
+
+  private void sendSlot(long sequence, FencedProtocol fence) {
+    permits.onFirstAttempt();
+    onCallStarted(slots.bytes(sequence));
+    EffectCall call = fence.call(sequence, slots.path(sequence), slots.body(sequence));
+    ports.sender().send(destinationState.channel(), call, this);
   }
 
   private boolean tryAcquire(boolean admitsNew, long nowNanos) {
@@ -250,8 +245,8 @@ public final class Dispatcher implements CallListener {
     } else {
       judge(table.inFlight(sequence), result);
     }
-    if (ready.size() > 0) {
-      onCallEnded.run();
+    if (inFlight + 1 >= halfConcurrency && ready.size() > 0) {
+      onRoom.run();
     }
   }
 

@@ -2,7 +2,6 @@ package dev.semel.engine.outbox.send;
 
 import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.EffectProgress;
-import dev.semel.engine.entry.Intent;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.close.ClosedReports;
 import dev.semel.engine.outbox.effect.DestinationState;
@@ -166,12 +165,12 @@ public final class FencedProtocol implements CallProtocol {
 
   @Override
   public EffectCall call(OpenEffect effect) {
-    return call(effect.sequence, effect.row.intent());
+    return call(effect.sequence, effect.row.intent().path(), effect.row.intent().body());
   }
 
-  EffectCall call(long sequence, Intent intent) {
+  EffectCall call(long sequence, String path, byte[] body) {
     return new EffectCall.Fenced(
-        sequence, intent.path(), intent.body(), outdated ? null : lease.until(), acknowledged());
+        sequence, path, body, outdated ? null : lease.until(), acknowledged());
   }
 
   @Override
