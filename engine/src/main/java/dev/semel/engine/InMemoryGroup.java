@@ -208,7 +208,7 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
       if (!holdsOutcomes) {
         after(
             callMillis(channel.destination().name()),
-            () -> listener.onResult(call.sequence(), ACCEPTED));
+            () -> listener.accept(call.sequence(), ACCEPTED));
       }
     }
 

@@ -100,7 +100,7 @@ final class FakeServices implements Sender {
 
   @Override
   public void send(DestinationChannel channel, EffectCall call, CallListener listener) {
-    Consumer<Result.OfSend> then = result -> listener.onResult(call.sequence(), result);
+    Consumer<Result.OfSend> then = result -> listener.accept(call.sequence(), result);
     Service service = get(channel.destination().name());
     String text = new String(call.body(), UTF_8);
     service.sent.add(call);

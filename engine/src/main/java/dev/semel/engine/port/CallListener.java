@@ -6,5 +6,5 @@ package dev.semel.engine.port;
  */
 @FunctionalInterface
 public interface CallListener {
-  void onResult(long sequence, Result.OfSend result);
+  void accept(long sequence, Result.OfSend result);
 }

@@ -20,8 +20,8 @@ final class GroupCalls implements Sender {
   /** Passes results to the engine's listener within the group's tasks. */
   private record Relay(GroupExecutor executor, CallListener listener) implements CallListener {
     @Override
-    public void onResult(long sequence, Result.OfSend result) {
-      executor.dispatch(() -> listener.onResult(sequence, result));
+    public void accept(long sequence, Result.OfSend result) {
+      executor.dispatch(() -> listener.accept(sequence, result));
     }
   }
 

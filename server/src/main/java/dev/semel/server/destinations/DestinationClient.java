@@ -77,7 +77,7 @@ final class DestinationClient {
             fenced.sequence());
       }
       case EffectCall.ThirdParty thirdParty ->
-          sendToThirdParty(thirdParty, result -> listener.onResult(thirdParty.sequence(), result));
+          sendToThirdParty(thirdParty, result -> listener.accept(thirdParty.sequence(), result));
     }
   }
 

@@ -33,12 +33,12 @@ record FencedCalls(
     } catch (RuntimeException e) {
       result = CallFailures.unreadable(response, e);
     }
-    listener.onResult(sequence, result);
+    listener.accept(sequence, result);
   }
 
   @Override
   public void onFailure(long sequence, HttpFailure failure) {
-    listener.onResult(sequence, CallFailures.of(failure));
+    listener.accept(sequence, CallFailures.of(failure));
   }
 
   private record Request(FencedCalls shared, String target, EffectCall.Fenced call)

@@ -229,7 +229,7 @@ public final class Dispatcher implements CallListener {
   }
 
   @Override
-  public void onResult(long sequence, Result.OfSend result) {
+  public void accept(long sequence, Result.OfSend result) {
     inFlight--;
     if (log.isStopped()) {
       return;

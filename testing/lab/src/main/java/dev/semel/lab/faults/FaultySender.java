@@ -48,7 +48,7 @@ final class FaultySender implements Sender {
       real.send(channel, effect, listener);
       return;
     }
-    Consumer<Result.Failed> failed = result -> listener.onResult(effect.sequence(), result);
+    Consumer<Result.Failed> failed = result -> listener.accept(effect.sequence(), result);
     Runnable call = () -> route(channel, failed, () -> real.send(channel, effect, listener));
     if (!isJammed(channel)) {
       call.run();

@@ -42,7 +42,7 @@ final class FakeSender implements Sender {
 
   @Override
   public void send(DestinationChannel channel, EffectCall effect, CallListener listener) {
-    Consumer<Result.OfSend> then = result -> listener.onResult(effect.sequence(), result);
+    Consumer<Result.OfSend> then = result -> listener.accept(effect.sequence(), result);
     var call = services.number(channel, effect);
     history.record(new Event.Sent(call));
     Exchange<Result.OfSend> exchange = new Exchange<>(channel, Result.OfSend.class, then);
