@@ -199,7 +199,7 @@ class ServerBudgetTest extends Loopback {
 
   @Test
   void idleConnectionsMakeWayAndTheHealthCheckIsAlwaysAnswered() throws Exception {
-    URI url = serveOnOneLoop(new ServerOptions().maxConnections(30).healthPath("/health"), ECHO);
+    URI url = serveOnOneLoop(new ServerOptions().maxConnections(30).healthPaths("/health"), ECHO);
     Socket used = open(url, "HEAD / HTTP/1.1\r\n\r\n");
     assertThat(statusLine(used)).isEqualTo("HTTP/1.1 200");
     Socket firstIdle = open(url, "");

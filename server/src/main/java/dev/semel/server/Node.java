@@ -204,7 +204,7 @@ public final class Node {
         address,
         budget
             .fit(Api.serverOptions(), threads.loops().size())
-            .healthPath(AdminRoutes.HEALTH)
+            .healthPaths(AdminRoutes.HEALTH)
             .tls(credentials == null ? null : credentials.serverTls(self.id())),
         monitor.watch(router));
   }

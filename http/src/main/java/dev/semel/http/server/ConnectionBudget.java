@@ -7,9 +7,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.channels.ClosedChannelException;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +39,8 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
   private final LoopBudget loop;
   private final ConnectionLimit connections;
   private final Refusals refusals;
-  private final @Nullable String healthPath;
-  private final MaxMessagesRecvByteBufAllocator reads;
-  private final int usualReadsPerTurn;
+  private final Set<String> healthPaths;
+  private final ReadGate reads;
 
   /** All that the connection holds, which includes {@link #unsentBytes}. */
   private long heldBytes;
@@ -63,24 +62,24 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
 
   ConnectionBudget(
       Channel channel,
+      ReadGate reads,
       LoopBudget loop,
       ConnectionLimit connections,
       Refusals refusals,
-      @Nullable String healthPath) {
+      Set<String> healthPaths) {
     this.channel = channel;
     this.loop = loop;
     this.connections = connections;
     this.refusals = refusals;
-    this.healthPath = healthPath;
-    this.reads = channel.config().getRecvByteBufAllocator();
-    this.usualReadsPerTurn = reads.maxMessagesPerRead();
+    this.healthPaths = healthPaths;
+    this.reads = reads;
     this.activeTick = loop.tick();
     this.markTick = loop.tick();
   }
 
   /** Holds the bytes of a new request's head and returns null, or returns its refusal. */
   @Nullable HttpResponse admitHead(String target, int bytes, boolean waitsLong) {
-    if (requestsInHand == 0 && target.equals(healthPath) && bytes <= SMALL_BYTES) {
+    if (requestsInHand == 0 && bytes <= SMALL_BYTES && healthPaths.contains(target)) {
       hold(bytes);
       return null;
     }
@@ -90,8 +89,6 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
   /** Holds more bytes of a request and returns null, or returns its refusal. */
   @Nullable HttpResponse admitMore(int bytes, int requestBytes, boolean waitsLong) {
     if (!loop.admits(heldBytes + bytes, requestBytes <= SMALL_BYTES && !waitsLong)) {
-      // Otherwise a few flooding clients would make each loop turn last seconds.
-      reads.maxMessagesPerRead(1);
       return refusals.noRoomForRequest();
     }
     hold(bytes);
@@ -170,6 +167,11 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
     }
   }
 
+  /** Says whether the protocol has room for more input. */
+  void setReading(boolean reading) {
+    reads.setWanted(reading && !aborted);
+  }
+
   long tick() {
     return loop.tick();
   }
@@ -188,11 +190,9 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
       markedWrites = writes;
       markTick = loop.tick();
     }
-    if (!shortOfMemory) {
-      reads.maxMessagesPerRead(usualReadsPerTurn);
-    } else if (hasStalledSince(markTick)) {
+    if (shortOfMemory && hasStalledSince(markTick)) {
       abort();
-    } else if (heldBytes > 0) {
+    } else if (shortOfMemory && heldBytes > 0) {
       channel.pipeline().fireUserEventTriggered(ConnectionEvent.DROP_STALLED);
     }
   }
@@ -259,7 +259,7 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
   private void abort() {
     if (!aborted) {
       aborted = true;
-      channel.config().setAutoRead(false);
+      reads.setWanted(false);
       channel.eventLoop().execute(() -> Transport.abort(channel));
     }
   }

@@ -118,6 +118,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
       }
       // Nothing has been written or held yet, so the connection can start afresh on the other loop.
       channel.pipeline().remove(budget()).remove(IdleCloser.class);
+      channel.pipeline().remove(ReadGate.class);
       leaveLoop();
       channel.deregister().addListener(left -> loop.register(channel).addListener(this::onMoved));
     }
@@ -142,13 +143,15 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
 
     void joinLoop() {
       LoopConnections own = Objects.requireNonNull(byLoop.get(channel.eventLoop()));
+      ReadGate gate = new ReadGate(channel, own.turns());
       ConnectionBudget joined =
-          new ConnectionBudget(channel, own.budget(), limit, refusals, options.healthPath);
+          new ConnectionBudget(channel, gate, own.budget(), limit, refusals, options.healthPaths);
       budget = joined;
       own.add(joined);
       String before = channel.pipeline().context(detector).name();
       channel
           .pipeline()
+          .addFirst(gate)
           .addBefore(before, null, joined)
           .addBefore(before, null, new IdleCloser(options.idleTimeout.toMillis()));
     }

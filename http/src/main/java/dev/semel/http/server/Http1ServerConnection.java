@@ -200,7 +200,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
   private void throttle() {
     boolean room = pipeline.size() < MAX_PIPELINED && context.channel().isWritable();
-    context.channel().config().setAutoRead(room);
+    budget.setReading(room);
   }
 
   @Override

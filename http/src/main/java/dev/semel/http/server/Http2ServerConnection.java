@@ -237,7 +237,7 @@ final class Http2ServerConnection extends Http2Connection {
   /** A client that does not read its responses is not read from. */
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    context.channel().config().setAutoRead(context.channel().isWritable());
+    budget.setReading(context.channel().isWritable());
   }
 
   @Override

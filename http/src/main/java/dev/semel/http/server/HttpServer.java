@@ -11,6 +11,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
@@ -22,7 +23,7 @@ import java.util.stream.StreamSupport;
 /** Serves HTTP/1.1 and HTTP/2 on one port. */
 public final class HttpServer implements AutoCloseable {
   /** With Netty's 16, a busy loop would leave a health check behind a long queue of newcomers. */
-  private static final int ACCEPTS_PER_TURN = 64;
+  private static final int ACCEPTS_PER_TURN = 512;
 
   /** The unit in which connections count as idle, and messages as stalled. */
   private static final long TICK_MILLIS = 1000;
@@ -50,9 +51,10 @@ public final class HttpServer implements AutoCloseable {
     ConnectionLimit limit = new ConnectionLimit(options.maxConnections);
     Map<EventLoop, LoopConnections> byLoop = new LinkedHashMap<>();
     long loopBytes = options.memoryBytes / StreamSupport.stream(loops.spliterator(), false).count();
-    loops.forEach(
-        loop ->
-            byLoop.put((EventLoop) loop, new LoopConnections(new LoopBudget(loopBytes), limit)));
+    for (EventExecutor executor : loops) {
+      EventLoop loop = (EventLoop) executor;
+      byLoop.put(loop, new LoopConnections(new LoopBudget(loopBytes), new ReadTurns(loop), limit));
+    }
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)

@@ -12,6 +12,7 @@ import java.util.Set;
  */
 final class LoopConnections {
   private final LoopBudget budget;
+  private final ReadTurns turns;
   private final ConnectionLimit limit;
   private final Set<ConnectionBudget> all = new LinkedHashSet<>();
 
@@ -26,9 +27,14 @@ final class LoopConnections {
 
   private boolean idleListed;
 
-  LoopConnections(LoopBudget budget, ConnectionLimit limit) {
+  LoopConnections(LoopBudget budget, ReadTurns turns, ConnectionLimit limit) {
     this.budget = budget;
+    this.turns = turns;
     this.limit = limit;
+  }
+
+  ReadTurns turns() {
+    return turns;
   }
 
   LoopBudget budget() {

@@ -2,6 +2,7 @@ package dev.semel.http.server;
 
 import dev.semel.http.Tls;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ public final class ServerOptions {
   int maxBodyBytes = 1 << 20;
   int maxConnections = 10_000;
   long memoryBytes = Long.MAX_VALUE;
-  @Nullable String healthPath;
+  Set<String> healthPaths = Set.of();
   BiPredicate<String, String> waitsLong = (method, target) -> false;
   int maxStreams = 65_536;
   Duration idleTimeout = Duration.ofMinutes(5);
@@ -47,9 +48,9 @@ public final class ServerOptions {
     return this;
   }
 
-  /** A path that is served even when the memory or the connections are at their limit. */
-  public ServerOptions healthPath(String healthPath) {
-    this.healthPath = healthPath;
+  /** Paths that are served even when the memory or the connections are at their limit. */
+  public ServerOptions healthPaths(String... paths) {
+    this.healthPaths = Set.of(paths);
     return this;
   }
 
