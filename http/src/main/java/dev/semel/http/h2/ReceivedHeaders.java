@@ -3,7 +3,6 @@ package dev.semel.http.h2;
 import dev.semel.http.Body;
 import dev.semel.http.Headers;
 import io.netty.util.AsciiString;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,10 +139,15 @@ public final class ReceivedHeaders {
     return true;
   }
 
+  /**
+   * The constructor that takes a character set is too large to inline, and costs several times as
+   * much.
+   */
+  @SuppressWarnings("deprecation")
   private CharSequence value(int index) {
     return offsets[index] == IN_TABLE
         ? fields[index].value()
-        : new String(block, offsets[index], lengths[index], StandardCharsets.ISO_8859_1);
+        : new String(block, 0, offsets[index], lengths[index]);
   }
 
   private int indexOf(CharSequence name) {

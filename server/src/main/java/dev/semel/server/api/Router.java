@@ -5,7 +5,7 @@ import dev.semel.http.HttpResponse;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.Responder;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,33 +20,7 @@ public final class Router implements HttpHandler {
     void handle(RouteRequest request, Responder responder);
   }
 
-  private record Route(String method, String[] segments, Access access, Handler handler) {
-    boolean matches(String[] path) {
-      if (path.length != segments.length) {
-        return false;
-      }
-      for (int i = 0; i < path.length; i++) {
-        if (isVariable(i) ? path[i].isEmpty() : !segments[i].equals(path[i])) {
-          return false;
-        }
-      }
-      return true;
-    }
-
-    List<String> variables(String[] path) {
-      List<String> variables = new ArrayList<>(3);
-      for (int i = 0; i < path.length; i++) {
-        if (isVariable(i)) {
-          variables.add(RouteRequest.decode(path[i]));
-        }
-      }
-      return variables;
-    }
-
-    private boolean isVariable(int index) {
-      return segments[index].startsWith("{");
-    }
-  }
+  private record Route(String method, PathTemplate path, Access access, Handler handler) {}
 
   private final Tokens tokens;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
@@ -59,25 +33,29 @@ public final class Router implements HttpHandler {
    * Adds a route. A segment of its path in braces, as in {@code /v1/effects/{id}}, is a variable.
    */
   public void add(String method, String path, Access access, Handler handler) {
-    routes.add(new Route(method, path.split("/", -1), access, handler));
+    routes.add(new Route(method, new PathTemplate(path), access, handler));
   }
 
   /** Each route's method and path, and who may use it. */
   Map<String, Access> routes() {
     Map<String, Access> all = new TreeMap<>();
-    routes.forEach(it -> all.put(it.method + " " + String.join("/", it.segments), it.access));
+    routes.forEach(it -> all.put(it.method + " " + it.path, it.access));
     return all;
   }
 
   @Override
   public void handle(HttpRequest request, Responder responder) {
     try {
-      String[] path = request.path().split("/", -1);
+      String path = request.path();
       String method = request.method().equals("HEAD") ? "GET" : request.method();
       for (Route route : routes) {
-        if (route.matches(path) && route.method.equals(method)) {
+        String[] variables = route.method.equals(method) ? route.path.match(path) : null;
+        if (variables != null) {
           admit(route, request);
-          route.handler.handle(new RouteRequest(request, route.variables(path)), responder);
+          for (int i = 0; i < variables.length; i++) {
+            variables[i] = RouteRequest.decode(variables[i]);
+          }
+          route.handler.handle(new RouteRequest(request, Arrays.asList(variables)), responder);
           return;
         }
       }
@@ -120,9 +98,9 @@ public final class Router implements HttpHandler {
     return access.name().toLowerCase(Locale.ROOT);
   }
 
-  private HttpResponse noRoute(String[] path) {
+  private HttpResponse noRoute(String path) {
     List<String> methods =
-        routes.stream().filter(route -> route.matches(path)).map(Route::method).toList();
+        routes.stream().filter(route -> route.path.match(path) != null).map(Route::method).toList();
     if (methods.isEmpty()) {
       return Problem.NOT_FOUND.response(
           "no such path; commands and queries are at /v1/apps/{app}/{key}/{name},"
