@@ -1,6 +1,7 @@
 package dev.semel.engine.json.direct;
 
 import static java.lang.invoke.MethodType.genericMethodType;
+import static java.lang.invoke.MethodType.methodType;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -121,19 +122,37 @@ public final class DirectCodecs {
           new RecordCodec.Field(
               jackson.writeValueAsBytes(RecordShape.name(component)),
               codecOf(component.getGenericType(), depth + 1),
-              MethodHandles.lookup()
-                  .unreflect(opened(component.getAccessor()))
-                  .asType(genericMethodType(1)),
               declared.isPrimitive() ? Array.get(Array.newInstance(declared, 1), 0) : null,
               isNullable.test(component),
               unwrapped));
     }
-    MethodHandle constructor =
-        MethodHandles.lookup()
-            .unreflectConstructor(opened(RecordShape.constructor(type)))
-            .asType(genericMethodType(fields.size()))
-            .asSpreader(Object[].class, fields.size());
-    return new RecordCodec(constructor, fields, RecordShape.writesNulls(type));
+    return new RecordCodec(
+        constructor(type), accessors(type), fields, RecordShape.writesNulls(type));
+  }
+
+  private static MethodHandle constructor(Class<?> type) throws ReflectiveOperationException {
+    int count = type.getRecordComponents().length;
+    return MethodHandles.lookup()
+        .unreflectConstructor(opened(RecordShape.constructor(type)))
+        .asType(genericMethodType(count))
+        .asSpreader(Object[].class, count);
+  }
+
+  private static MethodHandle accessors(Class<?> type) throws IllegalAccessException {
+    RecordComponent[] components = type.getRecordComponents();
+    MethodHandle[] each = new MethodHandle[components.length];
+    for (int i = 0; i < each.length; i++) {
+      each[i] =
+          MethodHandles.lookup()
+              .unreflect(opened(components[i].getAccessor()))
+              .asType(genericMethodType(1));
+    }
+    MethodHandle toArray =
+        MethodHandles.identity(Object[].class).asCollector(Object[].class, each.length);
+    return MethodHandles.permuteArguments(
+        MethodHandles.filterArguments(toArray, 0, each),
+        methodType(Object[].class, Object.class),
+        new int[each.length]);
   }
 
   private static <T extends AccessibleObject> T opened(T member) {

@@ -12,28 +12,30 @@ final class RecordCodec implements ValueCodec {
    * One component.
    *
    * @param name as a JSON string, with its quotes
-   * @param accessor from {@code Object} to {@code Object}
    * @param zero what a primitive is when stored JSON lacks it; null for any other type
    * @param unwrapped whether its own fields are written in its place
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Field(
-      byte[] name,
-      ValueCodec codec,
-      MethodHandle accessor,
-      @Nullable Object zero,
-      boolean nullable,
-      boolean unwrapped) {}
+      byte[] name, ValueCodec codec, @Nullable Object zero, boolean nullable, boolean unwrapped) {}
 
   private final MethodHandle constructor;
+  private final MethodHandle accessors;
   private final Field[] fields;
   private final boolean writesNulls;
   private final boolean readable;
   private final int usualBytes;
 
-  /** The constructor takes one {@code Object[]}. */
-  RecordCodec(MethodHandle constructor, List<Field> fields, boolean writesNulls) {
+  /**
+   * One handle goes each way, because each handle that is called costs several cache misses.
+   *
+   * @param constructor from the components, as an {@code Object[]}, to the record
+   * @param accessors the reverse
+   */
+  RecordCodec(
+      MethodHandle constructor, MethodHandle accessors, List<Field> fields, boolean writesNulls) {
     this.constructor = constructor;
+    this.accessors = accessors;
     this.fields = fields.toArray(Field[]::new);
     this.writesNulls = writesNulls;
     readable = fields.stream().noneMatch(Field::unwrapped);
@@ -84,8 +86,10 @@ final class RecordCodec implements ValueCodec {
   }
 
   private void writeFields(Object record, JsonOutput out) throws Throwable {
-    for (Field field : fields) {
-      Object value = (Object) field.accessor.invokeExact(record);
+    Object[] values = (Object[]) accessors.invokeExact(record);
+    for (int i = 0; i < fields.length; i++) {
+      Field field = fields[i];
+      Object value = values[i];
       if (field.unwrapped) {
         Unusual.unless(value != null);
         ((RecordCodec) field.codec).writeFields(value, out);
