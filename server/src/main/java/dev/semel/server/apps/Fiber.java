@@ -16,10 +16,15 @@ final class Fiber {
   /** The JDK has no public way to choose the thread that carries a virtual thread. */
   private static final @Nullable Constructor<?> BUILDER = findBuilder();
 
+  private static final ThreadLocal<@Nullable Fiber> CURRENT = new ThreadLocal<>();
+
   /** One run of a handler. */
   interface Task {
     /** It must not throw. */
     void run(RunTimer timer);
+
+    /** Whether the thread that carries it is a spare one, which nothing else needs. */
+    boolean isOnTrial();
 
     /** Whether the run is stuck, and has been cut off from the engine, so that nobody need wait. */
     boolean tryLeaveBehind();
@@ -36,6 +41,9 @@ final class Fiber {
   private volatile boolean runnable;
   private volatile boolean leftBehind;
 
+  /** Whether spare threads carry the rest of this run. */
+  private volatile boolean away;
+
   /** Set by the carrier, and cleared by the virtual thread when the task has ended. */
   private @Nullable Task task;
 
@@ -51,6 +59,16 @@ final class Fiber {
   /** False unless the JVM was started with {@code --add-opens=java.base/java.lang=ALL-UNNAMED}. */
   static boolean isAvailable() {
     return BUILDER != null;
+  }
+
+  /** Moves the calling run to a spare thread until it ends, if an event loop carries it. */
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding has the scheduler choose a carrier anew.
+  static void leaveLoop() {
+    Fiber fiber = CURRENT.get();
+    if (fiber != null && !fiber.away && !Objects.requireNonNull(fiber.task).isOnTrial()) {
+      fiber.away = true;
+      Thread.yield();
+    }
   }
 
   /** Runs the task to its end, or returns false if it was left behind, and this fiber with it. */
@@ -71,10 +89,16 @@ final class Fiber {
     return true;
   }
 
+  @SuppressWarnings("ThreadPriorityCheck")
   private void serve() {
+    CURRENT.set(this);
     while (!leftBehind) {
       if (task != null) {
         task.run(timer);
+        if (away) {
+          away = false;
+          Thread.yield();
+        }
         task = null;
       } else {
         Thread.interrupted(); // An interrupt that a handler left would keep it from parking.
@@ -88,8 +112,9 @@ final class Fiber {
     if (continuation == null) {
       continuation = ready;
     }
-    if (ready != continuation) {
-      spareThreads.execute(ready); // It is of a virtual thread that a handler started.
+    // Virtual threads that a handler starts inherit this scheduler.
+    if (ready != continuation || away) {
+      spareThreads.execute(ready);
     } else if (Thread.currentThread() == carrier && !leftBehind) {
       runnable = true;
     } else {

@@ -115,6 +115,11 @@ final class Guard {
       }
     }
 
+    @Override
+    public boolean isOnTrial() {
+      return onTrial;
+    }
+
     Object result() {
       if (stopped != null) {
         throw new Hung("the " + handler + " ran for too long and was stopped");

@@ -17,11 +17,12 @@ import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Adds a call of {@link StopPoints#poll} at the start of each method and before each backward jump.
  * Code cannot run for long without passing one or the other. It also sends the usual calls of
- * regular expressions to {@link StoppableRegex}.
+ * regular expressions to {@link StoppableRegex}, and marks the calls that may wait in native code.
  */
 final class StopPointInserter {
   private static final ClassDesc STOP_POINTS = ClassDesc.of(StopPoints.class.getName());
@@ -36,6 +37,16 @@ final class StopPointInserter {
           "java/lang/String.replaceAll",
           "java/lang/String.replaceFirst",
           "java/lang/String.split");
+
+  /** The JDK's classes for files, processes and networks, but for those that only handle text. */
+  private static final Pattern WAITS_NATIVELY =
+      Pattern.compile(
+          """
+          java/io/(File(InputStream|OutputStream|Reader|Writer)? | RandomAccessFile)
+          | java/nio/file/Files | java/nio/channels/.* | java/lang/Process(Builder)?
+          | java/net/(?!URI|URLEncoder|URLDecoder|IDN).* | javax/(net|naming)/.*
+          """,
+          Pattern.COMMENTS);
 
   private final ClassFile classFile;
 
@@ -72,7 +83,10 @@ final class StopPointInserter {
             call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()));
         return;
       }
-      if (element instanceof LabelTarget target) {
+      if (element instanceof InvokeInstruction call
+          && WAITS_NATIVELY.matcher(call.owner().asInternalName()).matches()) {
+        code.invokestatic(STOP_POINTS, "beforeNativeWait", MTD_void);
+      } else if (element instanceof LabelTarget target) {
         passed.add(target.label());
       } else if (element instanceof BranchInstruction jump && passed.contains(jump.target())) {
         poll(code);

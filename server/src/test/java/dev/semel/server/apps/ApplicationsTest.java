@@ -106,7 +106,7 @@ class ApplicationsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"write, true", "write, false", "initialize, true"})
+  @CsvSource({"write, true", "write, false", "initialize, true", "open, false"})
   void aRunThatCannotBeStoppedIsBarredAndLeftBehind(String command, boolean onTrial)
       throws IOException {
     Sandbox semel = blockerAfter(command, onTrial ? 0 : Guard.TRIAL_RUNS);
@@ -160,6 +160,16 @@ class ApplicationsTest {
       assertThat(semel.query("key", "thread").as(String.class)).doesNotEndWith(caller);
     }
     assertThat(semel.query("key", "thread").as(String.class)).endsWith(caller);
+  }
+
+  @Test
+  void aHandlerThatUsesAFileComesBackToTheCallersThread() throws IOException {
+    Sandbox semel = blockerAfter("open", 50 * Guard.TRIAL_RUNS);
+    for (int run = 0; run < Guard.TRIAL_RUNS; run++) {
+      semel.query("key", "thread");
+    }
+    assertThat(semel.query("key", "thread").as(String.class))
+        .endsWith("@" + Thread.currentThread().getName());
   }
 
   @Test
