@@ -2,7 +2,8 @@ package dev.semel.host;
 
 import dev.semel.base.Interval;
 import dev.semel.host.balance.Balancer;
-import dev.semel.host.balance.CapacityEstimator;
+import dev.semel.host.balance.CapacityMeter;
+import dev.semel.host.balance.Move;
 import dev.semel.host.balance.TransferQueue;
 import dev.semel.host.checkpoint.Checkpointer;
 import dev.semel.host.disk.RollbackDetector;
@@ -32,14 +33,15 @@ final class ControlLoop {
   private final RunClock clock;
   private final FailureDetector failureDetector;
   private final HealthMonitor healthMonitor;
-  private final Balancer balancer;
-  private final CapacityEstimator capacity = new CapacityEstimator();
-  private final TransferQueue transfers = new TransferQueue();
+  private final CapacityMeter capacity;
+  private final TransferQueue transfers;
   private final Checkpointer checkpointer;
   private final Interval heartbeats = new Interval(FailureDetector.HEARTBEAT_NANOS);
   private final Interval statusReads = new Interval(GroupStatus.PERIOD_NANOS);
 
   private List<GroupStatus> groups = List.of();
+  private List<Balancer.Led> led = List.of();
+  private long tickDueNanos;
 
   ControlLoop(
       HostContext context,
@@ -53,11 +55,13 @@ final class ControlLoop {
     clock = new RunClock(context::nanoTime);
     failureDetector = new FailureDetector(context, rollbackDetector, clock);
     healthMonitor = new HealthMonitor(context, clock, founding);
-    balancer = new Balancer(random, this::isLagging);
+    capacity = new CapacityMeter(context.nanoTime(), groupLoops.meanBusyNanos());
+    transfers = new TransferQueue(random);
     checkpointer = new Checkpointer(context, groupLoops, rollbackDetector, loop);
   }
 
   void start() {
+    tickDueNanos = context.nanoTime();
     loop.execute(this::tick);
   }
 
@@ -82,18 +86,18 @@ final class ControlLoop {
   }
 
   private void tick() {
+    long nowNanos = context.nanoTime();
+    long lateNanos = nowNanos - tickDueNanos;
+    tickDueNanos = nowNanos + RunClock.TICK_NANOS;
     loop.schedule(RunClock.TICK_NANOS, this::tick);
     clock.tick();
     if (statusReads.take(clock.nanos())) {
       groups = groupLoops.status();
       groupLoops.reviewPlacement();
       failureDetector.want(nodesSharingAGroup());
-      balancer.noteArrivals(context.clusterHealth);
+      measureLoad(nowNanos);
     }
-    healthMonitor.tick(isLagging());
-    if (groupLoops.anyIsOverloaded()) {
-      healthMonitor.onOverloaded();
-    }
+    healthMonitor.tick(lateNanos);
     boolean heartbeatDue = heartbeats.take(clock.nanos());
     if (heartbeatDue
         || healthMonitor.readsAreStuck()
@@ -107,29 +111,26 @@ final class ControlLoop {
     steer(context.clusterHealth);
   }
 
-  private boolean isLagging() {
-    return groupLoops.commonLagNanos() > CapacityEstimator.LAGGING_NANOS;
+  private void measureLoad(long nowNanos) {
+    led =
+        groups.stream()
+            .filter(group -> group.report() != null)
+            .map(group -> new Balancer.Led(group, groupLoops.offeredPerSecond(group.group())))
+            .toList();
+    capacity.measure(nowNanos, groupLoops.meanBusyNanos(), groupLoops.admitted());
+    if (capacity.isFull()) {
+      healthMonitor.onFull();
+    }
   }
 
-  private void steer(ClusterHealth clusterHealth) {
-    long now = clock.nanos();
-    if (!clusterHealth.disksAreQuick()) {
-      transfers.dropOptional();
-    }
-    if (transfers.isSettled(now)) {
-      ClusterHealth.Exit exit = clusterHealth.exit();
-      Balancer.Move move = balancer.look(now, groups, clusterHealth, context.assignment);
-      List<Balancer.Move> moves =
-          exit == null
-              ? List.of()
-              : balancer.evacuate(groups, clusterHealth, exit, context.assignment);
-      transfers.plan(moves.isEmpty() && move != null ? List.of(move) : moves, now);
-    }
+  private void steer(ClusterHealth health) {
     boolean urgent = healthMonitor.readsAreStuck();
-    transfers.takeDue(now, urgent).forEach(move -> handOver(move, urgent));
+    transfers
+        .step(clock.nanos(), health, urgent, () -> Balancer.plan(led, health, context.assignment))
+        .forEach(move -> handOver(move, urgent));
   }
 
-  private void handOver(Balancer.Move move, boolean urgent) {
+  private void handOver(Move move, boolean urgent) {
     groupLoops.on(
         move.group(),
         group -> group.ifHeld(held -> held.handOver(move.to(), move.reason(), urgent)));
@@ -142,13 +143,10 @@ final class ControlLoop {
             failureDetector.up(),
             groups,
             checkpointer.backlogBytes(),
-            capacity.judge(clock.nanos(), balancer.load(groups), groupLoops.commonLagNanos()),
+            capacity.load(led.size(), led.stream().mapToLong(Balancer.Led::offered).sum()),
             transfers.transferTargets());
     if (context.clusterHealth.hasLostAnyOf(before)
-        || context
-            .clusterHealth
-            .transferTargets()
-            .anyMatch(it -> it.node() == context.self.node())) {
+        || context.clusterHealth.isAboutToBeGivenAGroup()) {
       groupLoops.wakeAll();
     }
   }

@@ -114,12 +114,14 @@ class DecoderFuzzTest {
   void heartbeats() {
     NodeHealth nodeHealth =
         new NodeHealth(
-            NodeHealth.Syncs.SLOW,
+            500_000_000,
+            90_000,
+            true,
             true,
             true,
             false,
             true,
-            new NodeLoad(5000, 7500, NodeLoad.UNLIMITED),
+            new NodeLoad(13, 5000, 7500, 900_000),
             List.of(new TransferTarget(7, 2, 900)),
             List.of("payment", "café"),
             List.of(new QuotaGrant("sms", true, 3, 13)));

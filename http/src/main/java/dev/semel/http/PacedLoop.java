@@ -38,6 +38,10 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
    */
   private volatile long timeSheet = ~0L;
 
+  // The time spent working, when the present turn began and when the one before it did.
+  private long turnBusyNanos;
+  private long lastTurnBusyNanos;
+
   private long turnStartNanos;
   private long intervalNanos;
   private long windowStartNanos;
@@ -65,6 +69,11 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   public long busyNanos() {
     long sheet = timeSheet;
     return sheet >= 0 ? sheet : nanos() - ~sheet;
+  }
+
+  /** On the loop: the time spent working in the last turn, and in this one so far. */
+  public long queueingNanos() {
+    return busyNanos() - lastTurnBusyNanos;
   }
 
   @Override
@@ -102,6 +111,8 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   private void beginTurn() {
     long busyNanos = timeSheet;
     if (busyNanos >= 0) {
+      lastTurnBusyNanos = turnBusyNanos;
+      turnBusyNanos = busyNanos;
       turnStartNanos = nanos();
       timeSheet = ~Math.max(0, turnStartNanos - busyNanos);
     }

@@ -97,8 +97,11 @@ final class StatusReporter {
 
   private List<String> warnings(HostStatus now, @Nullable ClusterMap map) {
     List<String> warnings = new ArrayList<>(bars.warnings());
-    if (now.nodeHealth().syncs() == NodeHealth.Syncs.SLOW) {
+    if (now.nodeHealth().hasSlowDisk()) {
       warnings.add("its disk is slow");
+    }
+    if (!now.nodeHealth().warm() && !now.groups().isEmpty()) {
+      warnings.add("it is warming up, and cannot take another node's groups yet");
     }
     if (now.nodeHealth().shortOfRoom()) {
       warnings.add("it is short of memory or disk space");

@@ -91,5 +91,10 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
     public long busyNanos() {
       return loop.busyNanos();
     }
+
+    @Override
+    public long queueingNanos() {
+      return loop.queueingNanos();
+    }
   }
 }

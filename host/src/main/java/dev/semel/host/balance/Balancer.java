@@ -1,360 +1,241 @@
 package dev.semel.host.balance;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 
-import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.status.ClusterHealth.Exit;
+import dev.semel.host.status.ClusterHealth.Node;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.host.wire.NodeLoad;
 import dev.semel.vsr.log.Member;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which groups this node hands over, from the loads in its peers' heartbeats. Unless the
- * node must give up all its groups, they move one at a time, so that no successor is overloaded. It
- * runs on the control loop.
+ * Decides which groups this node should hand over, and to whom. It is a pure function of the loads
+ * in the latest heartbeats. Each move goes where the {@linkplain #cost cost} ends up lowest.
  */
 public final class Balancer {
   /**
-   * The least time between two looks at the loads. A random extra of up to as much again keeps
-   * nodes from choosing the same target at once.
-   */
-  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(400);
-
-  /**
-   * The weight of an idle group, in commands a second. At low rates it dominates, so nodes even out
+   * The weight of an idle group, in requests a second. At low rates it dominates, so nodes even out
    * the number of groups that they lead.
    */
-  private static final double BASE_WEIGHT = 50;
+  private static final double IDLE_WEIGHT = 50;
+
+  /** How steeply the cost rises past a node's capacity. A tenth too much doubles it. */
+  private static final int STEEPNESS = 8;
+
+  /** A move must leave its target's cost below this node's by more than noise could explain. */
+  private static final double LEAST_GAIN = 1.06;
 
   /**
-   * After a move, the target's load must be at least this fraction below this node's present load.
-   * A smaller difference may be noise.
+   * The same while most nodes are full or unwell. Their loads and capacities then vary widely from
+   * moment to moment, and every move adds to their work.
    */
-  private static final double WORTHWHILE_GAIN = 0.06;
+  private static final double LEAST_GAIN_IF_CROWDED = 2;
 
-  /** A load below this fraction of this node's is too much lower to be explained by noise. */
-  private static final double FAR_LESS = 0.5;
-
-  /**
-   * How many looks in a row must find a move before one is made, because loads are reported with
-   * some delay.
-   */
-  private static final int PATIENCE = 5;
-
-  /**
-   * How many looks in a row a group must pass here without lag, before later lag is blamed on this
-   * node. A group that causes lag sooner would do so on any node.
-   */
-  private static final int CALM_LOOKS = 15;
-
-  private static final double SMOOTHING = 0.3;
-
-  /**
-   * When all groups must move, a node that is not ready for the load counts as busier by this
-   * multiple of this node's load.
-   */
-  private static final double UNREADY_HANDICAP = 1.5;
-
-  private static final String SPREADING = "to spread the load";
-
-  public record Move(int group, Member to, double weight, String reason) {
-    boolean isOptional() {
-      return reason.equals(SPREADING);
+  /** A group that this node leads, and the requests a second that it is offered. */
+  public record Led(GroupStatus status, long offered) {
+    int group() {
+      return status.group();
     }
   }
 
-  private record Traffic(long view, long commands, double perSecond, int calmLooks) {}
-
-  private final RandomGenerator random;
-  private final BooleanSupplier lagging;
-  private Map<Integer, Traffic> led = Map.of();
-
   /**
-   * For each group that is about to arrive, the commands a second that its present primary
-   * announced.
+   * The moves to make, in order.
+   *
+   * @param gain this node's cost over that of the first move's target; infinite if they are a must
    */
-  private final Map<Integer, Double> announced = new HashMap<>();
-
-  private long lookedNanos;
-  private long dueNanos;
-  private int uneven;
-
-  /**
-   * @param lagging whether this node is short of processor time
-   */
-  public Balancer(RandomGenerator random, BooleanSupplier lagging) {
-    this.lagging = lagging;
-    this.random = random;
+  public record Plan(List<Move> moves, double gain) {
+    static final Plan NOTHING = new Plan(List.of(), 1);
   }
 
-  /** The total weight of the groups that this node leads, in commands a second. */
-  public long load(List<GroupStatus> groups) {
-    double load = 0;
-    for (GroupStatus group : groups) {
-      load += group.report() == null ? 0 : weight(group.group());
-    }
-    return (long) load;
+  private record Choice(Led group, Node target, double targetCost) {}
+
+  private final ClusterHealth health;
+  private final Assignment assignment;
+  private final boolean crowded;
+
+  /** The groups that no move has taken yet, lightest first. */
+  private final List<Led> kept;
+
+  /** Each node's load after the announced moves and this plan's. */
+  private final Map<Member, NodeLoad> loads = new HashMap<>();
+
+  private final List<Move> moves = new ArrayList<>();
+
+  private Balancer(List<Led> led, ClusterHealth health, Assignment assignment) {
+    this.health = health;
+    this.assignment = assignment;
+    crowded = health.isOneOfMostlyUnstable();
+    kept = new ArrayList<>(led);
+    kept.sort(comparingLong(Led::offered));
+    health.up().values().forEach(node -> loads.put(node.member(), health.comingLoad(node)));
   }
 
-  /** Remembers the rates of the groups that peers have announced they will hand to this node. */
-  public void noteArrivals(ClusterHealth clusterHealth) {
-    clusterHealth
-        .transferTargets()
-        .filter(target -> target.node() == clusterHealth.self().node())
-        .forEach(target -> announced.put(target.group(), target.weight() - BASE_WEIGHT));
+  public static Plan plan(List<Led> led, ClusterHealth health, Assignment assignment) {
+    Balancer balancer = new Balancer(led, health, assignment);
+    Exit exit = health.exit();
+    if (exit != null) {
+      balancer.evacuate(exit);
+    }
+    if (balancer.moves.isEmpty()) {
+      balancer.leaveOneGroup();
+    }
+    if (!balancer.moves.isEmpty()) {
+      return new Plan(balancer.moves, Double.POSITIVE_INFINITY);
+    }
+    // A slow disk calls for its own node's hand-overs, and for no others.
+    return health.disksAreQuick() ? balancer.spread() : Plan.NOTHING;
   }
 
-  /** The hand-over to make now, if any. */
-  public @Nullable Move look(
-      long now, List<GroupStatus> groups, ClusterHealth clusterHealth, Assignment assignment) {
-    if (now < dueNanos) {
-      return null;
-    }
-    dueNanos = now + PERIOD_NANOS + random.nextLong(PERIOD_NANOS);
-    measure(groups, (now - lookedNanos) / 1e9);
-    lookedNanos = now;
-    Move leaving = leavingMove(groups, clusterHealth, assignment);
-    if (leaving != null) {
-      return leaving;
-    }
-    // While any disk is slow, loads are distorted, so make no move that only spreads load. The node
-    // with the slow disk still hands over its own groups.
-    boolean wanted =
-        clusterHealth.disksAreQuick()
-            && bestMove(groups, clusterHealth, assignment, _ -> true) != null;
-    uneven = wanted ? uneven + 1 : 0;
-    Move move =
-        uneven < PATIENCE
-            ? null
-            : bestMove(groups, clusterHealth, assignment, clusterHealth::isWarmedUp);
-    if (move != null && lagging.getAsBoolean()) {
-      uneven = 0; // It takes seconds to see whether a move has brought relief.
-    }
-    return move;
+  /** A node's load, which counts for much more once it exceeds the given capacity. */
+  private static double cost(NodeLoad load, long capacity) {
+    double saturation = load.offered() / Math.max(1.0, (double) capacity);
+    return (load.offered() + IDLE_WEIGHT * load.groups())
+        * Math.pow(Math.max(1, saturation), STEEPNESS);
   }
 
-  /**
-   * Chooses a successor for every group of a node that must give them all up: the heaviest group
-   * first, each to the least loaded node. Unhealthy or draining nodes are chosen only if the exit
-   * is urgent.
-   */
-  public List<Move> evacuate(
-      List<GroupStatus> groups,
-      ClusterHealth clusterHealth,
-      ClusterHealth.Exit exit,
-      Assignment assignment) {
-    Map<ClusterHealth.Node, Double> loads = new HashMap<>();
-    clusterHealth
-        .up()
-        .values()
-        .forEach(node -> loads.put(node, (double) clusterHealth.comingLoad(node)));
-    double handicap = UNREADY_HANDICAP * load(groups);
-    Set<Integer> draining = assignment.draining();
-    List<Move> moves = new ArrayList<>();
-    for (GroupStatus group : lightestFirst(groups).reversed()) {
-      double weight = weight(group.group());
-      List<Integer> assigned = assignment.groups().get(group.group());
+  /** Gives up every group, the heaviest first. Only an urgent exit may use an unwell node. */
+  private void evacuate(Exit exit) {
+    boolean draining = assignment.draining().contains(health.self().node());
+    for (Led group : List.copyOf(kept).reversed()) {
       // Keep a group that has other members still to replace. If such groups were handed over now,
       // they would all go to the one new member that has joined so far.
-      if (!exit.urgent()
-          && draining.contains(clusterHealth.self().node())
-          && leavers(group, assigned).size() > 1) {
-        continue;
-      }
-      Stream<ClusterHealth.Node> candidates =
-          others(group, clusterHealth)
-              .filter(
-                  node ->
-                      exit.urgent()
-                          || (node.isHealthy() && !draining.contains(node.member().node())));
-      ToDoubleFunction<ClusterHealth.Node> cost =
-          node -> {
-            double after = loads.getOrDefault(node, 0.0) + weight;
-            return after + (node.isReadyFor(after) ? 0 : handicap);
-          };
-      ClusterHealth.Node node = emptiest(candidates, assigned, cost);
-      if (node != null) {
-        loads.merge(node, weight, Double::sum);
-        moves.add(new Move(group.group(), node.member(), weight, exit.reason()));
+      if (exit.urgent() || !draining || leavers(group).size() <= 1) {
+        moveToBest(group, node -> exit.urgent() || canLead(node), exit.reason());
       }
     }
-    return moves;
   }
 
-  /**
-   * A hand-over of a group in which this node is the last member to be replaced. The lightest group
-   * goes first, because the successor may not have warmed up.
-   */
-  private @Nullable Move leavingMove(
-      List<GroupStatus> groups, ClusterHealth clusterHealth, Assignment assignment) {
-    for (GroupStatus group : lightestFirst(groups)) {
-      List<Integer> assigned = assignment.groups().get(group.group());
-      if (leavers(group, assigned).equals(List.of(clusterHealth.self()))) {
-        ClusterHealth.Node node =
-            emptiest(
-                others(group, clusterHealth).filter(clusterHealth::isWarmedUp),
-                assigned,
-                clusterHealth::comingLoad);
-        if (node != null) {
-          return new Move(
-              group.group(),
-              node.member(),
-              weight(group.group()),
-              "this node is leaving the group");
-        }
+  /** Gives up the lightest group in which this node is the last member to be replaced. */
+  private void leaveOneGroup() {
+    for (Led group : List.copyOf(kept)) {
+      if (moves.isEmpty() && leavers(group).equals(List.of(health.self()))) {
+        moveToBest(group, this::isWarm, "this node is leaving the group");
       }
     }
-    return null;
   }
 
-  /** The groups that this node leads, lightest first. */
-  private List<GroupStatus> lightestFirst(List<GroupStatus> groups) {
-    return groups.stream()
-        .filter(group -> group.report() != null)
-        .sorted(Comparator.comparingDouble(group -> weight(group.group())))
-        .toList();
-  }
-
-  private static List<Member> leavers(GroupStatus group, List<Integer> assigned) {
-    return group.members().stream().filter(member -> !assigned.contains(member.node())).toList();
-  }
-
-  /** The other members that are up and have caught up. */
-  private static Stream<ClusterHealth.Node> others(GroupStatus group, ClusterHealth clusterHealth) {
-    return group.healthyMembers().stream()
-        .filter(member -> !member.equals(clusterHealth.self()))
-        .flatMap(member -> Stream.ofNullable(clusterHealth.of(member)));
-  }
-
-  private static ClusterHealth.@Nullable Node emptiest(
-      Stream<ClusterHealth.Node> nodes,
-      List<Integer> assigned,
-      ToDoubleFunction<ClusterHealth.Node> load) {
-    return nodes
+  /** A move that must be made treats a cold node as one with less capacity. */
+  private void moveToBest(Led group, Predicate<Node> eligible, String reason) {
+    successors(group)
+        .filter(eligible)
         .min(
-            Comparator.comparing((ClusterHealth.Node node) -> !node.isHealthy())
-                .thenComparing(node -> !assigned.contains(node.member().node()))
-                .thenComparingDouble(load))
-        .orElse(null);
+            comparing((Node node) -> !canLead(node))
+                .thenComparing(node -> !isAssigned(group, node.member()))
+                .thenComparingDouble(
+                    node -> {
+                      NodeLoad after = load(node.member()).plus(1, group.offered());
+                      return cost(after, Math.min(after.capacity(), after.warmFor()));
+                    }))
+        .ifPresent(node -> move(group, node, reason));
   }
 
-  private void measure(List<GroupStatus> groups, double seconds) {
-    Map<Integer, Traffic> next = new HashMap<>();
-    for (GroupStatus group : groups) {
-      PrimaryReport report = group.report();
-      if (report != null) {
-        Traffic before = led.get(group.group());
-        double rate =
-            before == null || before.view() != report.view()
-                ? Math.max(rate(group.group()), report.commands() / seconds)
-                : before.perSecond() * (1 - SMOOTHING)
-                    + (report.commands() - before.commands()) / seconds * SMOOTHING;
-        int calmLooks = before == null ? 0 : before.calmLooks();
-        calmLooks = calmLooks < CALM_LOOKS && lagging.getAsBoolean() ? 0 : calmLooks + 1;
-        next.put(group.group(), new Traffic(report.view(), report.commands(), rate, calmLooks));
+  /** Makes one move that evens the load, or as many as bring this node within its capacity. */
+  private Plan spread() {
+    double gain = 1;
+    for (Choice best = bestChoice(); best != null; best = bestChoice()) {
+      NodeLoad own = load(health.self());
+      gain = moves.isEmpty() ? spreadingCost(own, own.capacity()) / best.targetCost() : gain;
+      move(best.group(), best.target(), Move.SPREADING);
+      if (crowded || load(health.self()).saturation() <= 1) {
+        break;
       }
     }
-    led = next;
-    announced.keySet().removeAll(led.keySet());
+    return new Plan(moves, gain);
   }
 
-  private @Nullable Move bestMove(
-      List<GroupStatus> groups,
-      ClusterHealth clusterHealth,
-      Assignment assignment,
-      Predicate<ClusterHealth.Node> eligible) {
-    double own = load(groups);
-    // If several nodes are in trouble, they would all pick the last one that copes, so a target
-    // must then have far less load.
-    boolean overload = clusterHealth.isOneOfSeveralUnstable();
-    double worthwhile = own * (overload ? FAR_LESS : 1 - WORTHWHILE_GAIN);
-    double mean =
-        clusterHealth.up().values().stream()
-            .mapToLong(clusterHealth::comingLoad)
-            .average()
-            .orElse(0);
+  private @Nullable Choice bestChoice() {
+    NodeLoad own = load(health.self());
+    double worthwhile =
+        spreadingCost(own, own.capacity()) / (crowded ? LEAST_GAIN_IF_CROWDED : LEAST_GAIN);
     double lowestPeak = Double.POSITIVE_INFINITY;
-    Move best = null;
-    for (GroupStatus group : groups) {
-      if (group.report() == null || hasReplicaCatchingUp(group, clusterHealth)) {
+    Choice best = null;
+    for (Led group : kept) {
+      if (hasReplicaCatchingUp(group.status())) {
         continue;
       }
-      double weight = weight(group.group());
-      boolean relief = !overload && wouldBringRelief(group.group());
-      for (ClusterHealth.Node node : others(group, clusterHealth).toList()) {
-        double theirs = clusterHealth.comingLoad(node) + weight;
+      double ownAfter = spreadingCost(own.plus(-1, -group.offered()), own.capacity());
+      for (Node node : successors(group).filter(it -> mayTake(it, group)).toList()) {
+        NodeLoad before = load(node.member());
+        // A node that serves less than this group has not shown its capacity for it, because its
+        // time goes to its backups. It is taken to be at least as fast as this one.
+        boolean untried = before.offered() < group.offered();
+        long capacity = Math.max(before.capacity(), untried ? own.capacity() : 0);
+        double theirs = spreadingCost(before.plus(1, group.offered()), capacity);
         // Among moves that relieve this node equally, the emptier target wins.
-        double peak = Math.max(own - weight, theirs) + theirs / 1000;
-        // The target must stay below its ceiling, unless it would still have less than half of this
-        // node's load. The ceiling may come from one brief lag, and must not keep a node nearly
-        // idle.
-        boolean fits =
-            theirs < Math.max((double) node.nodeHealth().load().ceiling(), own * FAR_LESS);
-        // A lagging node gives a group only to a node whose load is below the mean. On a busy
-        // machine every node lags at times, and load must not pile up on those that happen not to.
-        boolean helps = theirs < worthwhile || (relief && clusterHealth.comingLoad(node) < mean);
-        if (node.isHealthy()
-            && assignment.groups().get(group.group()).contains(node.member().node())
-            && node.nodeHealth().stable()
-            && eligible.test(node)
-            && fits
-            && helps
-            && peak < lowestPeak) {
+        double peak = Math.max(ownAfter, theirs) + theirs / 1000;
+        if (theirs < worthwhile && peak < lowestPeak) {
           lowestPeak = peak;
-          best = new Move(group.group(), node.member(), weight, SPREADING);
+          best = new Choice(group, node, theirs);
         }
       }
     }
     return best;
   }
 
-  /**
-   * Whether this node now lags although it once served the group without lag. Moving the group then
-   * helps even if this node's load is low.
-   */
-  private boolean wouldBringRelief(int group) {
-    Traffic traffic = led.get(group);
-    return traffic != null && traffic.calmLooks() >= CALM_LOOKS && lagging.getAsBoolean();
+  /** While most nodes are short of capacity, only their loads are compared. */
+  private double spreadingCost(NodeLoad load, long capacity) {
+    return cost(load, crowded ? Long.MAX_VALUE : capacity);
+  }
+
+  private boolean mayTake(Node node, Led group) {
+    return canLead(node)
+        && isAssigned(group, node.member())
+        && isWarm(node)
+        && (node.nodeHealth().stable() || crowded);
+  }
+
+  private void move(Led group, Node to, String reason) {
+    kept.remove(group);
+    loads.put(health.self(), load(health.self()).plus(-1, -group.offered()));
+    loads.put(to.member(), load(to.member()).plus(1, group.offered()));
+    moves.add(new Move(group.group(), to.member(), group.offered(), reason));
+  }
+
+  private NodeLoad load(Member node) {
+    return loads.getOrDefault(node, NodeLoad.NONE);
+  }
+
+  private boolean isWarm(Node node) {
+    NodeLoad load = load(node.member());
+    return load.offered() < load.warmFor();
+  }
+
+  private boolean canLead(Node node) {
+    return node.nodeHealth().canLead() && !assignment.draining().contains(node.member().node());
+  }
+
+  private boolean isAssigned(Led group, Member member) {
+    return assignment.groups().get(group.group()).contains(member.node());
+  }
+
+  private List<Member> leavers(Led group) {
+    return group.status().members().stream().filter(it -> !isAssigned(group, it)).toList();
+  }
+
+  /** The other members that are up and have caught up. */
+  private Stream<Node> successors(Led group) {
+    return group.status().healthyMembers().stream()
+        .filter(member -> !member.equals(health.self()))
+        .flatMap(member -> Stream.ofNullable(health.of(member)));
   }
 
   /**
    * Whether the group has a replica that is catching up. Such a group stays here, because a new
    * primary would not have kept the entries that the replica needs.
    */
-  private static boolean hasReplicaCatchingUp(GroupStatus group, ClusterHealth clusterHealth) {
+  private boolean hasReplicaCatchingUp(GroupStatus group) {
     return group.learner() >= 0
         || group.members().stream()
-            .anyMatch(
-                member ->
-                    clusterHealth.of(member) != null && !group.healthyMembers().contains(member));
-  }
-
-  private double weight(int group) {
-    return BASE_WEIGHT + rate(group);
-  }
-
-  /**
-   * A group's commands a second. For a group that has not been measured yet, this is the announced
-   * rate, or else that of the lightest group here.
-   */
-  private double rate(int group) {
-    Traffic traffic = led.get(group);
-    if (traffic != null) {
-      return traffic.perSecond();
-    }
-    double lightest = led.values().stream().mapToDouble(Traffic::perSecond).min().orElse(0);
-    return announced.getOrDefault(group, lightest);
+            .anyMatch(it -> health.of(it) != null && !group.healthyMembers().contains(it));
   }
 }

@@ -2,61 +2,107 @@ package dev.semel.host.balance;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.semel.host.balance.Balancer.Move;
+import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.wire.TransferTarget;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * The hand-overs that this node has decided on. Its heartbeats announce them first, so that each
- * target can apply the log while the old primary still serves. It runs on the control loop.
+ * Decides when this node acts on the {@link Balancer}'s plans. Its heartbeats announce the
+ * hand-overs first, so that each target can apply the log while the old primary still serves. It
+ * runs on the control loop.
  */
 public final class TransferQueue {
+  /**
+   * The least time between two plans. A random extra of up to as much again keeps nodes from
+   * choosing the same target at once.
+   */
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(200);
+
+  /**
+   * An optional plan is made once its gain has added up to this over time. So a tenth too much load
+   * is borne for four seconds, as it may be noise, and double the load for under half a second.
+   */
+  private static final double PATIENCE_NANOS = MILLISECONDS.toNanos(400);
+
   private static final long NOTICE_NANOS = MILLISECONDS.toNanos(300);
 
   /** A plan's hand-overs are spread over this long, so that their take-overs do not coincide. */
   private static final long SPREAD_NANOS = MILLISECONDS.toNanos(1_000);
 
+  /** By then the groups' status and the targets' loads show the last hand-over. */
+  private static final long SETTLE_NANOS = 2 * GroupStatus.PERIOD_NANOS;
+
+  private final RandomGenerator random;
   private final ArrayDeque<Move> planned = new ArrayDeque<>();
+
+  /** The plan's hand-overs, until the last has settled. */
+  private List<TransferTarget> announced = List.of();
+
+  /** When the next hand-over is due, or if none is left, the next plan. */
   private long dueNanos;
+
   private long gapNanos;
+  private double missedGainNanos;
+  private boolean exiting;
 
-  /** By then the groups' status shows which of the hand-overs took place. */
-  private long settledNanos;
-
-  /** Whether the last plan is carried out, and its results are known. */
-  public boolean isSettled(long now) {
-    return planned.isEmpty() && now >= settledNanos;
-  }
-
-  public void plan(List<Move> moves, long now) {
-    planned.addAll(moves);
-    dueNanos = now + NOTICE_NANOS;
-    gapNanos = SPREAD_NANOS / Math.max(1, moves.size());
-  }
-
-  public void dropOptional() {
-    planned.removeIf(Move::isOptional);
+  public TransferQueue(RandomGenerator random) {
+    this.random = random;
   }
 
   /**
-   * Removes and returns the hand-overs that are due. With {@code urgent}, which means that clients
-   * are already waiting, all are due at once.
+   * Plans if it is time to, and returns the hand-overs that are due.
+   *
+   * @param urgent whether clients are already waiting, so that all are due at once
    */
-  public List<Move> takeDue(long now, boolean urgent) {
+  public List<Move> step(
+      long now, ClusterHealth health, boolean urgent, Supplier<Balancer.Plan> planner) {
+    boolean exitBegins = health.exit() != null && !exiting;
+    exiting = health.exit() != null;
+    if (exitBegins
+        || (!planned.isEmpty() && planned.element().isOptional() && !health.disksAreQuick())) {
+      planned.clear();
+      dueNanos = now;
+    }
+    if (planned.isEmpty() && now >= dueNanos) {
+      consider(planner.get(), now, health);
+    }
     if (planned.isEmpty() || (now < dueNanos && !urgent)) {
       return List.of();
     }
-    dueNanos = now + gapNanos;
-    settledNanos = now + 2 * GroupStatus.PERIOD_NANOS;
-    return Stream.generate(planned::remove).limit(urgent ? planned.size() : 1).toList();
+    List<Move> due = Stream.generate(planned::remove).limit(urgent ? planned.size() : 1).toList();
+    dueNanos = now + (planned.isEmpty() ? SETTLE_NANOS : gapNanos);
+    return due;
   }
 
   public List<TransferTarget> transferTargets() {
-    return planned.stream()
-        .map(move -> new TransferTarget(move.group(), move.to().node(), (long) move.weight()))
-        .toList();
+    return announced;
+  }
+
+  private void consider(Balancer.Plan plan, long now, ClusterHealth health) {
+    long periodNanos = PERIOD_NANOS + random.nextLong(PERIOD_NANOS);
+    List<Move> moves = plan.moves();
+    missedGainNanos =
+        moves.isEmpty() ? 0 : missedGainNanos + Math.min(1, plan.gain() - 1) * periodNanos;
+    // Nodes spread load one at a time, so that each sees what the last one's moves have done.
+    if (moves.isEmpty()
+        || (moves.getFirst().isOptional()
+            && (missedGainNanos < PATIENCE_NANOS || health.anotherIsHandingOver()))) {
+      announced = List.of();
+      dueNanos = now + periodNanos;
+      return;
+    }
+    missedGainNanos = 0;
+    planned.addAll(moves);
+    announced =
+        moves.stream()
+            .map(move -> new TransferTarget(move.group(), move.to().node(), move.offered()))
+            .toList();
+    dueNanos = now + NOTICE_NANOS;
+    gapNanos = SPREAD_NANOS / moves.size();
   }
 }

@@ -148,7 +148,7 @@ public final class FailureDetector {
     return up;
   }
 
-  /** Whether a peer has come, gone or reported another health since this judgement was made. */
+  /** Whether a peer has come, gone or reported urgent news since this judgement was made. */
   public boolean hasNewsSince(ClusterHealth judged) {
     int up = 1; // The judgement includes this node.
     for (Map.Entry<Integer, Peer> entry : peers.entrySet()) {
@@ -156,7 +156,7 @@ public final class FailureDetector {
       if (isUp(peer)) {
         up++;
         ClusterHealth.Node node = judged.of(new Member(entry.getKey(), peer.lastPosition.disk()));
-        if (node == null || !node.nodeHealth().equals(peer.nodeHealth)) {
+        if (node == null || node.nodeHealth().differsUrgentlyFrom(peer.nodeHealth)) {
           return true;
         }
       }

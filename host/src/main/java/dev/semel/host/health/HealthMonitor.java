@@ -12,7 +12,6 @@ import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.ClusterHealth.Exit;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.wire.NodeHealth;
-import dev.semel.host.wire.NodeHealth.Syncs;
 import dev.semel.host.wire.NodeLoad;
 import dev.semel.host.wire.TransferTarget;
 import java.io.IOException;
@@ -24,20 +23,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges this node's health from its disk's latency, its free space and the destinations that it
- * can reach. It runs on the control loop.
+ * Judges this node's health from its disk's latency, its wait for a processor, its free space and
+ * the destinations that it can reach. It runs on the control loop.
  */
 public final class HealthMonitor {
-  private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(100);
-
   /**
-   * The score at which the disk counts as slow. A tick that finds a slow sync adds five, and any
-   * other tick subtracts one. So it takes a second or two of slow syncs, and a single one moves no
-   * primary.
+   * A control loop that runs later than this, on average, is short of processor time. It has almost
+   * no work of its own, so neither load nor a take-over makes it late.
    */
-  private static final int SLOW_SCORE = 750;
-
-  private static final int DOUBTFUL_SCORE = 100;
+  private static final long LAGGING_NANOS = MILLISECONDS.toNanos(4);
 
   /**
    * If a sync and a primary's read have both been running this long, the disk counts as slow at
@@ -57,8 +51,14 @@ public final class HealthMonitor {
    */
   private static final long WORSE_REACH_NANOS = SECONDS.toNanos(3);
 
-  private static final long COOL_DOWN_NANOS = SECONDS.toNanos(30);
-  private static final long WARM_UP_NANOS = SECONDS.toNanos(5);
+  /** How long a node that was unwell or full takes no groups that are only spread. */
+  private static final long COOL_DOWN_NANOS = SECONDS.toNanos(15);
+
+  /** How long the founders of a cluster may take to find each other. */
+  private static final long FOUNDING_NANOS = SECONDS.toNanos(5);
+
+  /** A node that could lead for this long counts as warm, even if it got no load to warm up on. */
+  private static final long LONGEST_WARM_UP_NANOS = SECONDS.toNanos(30);
 
   private final HostContext context;
   private final RunClock clock;
@@ -67,13 +67,16 @@ public final class HealthMonitor {
 
   private volatile long freeBytes = Long.MAX_VALUE;
   private volatile boolean stopping;
-  private int slowScore;
-  private boolean slow;
+  private final OutlierDetector syncs = new OutlierDetector(NodeHealth.SLOW_SYNC_NANOS);
+  private final OutlierDetector lag = new OutlierDetector(LAGGING_NANOS);
+  private long sampledNanos;
   private boolean booted;
+  private boolean warm;
+  private long warmByNanos;
   private long syncNanos;
   private boolean readsAreStuck;
   private long reachedAsWellNanos;
-  private long stableFromNanos = WARM_UP_NANOS;
+  private long stableFromNanos;
 
   public HealthMonitor(HostContext context, RunClock clock, boolean founding) {
     this.context = context;
@@ -85,12 +88,9 @@ public final class HealthMonitor {
     stopping = true;
   }
 
-  /**
-   * Keeps peers from handing groups to this node for a while. An overloaded loop completes few
-   * commands, so its load would otherwise look light.
-   */
-  public void onOverloaded() {
-    stableFromNanos = Math.max(stableFromNanos, clock.nanos() + WARM_UP_NANOS);
+  /** Keeps peers from spreading load to this node for a while. */
+  public void onFull() {
+    stableFromNanos = clock.nanos() + COOL_DOWN_NANOS;
   }
 
   public boolean readsAreStuck() {
@@ -98,21 +98,25 @@ public final class HealthMonitor {
   }
 
   /**
-   * Samples the latency of the disk, and at intervals its free space.
+   * Samples the delays, and at intervals the disk's free space.
    *
-   * @param lagging whether this node is short of processor time. Every task is late then, so a late
-   *     read says little about the disk, and handing over would only overload the peers.
+   * @param lateNanos how late this tick is
    */
-  public void tick(boolean lagging) {
+  public void tick(long lateNanos) {
+    long periodNanos = clock.nanos() - sampledNanos;
+    sampledNanos = clock.nanos();
     syncNanos = context.log.oldestUnsyncedNanos();
+    syncs.sample(syncNanos, periodNanos);
+    lag.sample(lateNanos, periodNanos);
+    // Without processor time every task is late, so a late read says little about the disk.
     readsAreStuck =
-        !lagging
+        !lag.isLong()
             && syncNanos > STUCK_NANOS
             && context.primariesReads.oldestNanos() > STUCK_NANOS
             && context.clusterHealth.noOtherSyncIsLate();
-    long change = readsAreStuck ? SLOW_SCORE : syncNanos > SLOW_SYNC_NANOS ? 5 : -1;
-    slowScore = Math.clamp(slowScore + change, 0, SLOW_SCORE);
-    slow = slowScore == SLOW_SCORE || (slow && slowScore > 0);
+    if (readsAreStuck) {
+      syncs.raise();
+    }
     if (spaceChecks.take(clock.nanos())) {
       context.readers.execute(this::measureSpace);
     }
@@ -136,20 +140,21 @@ public final class HealthMonitor {
     if (!reachesLessThanOneOf(up.values(), unreachable)) {
       reachedAsWellNanos = now;
     }
-    // A founder counts as ready while it warms up. All founders start out recovering, and otherwise
-    // the first to finish would get the first primaries.
-    boolean ready = couldLeadAll(groups) || (founding && now < WARM_UP_NANOS);
-    Exit exit = exit(now);
-    if (exit != null || !ready) {
-      stableFromNanos =
-          Math.max(stableFromNanos, now + (exit != null ? COOL_DOWN_NANOS : WARM_UP_NANOS));
+    // A founder counts as caught up at first. All founders start out recovering, and otherwise the
+    // first to finish would get the first primaries.
+    boolean caughtUp = couldLeadAll(groups) || (founding && now < FOUNDING_NANOS);
+    Exit exit = exit(now, up.values());
+    if (exit != null) {
+      stableFromNanos = now + COOL_DOWN_NANOS;
     }
     NodeHealth own =
         new NodeHealth(
-            syncs(),
+            syncs.nanos(),
+            lag.nanos(),
             syncNanos > LATE_SYNC_NANOS,
-            exit == null && ready,
+            exit == null && caughtUp,
             now >= stableFromNanos,
+            isWarm(load, up.values()),
             backlogBytes > 3 * settings.checkpointBytes() || freeBytes < settings.reserveBytes(),
             load,
             transferTargets,
@@ -185,24 +190,31 @@ public final class HealthMonitor {
     return ready;
   }
 
-  private Syncs syncs() {
-    if (slow) {
-      return Syncs.SLOW;
+  /** Once a node that has booted is warm, it stays so. */
+  private boolean isWarm(NodeLoad load, Collection<ClusterHealth.Node> peers) {
+    if (warm) {
+      return true;
     }
-    return slowScore > DOUBTFUL_SCORE ? Syncs.DOUBTFUL : Syncs.QUICK;
+    warmByNanos = booted ? warmByNanos : clock.nanos() + LONGEST_WARM_UP_NANOS;
+    long busier =
+        peers.stream().filter(peer -> peer.nodeHealth().load().offered() > load.warmFor()).count();
+    boolean warmNow = busier <= peers.size() / 2 || clock.nanos() >= warmByNanos;
+    warm = warmNow && booted;
+    return warmNow;
   }
 
-  private @Nullable Exit exit(long now) {
+  private @Nullable Exit exit(long now, Collection<ClusterHealth.Node> peers) {
     if (stopping) {
       return new Exit("this node is stopping", true);
     }
     if (context.assignment.draining().contains(context.self.node())) {
       return new Exit("this node is being drained", false);
     }
-    // Hand over only while the score stays near its top. If all disks were slow and are recovering,
-    // the groups must not all move to the first one that does.
-    if (slow && slowScore > SLOW_SCORE - DOUBTFUL_SCORE) {
+    if (syncs.standsOutFrom(peers.stream().mapToLong(peer -> peer.nodeHealth().syncNanos()))) {
       return new Exit("this node's disk is slow", false);
+    }
+    if (lag.standsOutFrom(peers.stream().mapToLong(peer -> peer.nodeHealth().lagNanos()))) {
+      return new Exit("this node is short of processor time", false);
     }
     if (freeBytes < context.settings.reserveBytes()) {
       return new Exit("this node's disk is nearly full", false);

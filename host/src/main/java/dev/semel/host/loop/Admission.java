@@ -2,165 +2,111 @@ package dev.semel.host.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Keeps one event loop from taking more requests than it has time for, and refuses the rest before
- * they reach it.
+ * Refuses the requests that one event loop has no time for, so that those it admits are answered
+ * quickly. It runs on that loop.
  *
- * <p>It limits how many requests a group may have unanswered, not how many it takes a second. So
- * fewer are admitted whenever this loop or a backup's is behind, and more as soon as they have
- * caught up. The limit only decides how far behind they get. The same limit holds for every group,
- * so the busiest groups are refused first and a quiet one not at all.
+ * <p>Its signal is the queueing delay: how long a request has waited for the loop to come to it. A
+ * burst or a pause makes that long for a moment, and refuses nothing. Only a delay that stands is
+ * an overload. Requests are then admitted only while the delay is short, so the loop's other work,
+ * which is already owed, goes first. No limit is learnt, so none can be out of date.
  */
-public final class Admission {
-  /** The limit while there is no overload. It is high enough that a short pause refuses nothing. */
-  static final int MOST_OPEN = 8192;
+final class Admission {
+  /** A request that has waited longer than this for its loop is late. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final int LEAST_OPEN = 4;
+  /** The same during an overload. It is less, because a command waits for about five turns. */
+  private static final long OVERLOAD_LATE_NANOS = MILLISECONDS.toNanos(10);
 
-  /** The gap between ticks that the limit aims for. Less would leave the loop idle at times. */
-  private static final long AIM_NANOS = MILLISECONDS.toNanos(50);
+  /** How much lateness makes an overload. This bounds the burst that gets through. */
+  private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(250);
 
-  /** The least time between two changes of the limit. */
-  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(200);
-
-  /**
-   * How long ticks must stay late before the first cut, because catching up after a take-over or a
-   * pause is not an overload.
-   */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(600);
+  /** Lateness is counted up to this, so an overload is forgotten within a second of its end. */
+  private static final long MOST_LATENESS_NANOS = MILLISECONDS.toNanos(550);
 
   /**
-   * A gap between ticks that counts as a stall. One stall may be a pause, but a second within
-   * {@link #SOON_NANOS} means that the loop is overloaded.
+   * Each moment that the loop is idle undoes this many of lateness. So refusals never leave it idle
+   * for long, however late a noisy host makes its turns.
    */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(250);
-
-  private static final long SOON_NANOS = MILLISECONDS.toNanos(2_000);
+  private static final int IDLE_WORTH = 4;
 
   /**
-   * After this long without a refusal, the overload and the clients' retries are over, and the
-   * limit returns to {@link #MOST_OPEN}.
+   * A loop with fewer requests in hand is not late because of them, and refusing would not help.
    */
-  private static final long CALM_NANOS = MILLISECONDS.toNanos(15_000);
+  private static final int FEW_UNANSWERED = 32;
 
-  /**
-   * A loop that is late while it completes no more requests a tick than this lacks processor time
-   * for another reason, so refusing requests would not help.
-   */
-  private static final int FEW_A_TICK = 6;
+  /** How many requests the typical group's rate is averaged over. */
+  private static final int TYPICAL_OVER = 64;
 
-  /**
-   * The factor by which the limit may rise in one period while answers are slow. It is small
-   * because punctual ticks do not prove spare capacity: a loop is also idle while its backups are
-   * behind.
-   */
-  private static final double SLOW_RISE = 1.1;
+  // A group that has moved answers its earlier requests on its new loop, so two threads use these.
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private volatile long answeredNanos;
 
-  /** For each group, the requests that are admitted and not yet answered. */
-  private final AtomicIntegerArray open;
+  /** The time for which requests have been late, less what idle time has undone. */
+  private long latenessNanos;
 
-  private volatile int limit = MOST_OPEN;
-  private volatile boolean refused;
+  private long lastRequestNanos;
+  private long lastIdleNanos;
+  private boolean lastWasLate;
 
-  // The fields from here on are used only on the loop.
-  private final int[] served;
-  private double exactLimit = MOST_OPEN;
-  private long tickedNanos;
-  private long refusedNanos;
-  private long periodStartNanos;
-  private int ticks;
-  private double squaredGaps;
+  /** The offered rate of the group that a typical request is for. */
+  private double typicalPerSecond;
 
-  /**
-   * When the present run of late ticks began. The gap before its first tick is not counted, because
-   * it may have been a pause.
-   */
-  private long lateSinceNanos;
-
-  private boolean late;
-  private long busyNanos;
-  private long stalledNanos;
-  private boolean stalledTwice;
-
-  public Admission(int groups, long nowNanos) {
-    served = new int[groups];
-    open = new AtomicIntegerArray(groups);
-    tickedNanos = nowNanos;
-    periodStartNanos = nowNanos;
-    stalledNanos = nowNanos - SOON_NANOS;
-    busyNanos = stalledNanos;
+  Admission(long nowNanos, long busyNanos) {
+    answeredNanos = nowNanos;
+    lastRequestNanos = nowNanos;
+    lastIdleNanos = nowNanos - busyNanos;
   }
 
-  /** From any thread. A request that enters must {@link #leave}. */
-  public boolean tryEnter(int group) {
-    if (open.incrementAndGet(group) <= limit) {
-      return true;
+  /**
+   * Decides on one request. If it is admitted and {@code prompt}, {@link #onAnswered} must follow.
+   *
+   * @param groupPerSecond the rate that the request's group is offered
+   * @param prompt whether only the cluster's own work keeps the request from its answer
+   * @param queueingNanos how long the request may have waited for the loop
+   * @param busyNanos how long the loop has worked in all
+   */
+  boolean admits(
+      double groupPerSecond, boolean prompt, long queueingNanos, long busyNanos, long nowNanos) {
+    observe(queueingNanos, busyNanos, nowNanos);
+    typicalPerSecond += (groupPerSecond - typicalPerSecond) / TYPICAL_OVER;
+    if (isOverloaded() && (unanswered.get() >= FEW_UNANSWERED || !prompt)) {
+      // A loop is also punctual while its backups are behind and nothing commits. What it admitted
+      // meanwhile would all come due at once, and put the other nodes further behind in turn.
+      long stalledNanos = unanswered.get() == 0 ? 0 : nowNanos - answeredNanos;
+      // A group with a tenth of the typical rate is refused only at ten times the delay.
+      double share = groupPerSecond < typicalPerSecond ? groupPerSecond / typicalPerSecond : 1;
+      if (Math.max(queueingNanos, stalledNanos) * share > OVERLOAD_LATE_NANOS) {
+        return false;
+      }
     }
-    open.decrementAndGet(group);
-    refused = true;
-    return false;
+    if (prompt) {
+      unanswered.incrementAndGet();
+    }
+    return true;
   }
 
-  /** Frees a request's place. It must be called on the loop. */
-  public void leave(int group) {
-    open.decrementAndGet(group);
-    served[group]++;
+  /** From any thread. */
+  void onAnswered(long nowNanos) {
+    unanswered.decrementAndGet();
+    answeredNanos = nowNanos;
   }
 
-  /** The loop had nothing to do and put off its tick by this long, which is not lateness. */
-  void onRest(long restNanos) {
-    tickedNanos += restNanos;
+  private void observe(long queueingNanos, long busyNanos, long nowNanos) {
+    boolean late = queueingNanos > (isOverloaded() ? OVERLOAD_LATE_NANOS : LATE_NANOS);
+    // The time before the first late request does not count, because it may have been a pause.
+    long lateNanos = late && lastWasLate ? Math.min(nowNanos - lastRequestNanos, queueingNanos) : 0;
+    long idleNanos = nowNanos - busyNanos;
+    long changeNanos = lateNanos - IDLE_WORTH * (idleNanos - lastIdleNanos);
+    latenessNanos = Math.clamp(latenessNanos + changeNanos, 0, MOST_LATENESS_NANOS);
+    lastRequestNanos = nowNanos;
+    lastIdleNanos = idleNanos;
+    lastWasLate = late;
   }
 
-  public void onTick(long nowNanos) {
-    long gapNanos = nowNanos - tickedNanos;
-    tickedNanos = nowNanos;
-    ticks++;
-    squaredGaps += (double) gapNanos * gapNanos;
-    lateSinceNanos = late ? lateSinceNanos : nowNanos;
-    late = gapNanos > AIM_NANOS;
-    stalledTwice = gapNanos > STALL_NANOS && nowNanos - gapNanos - stalledNanos < SOON_NANOS;
-    stalledNanos = gapNanos > STALL_NANOS ? nowNanos : stalledNanos;
-    if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-      exactLimit = Math.clamp(nextLimit(nowNanos), LEAST_OPEN, MOST_OPEN);
-      limit = (int) exactLimit;
-      Arrays.fill(served, 0);
-      periodStartNanos = nowNanos;
-      ticks = 0;
-      squaredGaps = 0;
-    }
-  }
-
-  private double nextLimit(long nowNanos) {
-    long periodNanos = nowNanos - periodStartNanos;
-    // A long loop turn may complete no request, so the loop counts as busy for 2 s after the last
-    // period in which it completed more than a few a tick.
-    busyNanos = Arrays.stream(served).sum() > FEW_A_TICK * ticks ? nowNanos : busyNanos;
-    boolean busy = periodStartNanos - busyNanos < SOON_NANOS;
-    // What the busiest group would have open, if each answer took as long as the aim.
-    double atAim = (double) Arrays.stream(served).max().orElse(0) * AIM_NANOS / periodNanos;
-    if (limit == MOST_OPEN) {
-      refusedNanos = nowNanos;
-      // Other processes make some ticks late, but only an overload makes all of them late.
-      boolean overloaded = stalledTwice || (late && nowNanos - lateSinceNanos >= PATIENCE_NANOS);
-      return busy && overloaded ? atAim : MOST_OPEN;
-    }
-    boolean binding = refused;
-    refused = false;
-    refusedNanos = binding ? nowNanos : refusedNanos;
-    // The mean gap weighted by its length, which is the gap that a request arriving at a random
-    // time falls into.
-    double gapNanos = squaredGaps / periodNanos;
-    double factor = Math.sqrt(AIM_NANOS / gapNanos);
-    if (factor < 1) {
-      return busy ? exactLimit * factor : exactLimit;
-    }
-    if (binding) {
-      return Math.min(exactLimit * factor, Math.max(exactLimit * SLOW_RISE, atAim));
-    }
-    return nowNanos - refusedNanos < CALM_NANOS ? exactLimit : MOST_OPEN;
+  private boolean isOverloaded() {
+    return latenessNanos > OVERLOAD_NANOS;
   }
 }

@@ -17,6 +17,7 @@ import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.Replica;
+import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
@@ -43,6 +44,7 @@ public final class Group
   private static final Logger LOG = LoggerFactory.getLogger(Group.class);
 
   final GroupExecutor executor;
+  final GroupDemand demand;
   private final int number;
   private final StoreQueue storeQueue;
   private final HostContext context;
@@ -80,6 +82,7 @@ public final class Group
     this.context = context;
     this.number = number;
     executor = new GroupExecutor(number, this, firstLoop, random);
+    demand = new GroupDemand(context.nanoTime());
     storeQueue = new StoreQueue(context.writers, executor);
     snapshotSource = new SnapshotSource(this, executor, context);
   }
@@ -145,6 +148,12 @@ public final class Group
   @Override
   public boolean serves(Member other) {
     return held != null && held.replica.serves(other);
+  }
+
+  @Override
+  public boolean hasCaughtUp(Member other) {
+    Primary primaryRole = held == null ? null : held.replica.primaryRole();
+    return primaryRole != null && primaryRole.isCaughtUp(other);
   }
 
   @Override
@@ -370,6 +379,7 @@ public final class Group
 
   @Override
   public void report() {
+    demand.measure(context.nanoTime(), servingNode() == context.self.node());
     boolean fetching = receiver != null || arriving != null;
     if (held != null) {
       status = held.status(fetching);

@@ -1,6 +1,5 @@
 package dev.semel.host.loop;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.engine.port.Sender;
@@ -22,8 +21,6 @@ import java.util.List;
  * primaries' batches, appends one chunk to the log, and sends each peer one frame.
  */
 final class GroupLoop implements Loop {
-  private static final long OVERLOADED_NANOS = MILLISECONDS.toNanos(200);
-
   /** How long a loop that has no group rests between two ticks. */
   private static final long EMPTY_REST_NANOS = SECONDS.toNanos(1);
 
@@ -32,10 +29,10 @@ final class GroupLoop implements Loop {
   final LoopOutput output;
   final Sender sender;
   final Ticker ticker;
-  final Admission admission;
 
   private final HostContext context;
   private final WorkerLoop worker;
+  private final Admission admission;
   private final List<Resident> residents = new ArrayList<>();
 
   /** The groups to be sealed at the end of this turn. */
@@ -47,9 +44,6 @@ final class GroupLoop implements Loop {
   /** Whether a task of the host is running, so that another must wait for it to return. */
   private boolean inTask;
 
-  private volatile boolean empty = true;
-  private volatile long tickedNanos;
-
   GroupLoop(HostContext context, int index) {
     this.context = context;
     this.index = index;
@@ -57,9 +51,8 @@ final class GroupLoop implements Loop {
     sender = context.ports.senders().get(index);
     clock = new RunClock(context::nanoTime);
     output = new LoopOutput(context, this::requestEndOfTurn, index);
-    admission = new Admission(context.assignment.groups().size(), context.nanoTime());
-    ticker = new Ticker(this, context::nanoTime, clock, this::tick, admission::onRest);
-    tickedNanos = context.nanoTime();
+    admission = new Admission(context.nanoTime(), worker.busyNanos());
+    ticker = new Ticker(this, context::nanoTime, clock, this::tick);
   }
 
   @Override
@@ -99,26 +92,24 @@ final class GroupLoop implements Loop {
 
   void add(Resident resident) {
     residents.add(resident);
-    tickedNanos = empty ? context.nanoTime() : tickedNanos;
-    empty = false;
   }
 
   /** Lets a group go. What it has written and sent leaves first, and so stays in order. */
   void remove(Resident resident) {
     residents.remove(resident);
     unsealed.remove(resident);
-    empty = residents.isEmpty();
     output.flush();
   }
 
-  /** From any thread. */
-  boolean isEmpty() {
-    return empty;
+  /** Whether the loop has time for a request. See {@link Admission#admits}. */
+  boolean admits(double groupPerSecond, boolean prompt) {
+    return admission.admits(
+        groupPerSecond, prompt, worker.queueingNanos(), worker.busyNanos(), context.nanoTime());
   }
 
-  /** From any thread: whether the loop is far behind with its work. */
-  boolean isOverloaded() {
-    return !empty && context.nanoTime() - tickedNanos > OVERLOADED_NANOS;
+  /** From any thread: a prompt request that this loop admitted has its answer. */
+  void onAnswered() {
+    admission.onAnswered(context.nanoTime());
   }
 
   /** From the log's writer. A sync wakes only the loops that wait for it. */
@@ -164,8 +155,6 @@ final class GroupLoop implements Loop {
 
   /** Returns how long the loop may rest. */
   private long tick() {
-    tickedNanos = context.nanoTime();
-    admission.onTick(tickedNanos);
     long nowNanos = clock.nanos();
     long dueNanos = nowNanos + EMPTY_REST_NANOS;
     for (Resident resident : residents) {

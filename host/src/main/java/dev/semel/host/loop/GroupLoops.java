@@ -21,7 +21,8 @@ import java.util.function.Consumer;
  * nor its acknowledgement has to pass between threads.
  */
 public final class GroupLoops {
-  private static final GroupReply BUSY =
+  /** The answer to a request that its loop has no time for. */
+  public static final GroupReply BUSY =
       new GroupReply.Failure(
           GroupReply.Problem.OVERLOADED, "this group has more requests than its node can serve");
 
@@ -76,36 +77,37 @@ public final class GroupLoops {
 
   public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
     Group local = groups[group];
-    Admission admission = local.executor.loop().admission;
-    // Count only requests for groups that this node leads. For the others, a redirect costs no more
-    // than a refusal and is more useful to the client.
-    boolean counted =
-        !(request instanceof GroupRequest.Operation)
-            && context.primaries.get(group) == context.self.node();
-    if (counted && !admission.tryEnter(group)) {
-      context.engine.counters().count(Event.OVERLOAD_REFUSAL);
-      then.accept(BUSY);
-      return;
-    }
-    local.executor.dispatch(
-        () -> local.submit(request, counted ? leaving(admission, group, request, then) : then),
-        () -> then.accept(ENDED));
+    local.executor.dispatch(() -> admit(group, request, then), () -> then.accept(ENDED));
   }
 
-  /**
-   * Frees the request's place in {@link Admission} when it is answered. A command that waits for
-   * its effects to settle frees it at once, because that wait depends on an outside service.
-   */
-  private static Consumer<GroupReply> leaving(
-      Admission admission, int group, GroupRequest request, Consumer<GroupReply> then) {
-    if (request instanceof GroupRequest.Command command && command.settleMillis() > 0) {
-      admission.leave(group);
-      return then;
+  private void admit(int group, GroupRequest request, Consumer<GroupReply> then) {
+    Group local = groups[group];
+    // For a group that another node leads, a redirect costs no more than a refusal and is more
+    // useful to the client.
+    if (request instanceof GroupRequest.Operation
+        || context.primaries.get(group) != context.self.node()) {
+      local.submit(request, then);
+      return;
     }
-    return reply -> {
-      admission.leave(group);
-      then.accept(reply);
-    };
+    // The answer to a command that waits for its effects depends on an outside service.
+    boolean prompt =
+        !(request instanceof GroupRequest.Command command && command.settleMillis() > 0);
+    GroupLoop loop = local.executor.loop();
+    boolean admitted = loop.admits(local.demand.offeredPerSecond(), prompt);
+    local.demand.onOffered(admitted);
+    if (!admitted) {
+      context.engine.counters().count(Event.OVERLOAD_REFUSAL);
+      then.accept(BUSY);
+    } else if (prompt) {
+      local.submit(
+          request,
+          reply -> {
+            loop.onAnswered();
+            then.accept(reply);
+          });
+    } else {
+      local.submit(request, then);
+    }
   }
 
   /** Gives a group a message that came on the channel of one of its sender's loops. */
@@ -182,20 +184,23 @@ public final class GroupLoops {
         .thenApply(_ -> () -> parts.forEach(part -> part.join().run()));
   }
 
-  /**
-   * The lag of the least lagging loop in use. A loop that lags alone has a hot group, which would
-   * lag on any node, so it says nothing about this one.
-   */
-  public long commonLagNanos() {
-    return groupLoops.stream()
-        .filter(groupLoop -> !groupLoop.isEmpty())
-        .mapToLong(groupLoop -> groupLoop.clock.lagNanos())
-        .min()
-        .orElse(0);
+  /** The requests a second that a group has lately been offered here. */
+  public long offeredPerSecond(int group) {
+    return Math.round(groups[group].demand.offeredPerSecond());
   }
 
-  public boolean anyIsOverloaded() {
-    return groupLoops.stream().anyMatch(GroupLoop::isOverloaded);
+  /** How many requests this host has admitted. */
+  public long admitted() {
+    long sum = 0;
+    for (Group group : groups) {
+      sum += group.demand.admitted();
+    }
+    return sum;
+  }
+
+  /** The time that a loop has spent working, as the mean over all the loops. */
+  public long meanBusyNanos() {
+    return busyNanos() / groupLoops.size();
   }
 
   /** The status of each replica, in the order of the groups. */

@@ -12,6 +12,7 @@ import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Member;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one group's snapshots. */
@@ -26,6 +27,9 @@ final class SnapshotSource {
   /** The group whose snapshots these are. */
   interface Owner {
     boolean serves(Member other);
+
+    /** Whether the member is known to have the whole log, and so needs no snapshot. */
+    boolean hasCaughtUp(Member other);
 
     /** The op that the store has durably reached; 0 without a replica. */
     long checkpointOp();
@@ -77,8 +81,10 @@ final class SnapshotSource {
   void tick() {
     if (!transfers.isEmpty()) {
       long idleSince = executor.nanos() - IDLE_NANOS;
-      transfers.values().stream().filter(t -> t.askedNanos < idleSince).forEach(Transfer::close);
-      transfers.values().removeIf(t -> t.askedNanos < idleSince);
+      // A finished transfer must not keep its entries in memory, where other groups need the room.
+      Predicate<Transfer> over = it -> it.askedNanos < idleSince || group.hasCaughtUp(it.receiver);
+      transfers.values().stream().filter(over).forEach(Transfer::close);
+      transfers.values().removeIf(over);
     }
   }
 

@@ -2,7 +2,6 @@ package dev.semel.host.loop;
 
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.RunClock;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,7 +13,6 @@ final class Ticker {
   private final LongSupplier nanoTime;
   private final RunClock clock;
   private final LongSupplier tick;
-  private final LongConsumer onRest;
 
   /** Counts the timers that were set. A timer cannot be cancelled, so only the last one counts. */
   private long timers;
@@ -26,14 +24,12 @@ final class Ticker {
 
   /**
    * @param tick does a tick's work, and returns how long the loop may rest
-   * @param onRest gets the length of each rest when it ends
    */
-  Ticker(Loop loop, LongSupplier nanoTime, RunClock clock, LongSupplier tick, LongConsumer onRest) {
+  Ticker(Loop loop, LongSupplier nanoTime, RunClock clock, LongSupplier tick) {
     this.loop = loop;
     this.nanoTime = nanoTime;
     this.clock = clock;
     this.tick = tick;
-    this.onRest = onRest;
   }
 
   void start() {
@@ -66,7 +62,6 @@ final class Ticker {
         Math.clamp(nanoTime.getAsLong() - tickedNanos - RunClock.TICK_NANOS, 0, restNanos);
     restNanos = 0;
     clock.rest(restedNanos);
-    onRest.accept(restedNanos);
   }
 
   private void setTimer(long afterLastTickNanos) {

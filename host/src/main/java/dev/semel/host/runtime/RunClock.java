@@ -15,13 +15,9 @@ public final class RunClock {
   /** A longer gap between two ticks was a pause. */
   private static final long LONGEST_STEP_NANOS = 4 * TICK_NANOS;
 
-  /** How far back the lag looks. */
-  private static final long LAG_MEMORY_NANOS = 200 * TICK_NANOS;
-
   private final LongSupplier nanoTime;
   private long tickedNanos;
   private long nowNanos;
-  private volatile long lagNanos;
 
   public RunClock(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -31,23 +27,14 @@ public final class RunClock {
   public void tick() {
     long nanos = nanoTime.getAsLong();
     long stepNanos = Math.min(nanos - tickedNanos, LONGEST_STEP_NANOS);
-    long lagBefore = lagNanos;
-    lagNanos = lagBefore + (stepNanos - TICK_NANOS - lagBefore) * stepNanos / LAG_MEMORY_NANOS;
     nowNanos += stepNanos;
     tickedNanos = nanos;
   }
 
-  /** Counts time by which the loop chose to put off its tick. It is neither lag nor a pause. */
+  /** Counts time by which the loop chose to put off its tick. It is not a pause. */
   public void rest(long restNanos) {
-    long lagBefore = lagNanos;
-    lagNanos = lagBefore - lagBefore * restNanos / LAG_MEMORY_NANOS;
     nowNanos += restNanos;
     tickedNanos += restNanos;
-  }
-
-  /** From any thread: how late the ticks of the last few seconds were, on average. */
-  public long lagNanos() {
-    return lagNanos;
   }
 
   /** The time of the last tick, counted from 0. */

@@ -25,26 +25,10 @@ public record ClusterHealth(
   /** A node that is up, with the disk that it has now. */
   public record Node(Member member, NodeHealth nodeHealth) {
     Health health() {
-      if (nodeHealth.syncs() == NodeHealth.Syncs.SLOW) {
+      if (nodeHealth.hasSlowDisk()) {
         return Health.SLOW_DISK;
       }
       return nodeHealth.canLead() ? Health.HEALTHY : Health.CANNOT_LEAD;
-    }
-
-    /**
-     * Whether the node can lead and its syncs are quick, so that it may take groups from a node in
-     * trouble.
-     */
-    public boolean isHealthy() {
-      return nodeHealth.canLead() && nodeHealth.syncs() == NodeHealth.Syncs.QUICK;
-    }
-
-    /**
-     * Whether the node is stable, has warmed up for this load, and has not lately lagged under it.
-     */
-    public boolean isReadyFor(double load) {
-      NodeLoad limits = nodeHealth.load();
-      return nodeHealth.stable() && load <= Math.min(limits.warmLoad(), limits.ceiling());
     }
   }
 
@@ -61,8 +45,7 @@ public record ClusterHealth(
   }
 
   public boolean disksAreQuick() {
-    return up.values().stream()
-        .allMatch(node -> node.nodeHealth().syncs() == NodeHealth.Syncs.QUICK);
+    return up.values().stream().noneMatch(node -> node.nodeHealth().hasSlowDisk());
   }
 
   public boolean noOtherSyncIsLate() {
@@ -70,10 +53,10 @@ public record ClusterHealth(
         .noneMatch(node -> node.nodeHealth().syncIsLate() && !node.member().equals(self));
   }
 
-  /** Whether this node and at least one other have lately been unhealthy or overloaded. */
-  public boolean isOneOfSeveralUnstable() {
-    return !own().stable()
-        && up.values().stream().filter(node -> !node.nodeHealth().stable()).count() > 1;
+  /** Whether this node and most of the nodes that are up have lately been full or unwell. */
+  public boolean isOneOfMostlyUnstable() {
+    long unstable = up.values().stream().filter(node -> !node.nodeHealth().stable()).count();
+    return !own().stable() && unstable > up.size() / 2;
   }
 
   public NodeHealth own() {
@@ -111,25 +94,29 @@ public record ClusterHealth(
     return node != null && node.member().disk() == member.disk() ? node : null;
   }
 
-  /** Every hand-over that a node has announced. */
-  public Stream<TransferTarget> transferTargets() {
-    return up.values().stream().flatMap(giver -> giver.nodeHealth().transferTargets().stream());
+  public boolean anotherIsHandingOver() {
+    return announcedByOthers().findAny().isPresent();
   }
 
-  /** A node's load once the announced hand-overs to it are made. */
-  public long comingLoad(Node node) {
-    return node.nodeHealth().load().current()
-        + transferTargets()
-            .filter(target -> target.node() == node.member().node())
-            .mapToLong(TransferTarget::weight)
-            .sum();
+  public boolean isAboutToBeGivenAGroup() {
+    return announcedByOthers().anyMatch(target -> target.node() == self.node());
   }
 
-  /**
-   * Whether a node has warmed up for more than its coming load, and so may be given another group.
-   */
-  public boolean isWarmedUp(Node node) {
-    return comingLoad(node) < node.nodeHealth().load().warmLoad();
+  /** A node's load once the hand-overs that other nodes have announced are made. */
+  public NodeLoad comingLoad(Node node) {
+    NodeLoad load = node.nodeHealth().load();
+    if (node.member().equals(self)) {
+      return load;
+    }
+    List<TransferTarget> coming =
+        announcedByOthers().filter(target -> target.node() == node.member().node()).toList();
+    return load.plus(coming.size(), coming.stream().mapToLong(TransferTarget::offered).sum());
+  }
+
+  private Stream<TransferTarget> announcedByOthers() {
+    return up.values().stream()
+        .filter(giver -> !giver.member().equals(self))
+        .flatMap(giver -> giver.nodeHealth().transferTargets().stream());
   }
 
   /** Whether the group's primary has announced that it will hand over to this node. */

@@ -4,49 +4,57 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.port.QuotaGrant;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A node's own report of its health, as sent in its heartbeats.
  *
+ * @param syncNanos how long its log's syncs have lately taken
+ * @param lagNanos how long a thread with little to do has lately waited for a processor
  * @param syncIsLate whether a sync of the log is late at this moment, which alone does not make the
  *     disk slow
- * @param canLead whether it can lead a group now
- * @param stable whether it has been healthy for long enough to take groups that are moved only to
- *     spread load
+ * @param canLead whether it has caught up, and has no reason to give up its groups
+ * @param stable whether it has been healthy, with time to spare, for long enough to take groups
+ *     that are moved only to spread load
+ * @param warm whether it has served enough since its start to take a node's usual load
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
- * @param transferTargets the hand-overs that it is about to make
+ * @param transferTargets the hand-overs that it is about to make, or has just made
  * @param unreachable the destinations to which it has no connection
  * @param rates one for each destination that has a rate limit
  */
 public record NodeHealth(
-    Syncs syncs,
+    long syncNanos,
+    long lagNanos,
     boolean syncIsLate,
     boolean canLead,
     boolean stable,
+    boolean warm,
     boolean shortOfRoom,
     NodeLoad load,
     List<TransferTarget> transferTargets,
     List<String> unreachable,
     List<QuotaGrant> rates) {
-  /** How the log's syncs have been going. The order is part of the wire format. */
-  public enum Syncs {
-    QUICK,
-    /**
-     * Syncs are slow at times, or have not been slow for long. The node keeps its groups, but is
-     * given no more.
-     */
-    DOUBTFUL,
-    SLOW
-  }
+  /** Syncs that take longer than this, on average, make a disk slow. */
+  public static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
-          Syncs.QUICK, false, false, false, false, NodeLoad.NONE, List.of(), List.of(), List.of());
+          0, 0, false, false, false, false, false, NodeLoad.NONE, List.of(), List.of(), List.of());
 
-  private static final Syncs[] SYNCS = Syncs.values();
+  public boolean hasSlowDisk() {
+    return syncNanos > SLOW_SYNC_NANOS;
+  }
+
+  /** Whether peers must act on the difference at once, and not with their next heartbeat. */
+  public boolean differsUrgentlyFrom(NodeHealth other) {
+    return canLead != other.canLead
+        || syncIsLate != other.syncIsLate
+        || !transferTargets.equals(other.transferTargets);
+  }
 
   void writeTo(ByteWriter out) {
-    out.int8(syncs.ordinal()).bool(syncIsLate).bool(canLead).bool(stable).bool(shortOfRoom);
+    out.varint(syncNanos).varint(lagNanos).bool(syncIsLate);
+    out.bool(canLead).bool(stable).bool(warm).bool(shortOfRoom);
     load.writeTo(out);
     out.list(transferTargets, TransferTarget::writeTo);
     out.list(unreachable, (name, item) -> item.text(name));
@@ -55,7 +63,9 @@ public record NodeHealth(
 
   static NodeHealth readFrom(ByteReader in) {
     return new NodeHealth(
-        in.oneOf(SYNCS),
+        in.varint(),
+        in.varint(),
+        in.bool(),
         in.bool(),
         in.bool(),
         in.bool(),

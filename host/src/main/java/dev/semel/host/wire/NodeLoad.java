@@ -4,23 +4,31 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 
 /**
- * A node's load and its limits, in commands a second.
+ * A node's load and what it can carry. Rates are in requests a second.
  *
- * @param current the weight of the groups that it leads
- * @param warmLoad the load that it has warmed up for. This rises in steps, so that the JIT compiles
- *     the code before more load comes.
- * @param ceiling a little less than its load when it was lately short of processor time, or else
- *     {@link #UNLIMITED}
+ * @param groups how many groups it leads
+ * @param offered what those groups are offered, refused requests included
+ * @param capacity the rate at which its loops would be as busy as they should ever be
+ * @param warmFor the rate that the JIT has had time to compile its code for
  */
-public record NodeLoad(long current, long warmLoad, long ceiling) {
-  public static final long UNLIMITED = Integer.MAX_VALUE;
-  public static final NodeLoad NONE = new NodeLoad(0, 0, UNLIMITED);
+public record NodeLoad(int groups, long offered, long capacity, long warmFor) {
+  public static final NodeLoad NONE = new NodeLoad(0, 0, 0, 0);
+
+  /** This load with so many more groups and requests, or fewer if they are negative. */
+  public NodeLoad plus(int moreGroups, long moreOffered) {
+    return new NodeLoad(groups + moreGroups, offered + moreOffered, capacity, warmFor);
+  }
+
+  /** Over 1 if the node is offered more than it should carry. */
+  public double saturation() {
+    return offered / Math.max(1.0, (double) capacity);
+  }
 
   void writeTo(ByteWriter out) {
-    out.varint(current).varint(warmLoad).varint(ceiling);
+    out.varint(groups).varint(offered).varint(capacity).varint(warmFor);
   }
 
   static NodeLoad readFrom(ByteReader in) {
-    return new NodeLoad(in.varint(), in.varint(), in.varint());
+    return new NodeLoad(in.varint32(), in.varint(), in.varint(), in.varint());
   }
 }

@@ -6,11 +6,11 @@ import dev.semel.base.ByteWriter;
 /**
  * Notice that a group will soon be handed to a node.
  *
- * @param weight what the group will add to that node's load
+ * @param offered the group's requests a second
  */
-public record TransferTarget(int group, int node, long weight) {
+public record TransferTarget(int group, int node, long offered) {
   void writeTo(ByteWriter out) {
-    out.varint(group).varint(node).varint(weight);
+    out.varint(group).varint(node).varint(offered);
   }
 
   static TransferTarget readFrom(ByteReader in) {

@@ -1,111 +1,88 @@
 package dev.semel.host.loop;
 
-import static dev.semel.host.ModelCluster.CAPACITY;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static dev.semel.host.loop.ModelCluster.CAPACITY;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.host.ModelCluster;
-import dev.semel.host.runtime.RunClock;
+import dev.semel.host.loop.ModelCluster.Tally;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private static final int HOT = 0;
-  private static final int QUIET = 1;
-
   private final ModelCluster cluster = new ModelCluster();
-  private final Admission admission = new Admission(2, 0);
+  private final Admission admission = new Admission(0, 0);
   private long now;
 
   @Test
   void refusesNothingThatTheLoopsHaveTimeFor() {
-    assertThat(cluster.run(CAPACITY * 8 / 10, 20)).allMatch(second -> second.refused == 0);
+    assertThat(cluster.run(0.9, 10).refused).isZero();
   }
 
   @Test
-  void underOverloadServesNearlyAllItCanInShortTurnsAndSparesQuietGroups() {
-    cluster.run(4 * CAPACITY, 5);
-    assertThat(cluster.run(4 * CAPACITY, 20))
-        .allSatisfy(
-            second -> {
-              assertThat(second.settled).isGreaterThan(CAPACITY * 9 / 10);
-              assertThat(second.longestTurnMillis).isLessThan(200);
-              assertThat(second.quietRefused).isZero();
-            });
-  }
-
-  @Test
-  void stopsRefusingSoonAfterTheOverloadEnds() {
-    assertThat(cluster.run(4 * CAPACITY, 10)).allMatch(second -> second.refused > 0);
-    cluster.run(CAPACITY * 8 / 10, 1);
-    assertThat(cluster.run(CAPACITY * 8 / 10, 10)).allMatch(second -> second.refused == 0);
-  }
-
-  @Test
-  void aPauseIsNoOverload() {
-    for (int tick = 0; tick < 1000; tick++) {
-      serveAll(tick == 500 ? 5000 : 100);
-      tickAfter(tick == 500 ? SECONDS.toNanos(2) : RunClock.TICK_NANOS);
+  void refusesNothingForHiccups() {
+    cluster.run(0.6, 2);
+    for (int second = 0; second < 10; second++) {
+      cluster.pause(second % 5, 100);
+      assertThat(cluster.run(0.6, 1).refused).isZero();
     }
   }
 
   @Test
-  void aLimitThatStallsDroveDownIsBackWithinASecondOfTheirEnd() {
-    for (int stall = 0; stall < 5; stall++) {
-      serve(1000);
-      tickAfter(SECONDS.toNanos(1));
-    }
-    assertThat(serve(100)).isLessThan(10);
-    for (int tick = 0; tick < 100; tick++) {
-      serve(100);
-      tickAfter(RunClock.TICK_NANOS);
-    }
-    serveAll(100);
+  void refusesNothingForSlowCommits() {
+    cluster.syncNanos = MILLISECONDS.toNanos(200);
+    assertThat(cluster.run(0.8, 10).refused).isZero();
   }
 
   @Test
-  void aLoopThatIsLateWithLittleToDoRefusesNothing() {
-    for (int tick = 0; tick < 1000; tick++) {
-      serveAll(5);
-      tickAfter(10 * RunClock.TICK_NANOS);
-    }
+  void underOverloadServesNearlyAllItCanQuicklyAndSparesQuietGroups() {
+    cluster.run(0.8, 2);
+    cluster.run(3, 2);
+    Tally tally = cluster.run(3, 10);
+
+    assertThat(tally.settled).isGreaterThan(10 * CAPACITY * 9 / 10);
+    assertThat(tally.p99Millis()).isLessThan(100);
+    assertThat(tally.quietRefused).isZero();
   }
 
   @Test
-  void aLoopThatIsOftenLateButCatchesUpRefusesNothing() {
-    for (int tick = 0; tick < 1000; tick++) {
-      serveAll(100);
-      tickAfter((tick % 3 == 0 ? 1 : 8) * RunClock.TICK_NANOS);
+  void stopsRefusingWithinTwoSecondsOfTheOverloadsEnd() {
+    for (long syncMillis : new long[] {3, 40}) {
+      cluster.syncNanos = MILLISECONDS.toNanos(syncMillis);
+      assertThat(cluster.run(3, 5).refused).isPositive();
+      cluster.run(0.8, 2);
+      assertThat(cluster.run(0.8, 5).refused).isZero();
     }
   }
 
   @Test
-  void boundsWhatQueuesWhileTheLoopStandsStill() {
-    assertThat(admit(HOT, 100_000)).isEqualTo(Admission.MOST_OPEN);
-    assertThat(admit(QUIET, 1)).isOne();
+  void aPauseOfSecondsIsNoOverload() {
+    assertThat(offer(1000, 1)).isEqualTo(1000);
+    now += MILLISECONDS.toNanos(2_000);
+    assertThat(offer(500, 2_000)).isEqualTo(500);
   }
 
-  private void tickAfter(long nanos) {
-    now += nanos;
-    admission.onTick(now);
+  @Test
+  void aBurstGetsThroughForAQuarterOfASecond() {
+    assertThat(offer(5000, 50)).isBetween(2500, 2510);
   }
 
-  private void serveAll(int requests) {
-    assertThat(serve(requests)).isEqualTo(requests);
-  }
-
-  private int serve(int offered) {
-    int taken = admit(HOT, offered);
-    for (int i = 0; i < taken; i++) {
-      admission.leave(HOT);
+  @Test
+  void aLoopThatIsAlwaysLateStillServesAFewRequestsAtATime() {
+    for (int admitted = offer(5000, 50); admitted > 0; admitted--) {
+      admission.onAnswered(now);
     }
-    return taken;
+    assertThat(admission.admits(1, false, MILLISECONDS.toNanos(50), now, now)).isFalse();
+    assertThat(offer(100, 50)).isEqualTo(32);
   }
 
-  private int admit(int group, int offered) {
-    int taken = 0;
-    while (taken < offered && admission.tryEnter(group)) {
-      taken++;
+  /** Offers ten requests a millisecond, each so late, and answers none. */
+  private int offer(int requests, long queueingMillis) {
+    int admitted = 0;
+    for (int i = 0; i < requests; i++) {
+      now += 100_000;
+      if (admission.admits(1, true, MILLISECONDS.toNanos(queueingMillis), now, now)) {
+        admitted++;
+      }
     }
-    return taken;
+    return admitted;
   }
 }

@@ -20,16 +20,15 @@ class TickerTest implements Loop {
   private long nanos;
   private boolean idle = true;
   private final RunClock clock = new RunClock(() -> nanos);
-  private final Ticker ticker = new Ticker(this, () -> nanos, clock, this::tick, _ -> {});
+  private final Ticker ticker = new Ticker(this, () -> nanos, clock, this::tick);
 
   @Test
-  void anIdleLoopTicksSeldomAndItsRestsAreTimeButNotLag() {
+  void anIdleLoopTicksSeldomAndItsRestsCountAsTime() {
     ticker.start();
     runUntil(150);
 
     assertThat(tickMillis).containsExactly(0L, 50L, 100L, 150L);
     assertThat(clock.nanos()).isEqualTo(nanos);
-    assertThat(clock.lagNanos()).isZero();
   }
 
   @Test
@@ -63,7 +62,6 @@ class TickerTest implements Loop {
     runUntil(5_000);
 
     assertThat(clock.nanos()).isEqualTo(MILLISECONDS.toNanos(80));
-    assertThat(clock.lagNanos()).isPositive();
   }
 
   @Override

@@ -115,10 +115,7 @@ final class NodeMetrics implements MultiCollector {
     NodeHealth nodeHealth = now.condition();
     return List.of(
         flag("serving", "1 while the node serves.", now.state() == NodeStatus.State.SERVING),
-        flag(
-            "disk_slow",
-            "1 while the log's syncs are slow.",
-            nodeHealth.syncs() == NodeHealth.Syncs.SLOW),
+        flag("disk_slow", "1 while the log's syncs are slow.", nodeHealth.hasSlowDisk()),
         flag(
             "short_of_room",
             "1 while commands are refused for want of memory or disk.",

@@ -68,7 +68,7 @@ class HandOverScriptsTest {
   }
 
   @Test
-  void aPrimaryThatIsShortOfProcessorTimeSitsOutAHiccup() {
+  void whileEveryNodeIsShortOfProcessorTimeAPrimarySitsOutAHiccup() {
     semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS, 1);
     primary = semel.primary(0);
     semel.store(0, 10);
@@ -91,10 +91,10 @@ class HandOverScriptsTest {
     assertThat(semel.world.now() - startNanos).isLessThan(2 * SECOND);
   }
 
-  /** Keeps sending commands to a primary that runs for only a quarter of this time. */
+  /** Keeps sending commands while every node runs for only a quarter of this time. */
   private void starve(long nanos) {
     for (long passed = 0; passed < nanos; passed += 20 * MILLI) {
-      requireNonNull(primary.process()).pause(15 * MILLI);
+      semel.cluster.machines().forEach(each -> requireNonNull(each.process()).pause(15 * MILLI));
       sendAndFind(0);
       semel.run(20 * MILLI);
     }

@@ -97,11 +97,15 @@ final class ScriptedCluster {
 
   /** A row is not in memory with {@code missChance}. */
   ScriptedCluster(int nodes, int groups, HostSettings settings, double missChance) {
+    this(nodes, groups, LOOPS, settings, missChance);
+  }
+
+  ScriptedCluster(int nodes, int groups, int loops, HostSettings settings, double missChance) {
     ClusterShape shape =
         new ClusterShape(
             nodes,
             groups,
-            LOOPS,
+            loops,
             0,
             World.MILLI,
             World.MILLI,

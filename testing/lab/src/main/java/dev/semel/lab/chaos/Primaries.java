@@ -41,6 +41,11 @@ final class Primaries {
     return counters(after, node).viewChanges() - counters(before, node).viewChanges();
   }
 
+  /** The most views that any of these nodes has entered between two statuses. */
+  static long mostViewsEntered(ClusterStatus before, ClusterStatus after, List<Integer> nodes) {
+    return nodes.stream().mapToLong(node -> viewsEntered(before, after, node)).max().orElseThrow();
+  }
+
   /** A figure of the primaries' backlogs, summed over the groups and the chosen destinations. */
   static long sum(
       ClusterStatus clusterStatus,

@@ -1,6 +1,5 @@
 package dev.semel.lab.chaos;
 
-import dev.semel.host.wire.NodeHealth;
 import dev.semel.lab.faults.FaultCounts;
 import dev.semel.lab.faults.Faults;
 import dev.semel.lab.report.Report;
@@ -56,7 +55,7 @@ final class SlowDisk implements Scenario {
     long allowed = led.size() + 2L * onset.balanced().size();
     context.claims.atMost(
         "each changes view once",
-        mostViewsEntered(onset.before(), after, others),
+        Primaries.mostViewsEntered(onset.before(), after, others),
         allowed,
         "changes");
   }
@@ -66,7 +65,8 @@ final class SlowDisk implements Scenario {
     Onset onset = slowDown(context, all, "every node's syncs take 500 ms");
     Thread.sleep(Duration.ofSeconds(context.sized(20, 3)));
     long changes =
-        mostViewsEntered(onset.before(), context.clusterStatus(), all) - onset.balanced().size();
+        Primaries.mostViewsEntered(onset.before(), context.clusterStatus(), all)
+            - onset.balanced().size();
     context.claims.atMost("no view changes when every disk is slow", changes, 0, "changes");
     context.trial.mark("every disk is well again");
   }
@@ -94,7 +94,7 @@ final class SlowDisk implements Scenario {
         "the nodes notice",
         clusterStatus ->
             clusterStatus.answers().values().stream()
-                .anyMatch(node -> node.condition().syncs() != NodeHealth.Syncs.QUICK));
+                .anyMatch(node -> node.condition().hasSlowDisk()));
     Thread.sleep(NEWS_MILLIS);
 
     List<Integer> balanced = new ArrayList<>();
@@ -107,14 +107,5 @@ final class SlowDisk implements Scenario {
                     Collections.nCopies(
                         (int) (moves - earlierMoves.getOrDefault(group, 0L)), group)));
     return new Onset(before, balanced);
-  }
-
-  /** Each of five nodes holds every group, so each enters every view. */
-  private static long mostViewsEntered(
-      ClusterStatus before, ClusterStatus after, List<Integer> nodes) {
-    return nodes.stream()
-        .mapToLong(node -> Primaries.viewsEntered(before, after, node))
-        .max()
-        .orElseThrow();
   }
 }

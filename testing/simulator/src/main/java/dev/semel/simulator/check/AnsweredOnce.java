@@ -2,6 +2,7 @@ package dev.semel.simulator.check;
 
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.loop.GroupLoops;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.ClientCommand;
@@ -73,7 +74,11 @@ public final class AnsweredOnce implements Checker {
 
   private void onFailure(Attempt attempt, GroupReply.Failure failure) {
     switch (failure.problem()) {
-      case OVERLOADED -> world.reached(Rare.OVERLOAD_REFUSED);
+      case OVERLOADED ->
+          world.reached(
+              failure.equals(GroupLoops.BUSY)
+                  ? Rare.REFUSED_FOR_WANT_OF_TIME
+                  : Rare.OVERLOAD_REFUSED);
       case KEY_REUSED -> world.reached(Rare.KEY_REUSE_REFUSED);
       case NO_MAJORITY -> {}
       default -> {

@@ -55,7 +55,7 @@ public final class NodeProcess implements HostListener {
     world = cluster.world;
     prng = world.prng();
     fakeProcess = new FakeProcess(world, this::onFatal);
-    sockets = newLoop();
+    sockets = fakeProcess.relay(this::drawLagNanos);
     // The nodes of one cluster need not have equally many loops.
     boolean odd = cluster.shape.moveGapNanos() > 0 && prng.chance(0.2);
     int loopCount = odd ? prng.between(1, 3) : cluster.shape.loops();
@@ -89,7 +89,13 @@ public final class NodeProcess implements HostListener {
 
   public void pause(long nanos) {
     fakeProcess.pause(nanos);
-    cluster.history.record(new Event.Paused(machine.node(), fakeProcess.pausedUntilNanos()));
+    cluster.history.record(new Event.Paused(machine.node(), fakeProcess.hinderedUntilNanos()));
+  }
+
+  /** For so long, each task costs this much. Like a pause, it excuses late answers. */
+  public void slowDown(long taskNanos, long nanos) {
+    fakeProcess.slowDown(taskNanos, nanos);
+    cluster.history.record(new Event.Paused(machine.node(), fakeProcess.hinderedUntilNanos()));
   }
 
   /** Calls the host from one of the process's threads. Returns false if there is none yet. */
@@ -232,7 +238,11 @@ public final class NodeProcess implements HostListener {
 
   /** A thread that is usually prompt, and now and then loses its core for a while. */
   private WorkerLoop newLoop() {
-    return fakeProcess.thread(() -> prng.nextLong(prng.chance(0.002) ? 15 * MILLI : 50 * MICRO));
+    return fakeProcess.thread(this::drawLagNanos);
+  }
+
+  private long drawLagNanos() {
+    return prng.nextLong(prng.chance(0.002) ? 15 * MILLI : 50 * MICRO);
   }
 
   /** Threads that wait for the drive, and so finish their tasks in any order. */

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Crashes, pauses, wrong clocks, and drives that are slow or full. None harms synced data. */
+/** Crashes, pauses, wrong clocks, slow processors, and slow or full drives. None harms data. */
 record MachineFaults(FaultContext context) {
   List<Fault> all() {
     return List.of(
@@ -18,6 +18,7 @@ record MachineFaults(FaultContext context) {
         new Fault("cut power of all", this::cutPowerOfAll),
         new Fault("stop inside a disk call", this::trap),
         new Fault("pause", this::pause),
+        new Fault("slow processors", victim -> some(victim).forEach(this::slowProcessor)),
         new Fault("hand over and restart", this::rollingRestart),
         new Fault("jump the clock", this::jumpClock),
         new Fault("slow disks", victim -> some(victim).forEach(this::slowDisk)),
@@ -56,6 +57,15 @@ record MachineFaults(FaultContext context) {
     if (process != null && context.mayHarm(victim)) {
       long nanos = context.span();
       process.pause(nanos);
+      context.after(nanos, () -> {});
+    }
+  }
+
+  private void slowProcessor(Machine victim) {
+    NodeProcess process = victim.process();
+    if (process != null) {
+      long nanos = context.span();
+      process.slowDown(context.prng.millis(0.3, 6), nanos);
       context.after(nanos, () -> {});
     }
   }

@@ -23,9 +23,12 @@ public final class FakeProcess {
   private final Consumer<RuntimeException> onUncaught;
   private final long clockOriginNanos;
   private final long turnIntervalNanos;
+  private final long usualTaskNanos;
   private final List<FakeThread> threads = new ArrayList<>();
   private boolean alive = true;
   private long pausedUntilNanos;
+  private long slowTaskNanos;
+  private long slowUntilNanos;
   private @Nullable FakeThread running;
 
   public FakeProcess(World world, Consumer<RuntimeException> onUncaught) {
@@ -34,11 +37,20 @@ public final class FakeProcess {
     // As with System.nanoTime, the origin means nothing and may be negative.
     this.clockOriginNanos = world.prng().nextLong() >> 8;
     this.turnIntervalNanos = world.prng().oneOf(0L, World.MILLI, 5 * World.MILLI);
+    this.usualTaskNanos = world.prng().oneOf(0L, 5 * World.MICRO, 30 * World.MICRO);
   }
 
   /** A new thread, which takes {@code lagNanos} to come back to its queue each time. */
   public WorkerLoop thread(LongSupplier lagNanos) {
-    FakeThread thread = new FakeThread(lagNanos);
+    return start(new FakeThread(lagNanos, true));
+  }
+
+  /** A thread that only passes input on. What that costs is counted on the threads that take it. */
+  public WorkerLoop relay(LongSupplier lagNanos) {
+    return start(new FakeThread(lagNanos, false));
+  }
+
+  private WorkerLoop start(FakeThread thread) {
     threads.add(thread);
     return thread;
   }
@@ -55,14 +67,20 @@ public final class FakeProcess {
     return world.now() < pausedUntilNanos;
   }
 
-  /** When the latest pause ended, or will end. */
-  public long pausedUntilNanos() {
-    return pausedUntilNanos;
-  }
-
   /** Freezes every thread. The clock runs on, and work piles up. */
   public void pause(long nanos) {
     pausedUntilNanos = Math.max(pausedUntilNanos, world.now() + nanos);
+  }
+
+  /** For so long, each task takes its thread this much processor time. */
+  public void slowDown(long taskNanos, long nanos) {
+    slowTaskNanos = taskNanos;
+    slowUntilNanos = world.now() + nanos;
+  }
+
+  /** When the process ran, or will run, at its usual speed again. */
+  public long hinderedUntilNanos() {
+    return Math.max(pausedUntilNanos, slowUntilNanos);
   }
 
   /** No task of this process starts after this. */
@@ -78,22 +96,29 @@ public final class FakeProcess {
     }
   }
 
+  private record Queued(Runnable task, long sinceNanos) {}
+
+  /** A task runs at one instant, and its thread then does nothing else for the task's cost. */
   private final class FakeThread implements WorkerLoop {
-    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Queued> tasks = new ArrayDeque<>();
     private final LongSupplier lagNanos;
+    private final boolean costs;
     private final Runnable wake = this::wake;
     private boolean waking;
     private long turnEndNanos;
     private long busyNanos;
+    private long freeAtNanos;
+    private long queueingNanos;
 
-    FakeThread(LongSupplier lagNanos) {
+    FakeThread(LongSupplier lagNanos, boolean costs) {
+      this.costs = costs;
       this.lagNanos = lagNanos;
     }
 
     @Override
     public void execute(Runnable task) {
       if (alive) {
-        tasks.add(task);
+        tasks.add(new Queued(task, world.now()));
         wakeLater(0);
       }
     }
@@ -125,20 +150,31 @@ public final class FakeProcess {
       return busyNanos;
     }
 
+    @Override
+    public long queueingNanos() {
+      return queueingNanos;
+    }
+
     private void wakeLater(long delayNanos) {
       if (!waking) {
         waking = true;
         long lateNanos = lagNanos.getAsLong();
         busyNanos += lateNanos;
-        world.after(delayNanos + lateNanos, wake);
+        world.after(Math.max(delayNanos, freeAtNanos - world.now()) + lateNanos, wake);
       }
     }
 
     /** Runs a few tasks, so that other threads can come between any two. */
     private void wake() {
+      long taskNanos = !costs ? 0 : world.now() < slowUntilNanos ? slowTaskNanos : usualTaskNanos;
+      freeAtNanos = world.now();
       for (int turn = world.prng().between(1, 4); turn > 0; turn--) {
         if (!tasks.isEmpty() && !isPaused()) {
-          run(tasks.remove());
+          Queued next = tasks.remove();
+          queueingNanos = freeAtNanos - next.sinceNanos();
+          freeAtNanos += taskNanos;
+          busyNanos += taskNanos;
+          run(next.task());
         }
       }
       waking = false;

@@ -1,0 +1,114 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.world.World.MICRO;
+import static dev.semel.simulator.world.World.MILLI;
+import static dev.semel.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.status.HostStatus;
+import dev.semel.simulator.ScriptedLoad.Tally;
+import dev.semel.simulator.cluster.Machine;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Admission, balance and health on whole hosts whose tasks cost time, in simulated time. */
+class LoadScriptsTest {
+  private static final int GROUPS = 10;
+  private static final int RATE = 300;
+
+  private final ScriptedCluster semel = new ScriptedCluster(5, GROUPS, 1, HostSettings.DEFAULTS, 0);
+  private final ScriptedLoad load = new ScriptedLoad(semel, RATE);
+  private final Machine victim = semel.cluster.machine(1);
+
+  @BeforeEach
+  void awaitBalance() {
+    semel.await(
+        "the groups are spread",
+        () -> semel.cluster.machines().stream().allMatch(it -> leads(it) == 2));
+    load.run(SECOND);
+  }
+
+  @Test
+  void aStarvedNodesGroupsAreServedElsewhereInThreeSecondsAndComeBackAfterwards() {
+    starve(victim, 20 * SECOND);
+    load.run(3 * SECOND);
+    assertThat(leads(victim)).isZero();
+
+    long views = viewChanges();
+    Tally away = load.run(17 * SECOND);
+    assertThat(away.refused).isZero();
+    assertThat(away.longestWaitNanos).isLessThan(100 * MILLI);
+    assertThat(viewChanges()).isEqualTo(views);
+    semel.await("its groups come back", () -> leads(victim) == 2);
+  }
+
+  @Test
+  void nothingMovesWhileMostNodesAreStarved() {
+    long views = viewChanges();
+    semel.cluster.machines().stream().limit(4).forEach(machine -> starve(machine, 10 * SECOND));
+    load.run(12 * SECOND);
+    assertThat(viewChanges()).isEqualTo(views);
+  }
+
+  @Test
+  void aNodeWithASlowProcessorShedsWhatItCannotServe() {
+    requireNonNull(victim.process()).slowDown(1_200 * MICRO, 20 * SECOND);
+    load.run(5 * SECOND);
+    assertThat(leads(victim)).isLessThan(2);
+    assertThat(load.run(10 * SECOND).refused).isZero();
+  }
+
+  @Test
+  void aSlowDiskCostsNoClientALongWait() {
+    victim.drive().slowBy(500 * MILLI);
+    Tally tally = load.run(4 * SECOND);
+
+    assertThat(leads(victim)).isZero();
+    assertThat(tally.refused).isZero();
+    assertThat(tally.longestWaitNanos).isLessThan(100 * MILLI);
+  }
+
+  @Test
+  void nothingMovesWhileEveryDiskIsSlow() {
+    long views = viewChanges();
+    semel.cluster.machines().forEach(machine -> machine.drive().slowBy(500 * MILLI));
+    assertThat(load.run(5 * SECOND).refused).isZero();
+    semel.cluster.machines().forEach(machine -> machine.drive().slowBy(0));
+    assertThat(load.run(5 * SECOND).refused).isZero();
+    assertThat(viewChanges()).isEqualTo(views);
+  }
+
+  @Test
+  void aRestartedNodeIsWarmOnlyOnceItHasServed() {
+    load.setRate(3_000);
+    victim.kill();
+    load.run(2 * SECOND);
+    victim.start();
+    semel.await("it has caught up", () -> semel.isWhole(0));
+    assertThat(status(victim).nodeHealth().warm()).isFalse();
+
+    semel.await("it is warm", () -> status(victim).nodeHealth().warm());
+    assertThat(leads(victim)).isPositive();
+  }
+
+  /** Lets the machine run for a quarter of each 20 ms. */
+  private void starve(Machine machine, long nanos) {
+    for (long passed = 0; passed < nanos; passed += 20 * MILLI) {
+      semel.world.after(passed, () -> requireNonNull(machine.process()).pause(15 * MILLI));
+    }
+  }
+
+  private long viewChanges() {
+    return status(semel.cluster.machine(5)).viewChanges();
+  }
+
+  private static int leads(Machine machine) {
+    return status(machine).nodeHealth().load().groups();
+  }
+
+  private static HostStatus status(Machine machine) {
+    return requireNonNull(requireNonNull(machine.process()).host()).status();
+  }
+}
