@@ -239,6 +239,20 @@ paths:
       responses: &object
         "200": { $ref: "#/components/responses/Object" }
         default: { $ref: "#/components/responses/Problem" }
+  /livez:
+    get:
+      operationId: live
+      tags: [Node]
+      summary: Whether the process answers
+      security: []
+      responses: *object
+  /readyz:
+    get:
+      operationId: ready
+      tags: [Node]
+      summary: Whether this node has caught up and warmed up, so that another may stop
+      security: []
+      responses: *object
   /v1/status:
     get:
       operationId: status

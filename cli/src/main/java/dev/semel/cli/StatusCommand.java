@@ -9,10 +9,12 @@ import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.NodeEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,8 +23,8 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Shows the nodes, the backlog of each destination, and every group that is not whole.",
-      "Exits with 0 if all is whole, 3 if every group serves but something is down or moving,"
-          + " and 1 if a group does not serve."
+      "Exits with 0 if all is whole, 3 if every group serves but something is down, moving or"
+          + " warming up, and 1 if a group does not serve."
     })
 final class StatusCommand implements Callable<Integer> {
   private static final int DEGRADED = 3;
@@ -33,11 +35,19 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--groups", description = "List every group.")
   private boolean allGroups;
 
+  @Option(
+      names = "--wait",
+      description = "First wait until all is whole and warm, so that a node may stop (for 10m).")
+  private boolean waits;
+
+  @Mixin private WaitOption wait;
+
   private record Result(
       String cluster,
       long mapVersion,
       boolean serving,
       boolean healthy,
+      boolean ready,
       List<ClusterStatus.Group> groups,
       List<String> advice,
       Map<Integer, NodeStatus> nodes,
@@ -46,13 +56,14 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
-      ClusterStatus clusterStatus = admin.settledStatus();
+      ClusterStatus clusterStatus = waits ? awaitReady(admin) : admin.settledStatus();
       Result result =
           new Result(
               clusterStatus.map().cluster(),
               clusterStatus.map().version(),
               clusterStatus.serving(),
               clusterStatus.healthy(),
+              clusterStatus.ready(),
               clusterStatus.groups(),
               clusterStatus.advice(),
               clusterStatus.answers(),
@@ -68,7 +79,16 @@ final class StatusCommand implements Callable<Integer> {
                   groups(result.groups()),
                   result.advice().stream().map(advice -> advice + "\n\n").collect(joining()),
                   clusterStatus.summary()));
-      return result.healthy() ? 0 : result.serving() ? DEGRADED : 1;
+      return result.ready() ? 0 : result.serving() ? DEGRADED : 1;
+    }
+  }
+
+  /** After the timeout it gives the status as it is, which shows what is still wrong. */
+  private ClusterStatus awaitReady(ClusterAdmin admin) throws IOException, InterruptedException {
+    try {
+      return admin.await(ClusterStatus::ready, wait.orElse(Duration.ofMinutes(10)));
+    } catch (TimeoutException notReady) {
+      return admin.settledStatus();
     }
   }
 

@@ -6,6 +6,9 @@ import dev.semel.cli.testing.Traffic;
 import dev.semel.client.SemelClient;
 import dev.semel.server.admin.ClusterStatus;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +22,9 @@ class RestartTest extends ProcessTest {
     int busy = before.groups().getFirst().primary();
     int other = busy % 3 + 1;
     Run.on(cluster, "status").succeeded();
+    cluster.await(
+        it -> it.answers().values().stream().allMatch(node -> node.whyNotReady().isEmpty()));
+    assertThat(probe(other, "/readyz").statusCode()).isEqualTo(200);
 
     try (SemelClient client = SemelClient.builder(cluster.urls()).build()) {
       Traffic traffic = new Traffic(client);
@@ -28,15 +34,29 @@ class RestartTest extends ProcessTest {
           .contains("with 0 primaries not handed over");
       cluster.await(ClusterStatus::serving);
       assertThat(Run.on(cluster, "status").exitedWith(3).out()).contains("2 of 3 nodes answer");
+      Run.on(cluster, "status", "--wait", "--timeout=200ms").exitedWith(3);
 
       cluster.node(other).kill();
       cluster.await(
           clusterStatus -> clusterStatus.groups().stream().allMatch(it -> it.primary() == null));
       assertThat(Run.on(cluster, "status").exitedWith(1).out())
           .contains("only 1 of its 3 members are up");
+      int last = other % 3 + 1;
+      assertThat(probe(last, "/livez").statusCode()).isEqualTo(200);
+      assertThat(probe(last, "/readyz").body()).contains("503", "is no-majority");
 
       cluster.start(busy);
       traffic.round();
+      cluster.start(other);
+      assertThat(Run.on(cluster, "status", "--wait").succeeded().out()).contains("3 of 3 nodes");
+    }
+  }
+
+  private HttpResponse<String> probe(int node, String path) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(cluster.urls().get(node - 1).resolve(path)).build();
+      return http.send(request, HttpResponse.BodyHandlers.ofString());
     }
   }
 

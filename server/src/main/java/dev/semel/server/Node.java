@@ -204,7 +204,7 @@ public final class Node {
         address,
         budget
             .fit(Api.serverOptions(), threads.loops().size())
-            .healthPaths(AdminRoutes.HEALTH)
+            .healthPaths(AdminRoutes.HEALTH, AdminRoutes.LIVE, AdminRoutes.READY)
             .tls(credentials == null ? null : credentials.serverTls(self.id())),
         monitor.watch(router));
   }

@@ -12,12 +12,16 @@ import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The HTTP routes for a node's status and for the cluster map. */
 public final class AdminRoutes {
   public static final String HEALTH = "/healthz";
+  public static final String LIVE = "/livez";
+  public static final String READY = "/readyz";
 
   static final String STATUS = "/v1/status";
   static final String MAP = "/v1/cluster";
@@ -35,29 +39,26 @@ public final class AdminRoutes {
   }
 
   public void addTo(Router router) {
-    router.add("GET", HEALTH, Access.OPEN, (_, out) -> later(out, this::health));
+    // A node halts by itself when it breaks, so one that answers at all needs no restart.
+    router.add("GET", LIVE, Access.OPEN, (_, out) -> out.respond(ok(Map.of("alive", true))));
+    router.add("GET", HEALTH, Access.OPEN, (_, out) -> probe(out, NodeStatus::whyNotServing));
+    router.add("GET", READY, Access.OPEN, (_, out) -> probe(out, NodeStatus::whyNotReady));
     router.add("GET", STATUS, Access.MONITOR, (_, out) -> later(out, () -> ok(status.get())));
     router.add("GET", MAP, Access.CLIENT, this::read);
     router.add("POST", MAP, Access.OPERATOR, this::propose);
     router.add("POST", REFRESH, Access.OPERATOR, this::refresh);
   }
 
-  /**
-   * Says whether to send clients here. The check passes while any group has a primary. Otherwise a
-   * load balancer would turn one group's outage into an outage of all.
-   */
-  private HttpResponse health() {
-    NodeStatus now = status.get();
-    if (now.state() != NodeStatus.State.SERVING) {
-      return Problem.NOT_READY.response("the node is " + now.state());
-    }
-    if (now.nodes().stream().noneMatch(node -> node.id() == now.node())) {
-      return Problem.NOT_READY.response("the node has been removed from the cluster");
-    }
-    if (now.groups().stream().noneMatch(group -> group.primary() != null)) {
-      return Problem.NOT_READY.response("the node knows of no group with a primary");
-    }
-    return ok(Map.of("state", now.state()));
+  private void probe(Responder out, Function<NodeStatus, Optional<String>> objection) {
+    later(
+        out,
+        () -> {
+          NodeStatus now = status.get();
+          return objection
+              .apply(now)
+              .map(Problem.NOT_READY::response)
+              .orElseGet(() -> ok(Map.of("state", now.state())));
+        });
   }
 
   private void read(RouteRequest request, Responder out) {

@@ -91,6 +91,12 @@ public record ClusterStatus(
         && groups().stream().allMatch(Group::whole);
   }
 
+  /** Whether any one node may stop: all is whole, and no node is still warming up. */
+  public boolean ready() {
+    return healthy()
+        && answers.values().stream().allMatch(it -> it.groups().isEmpty() || it.condition().warm());
+  }
+
   /** Whether every group has a primary. */
   public boolean serving() {
     return groups().stream().allMatch(group -> group.primary() != null);

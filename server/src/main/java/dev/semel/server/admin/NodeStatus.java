@@ -7,6 +7,8 @@ import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,35 @@ public record NodeStatus(
     NodeHealth condition,
     Counters counters,
     List<String> warnings) {
+
+  /**
+   * Why no client should be sent here, if none should. One group with a primary is enough, or a
+   * load balancer would turn one group's outage into an outage of all.
+   */
+  public Optional<String> whyNotServing() {
+    if (state != State.SERVING) {
+      return Optional.of("the node is " + state);
+    }
+    if (nodes.stream().noneMatch(entry -> entry.id() == node)) {
+      return Optional.of("the node has been removed from the cluster");
+    }
+    return groups.stream().anyMatch(group -> group.primary() != null)
+        ? Optional.empty()
+        : Optional.of("the node knows of no group with a primary");
+  }
+
+  /** Why this node could not yet take the groups of one that stops, if it could not. */
+  public Optional<String> whyNotReady() {
+    if (state != State.SERVING) {
+      return whyNotServing();
+    }
+    for (Group group : groups) {
+      if (!Set.of("primary", "backup", "view-change").contains(group.state())) {
+        return Optional.of("its replica of group %d is %s".formatted(group.group(), group.state()));
+      }
+    }
+    return condition.warm() ? whyNotServing() : Optional.of("the node is warming up");
+  }
 
   /** Where a node is in its life. */
   public enum State {
