@@ -27,6 +27,8 @@ final class Nodes {
   private static final Pattern BALANCING =
       Pattern.compile("group (\\d+): handing over to node \\d+: to spread the load");
 
+  private static final Pattern HAND_OVER = Pattern.compile("group (\\d+): handing over to node");
+
   private final Testbed bed;
   private final LocalCluster cluster;
   private final Set<Integer> members = new TreeSet<>();
@@ -66,10 +68,22 @@ final class Nodes {
 
   /** How many times the nodes' logs say that each group was handed over to spread the load. */
   Map<Integer, Long> balancingMoves() throws IOException {
+    return movesByGroup(BALANCING);
+  }
+
+  /** How many times they say that each group was handed over, for any reason. */
+  Map<Integer, Long> handOversByGroup() throws IOException {
+    return movesByGroup(HAND_OVER);
+  }
+
+  long handOvers() throws IOException {
+    return handOversByGroup().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private Map<Integer, Long> movesByGroup(Pattern line) throws IOException {
     Map<Integer, Long> moves = new TreeMap<>();
     for (int node : members) {
-      BALANCING
-          .matcher(process(node).output())
+      line.matcher(process(node).output())
           .results()
           .forEach(move -> moves.merge(Integer.valueOf(move.group(1)), 1L, Long::sum));
     }

@@ -5,10 +5,12 @@ import dev.semel.lab.load.Workload;
 import dev.semel.lab.report.Report;
 import dev.semel.lab.testbed.Setup;
 import dev.semel.server.admin.ClusterStatus;
+import java.util.Map;
 
 /** Each node in turn is told to stop, and is started again. */
 final class RollingRestart implements Scenario {
   private static final String MARK = "stopping node ";
+  private static final String RETURN_MARK = "starting node ";
 
   /** A stopped node refuses connections, and that is not the wait that is measured here. */
   @Override
@@ -20,10 +22,10 @@ final class RollingRestart implements Scenario {
 
   @Override
   public void play(ScenarioContext context) throws Exception {
-    long led = 0;
+    Map<Integer, Long> earlierHandOvers = context.nodes.handOversByGroup();
     long unplanned = 0;
     for (int node : context.nodes.all()) {
-      ClusterStatus before = context.awaitWhole();
+      ClusterStatus before = context.awaitReady();
       JavaProcess process = context.nodes.process(node);
       int logged = process.output().length();
       context.trial.mark(MARK + node);
@@ -36,10 +38,9 @@ final class RollingRestart implements Scenario {
               .lines()
               .filter(line -> line.contains("handing over"))
               .count();
-      led += before.ledBy(node);
       unplanned += Math.max(0, before.ledBy(node) - handedOver);
       context.hold(2);
-      context.trial.mark("starting node " + node);
+      context.trial.mark(RETURN_MARK + node);
       context.nodes.start(node);
       long began = System.nanoTime();
       context.awaitWhole();
@@ -47,13 +48,20 @@ final class RollingRestart implements Scenario {
           "it catches up in time", ScenarioContext.millisSince(began), 30_000, "ms");
       context.hold(3);
     }
+    context.awaitReady();
+    long moved =
+        context.nodes.handOversByGroup().entrySet().stream()
+            .filter(group -> group.getValue() > earlierHandOvers.getOrDefault(group.getKey(), 0L))
+            .count();
     context.claims.atLeast(
-        "the nodes were primaries", led, context.probe.groups().size(), "groups");
+        "every group was handed over", moved, context.probe.groups().size(), "groups");
     context.claims.atMost("each hands its groups over before it ends", unplanned, 0, "groups left");
   }
 
   @Override
   public void judge(Report report, Claims claims) {
     claims.timed("no customer waits long", Events.longestWait(report, MARK), 150, "ms");
+    claims.timed("nor when a node returns", Events.longestWait(report, RETURN_MARK), 150, "ms");
+    Events.claimNoneRefused(report, claims, MARK, RETURN_MARK);
   }
 }

@@ -102,6 +102,11 @@ final class ScenarioContext implements AutoCloseable {
     return await("every group is whole again", ClusterStatus::healthy);
   }
 
+  /** Waits as {@code semel status --wait} does. */
+  ClusterStatus awaitReady() throws InterruptedException, TimeoutException {
+    return await("every node is ready", ClusterStatus::ready);
+  }
+
   /** Claims that the given nodes come to lead every group, and that each group takes a command. */
   void awaitService(String claim, Collection<Integer> leaders)
       throws IOException, InterruptedException, TimeoutException {

@@ -21,6 +21,8 @@ public final class Scenarios {
     ALL.put("slow-disk", SlowDisk::new);
     ALL.put("outage", Outage::new);
     ALL.put("rate-limited", RateLimited::new);
+    ALL.put("slow-providers", SlowProviders::new);
+    ALL.put("long-outage", LongOutage::new);
     ALL.put("cold-drain", ColdDrain::new);
     ALL.put("empty-disk", () -> new BadDisk(List.of(DiskCorruption.EMPTIED)));
     ALL.put(
@@ -34,6 +36,8 @@ public final class Scenarios {
         () -> new BadDisk(List.of(DiskCorruption.LOG_ROT, DiskCorruption.STORE_ROT)));
     ALL.put("full-disk", FullDisk::new);
     ALL.put("overload", Overload::new);
+    ALL.put("starved-node", StarvedNode::new);
+    ALL.put("away", Away::new);
     ALL.put("random", RandomMix::new);
     ALL.put("grow", Grow::new);
     ALL.put("rolling-restart", RollingRestart::new);
