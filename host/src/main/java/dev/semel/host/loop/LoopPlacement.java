@@ -13,12 +13,13 @@ final class LoopPlacement {
   /** Stands for the loop of a group that this node does not lead. */
   static final int NOT_LED = -1;
 
-  /** One more loop is used once those in use are busy for this share of their time. */
-  private static final double SPREAD_SHARE = 0.6;
+  /**
+   * The node uses the fewest loops that keeps each busy for less than this share of its time. Every
+   * loop adds work of its own, so a node that has just spread has no cause to gather again.
+   */
+  private static final double FULL_SHARE = 0.65;
 
-  /** One loop fewer is used once the rest would be no busier than this, for {@link #CALM_NANOS}. */
-  private static final double GATHER_SHARE = 0.5;
-
+  /** How long one loop fewer must have been enough before the groups gather. */
   private static final long CALM_NANOS = SECONDS.toNanos(3);
 
   /** Two loops count as even while their work differs by less than this share of a loop's time. */
@@ -60,8 +61,8 @@ final class LoopPlacement {
     for (int group = 0; group < tasks.length; group++) {
       tasks[group] = loopOf[group] == NOT_LED ? 0 : tasks[group] * shareFading + newTasks[group];
     }
-    calmNanos = work < GATHER_SHARE * (loopsInUse - 1) ? calmNanos + periodNanos : 0;
-    if (work > SPREAD_SHARE * loopsInUse && loopsInUse < loops) {
+    calmNanos = work < FULL_SHARE * (loopsInUse - 1) ? calmNanos + periodNanos : 0;
+    if (work > FULL_SHARE * loopsInUse && loopsInUse < loops) {
       loopsInUse++;
     } else if (calmNanos >= CALM_NANOS) {
       loopsInUse--;

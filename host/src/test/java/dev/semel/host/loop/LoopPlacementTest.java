@@ -11,6 +11,9 @@ class LoopPlacementTest {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
   private static final int GROUPS = 13;
 
+  /** The share of its time that a loop in use spends on its turns, whatever they hold. */
+  private static final double OVERHEAD = 0.1;
+
   private final LoopPlacement placement = new LoopPlacement(3, GROUPS);
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -75,11 +78,11 @@ class LoopPlacementTest {
   }
 
   @Test
-  void groupsGatherOnTheFirstLoopWhenTheLoadFalls() {
+  void groupsGatherWhenOneLoopWouldDoAlthoughTwoMakeMoreWorkOfIt() {
     Arrays.fill(demand, 0.15);
     loopOf[0] = LoopPlacement.NOT_LED;
     runSeconds(5);
-    Arrays.fill(demand, 0.01);
+    Arrays.fill(demand, 0.03);
     runSeconds(10);
 
     assertThat(loopOf[0]).isEqualTo(LoopPlacement.NOT_LED);
@@ -101,7 +104,7 @@ class LoopPlacementTest {
     for (int period = 0; period < seconds * 10; period++) {
       Double[] loads = loads();
       long[] tasks = new long[GROUPS];
-      double busy = 0;
+      double busy = Arrays.stream(loads).filter(load -> load > 0).count() * OVERHEAD;
       for (int group = 0; group < GROUPS; group++) {
         if (loopOf[group] != LoopPlacement.NOT_LED) {
           double done = demand[group] / Math.max(1, loads[loopOf[group]]);
