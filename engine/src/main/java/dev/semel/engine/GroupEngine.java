@@ -1,14 +1,21 @@
 package dev.semel.engine;
 
+import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A group's engine for the length of one view. Every call is made on the replica's loop. */
 public interface GroupEngine {
   /** Answers exactly once, perhaps inside this call. Requests wait until the view is opened. */
   void submit(GroupRequest request, Consumer<GroupReply> then);
+
+  /**
+   * How soon {@link #flush} is needed, or null if it is not. Any call or callback may change it.
+   */
+  @Nullable Urgency flushWanted();
 
   /** Appends the open batch to the log, and asks for a confirmation round if one is needed. */
   void flush();
@@ -16,8 +23,13 @@ public interface GroupEngine {
   /** Called when the commit number or the confirmed round of the primary's log has risen. */
   void onProgress();
 
-  /** Called every 10 ms, or every 50 ms while the report says that the engine is idle. */
+  /** Called every 10 ms while the engine {@link #needsPromptTicks}, and otherwise every 50 ms. */
   void tick();
+
+  /**
+   * Whether the view has yet to open, or a committed effect waits for something that ticks drive.
+   */
+  boolean needsPromptTicks();
 
   /** The group's rows now reflect every entry up to {@code op}. */
   void onCheckpoint(long op);

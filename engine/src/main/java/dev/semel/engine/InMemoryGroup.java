@@ -10,7 +10,6 @@ import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.port.Urgency;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
@@ -93,8 +92,12 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
       while (!tasks.isEmpty()) {
         tasks.remove().run();
       }
-      primary().tick();
-    } while (!tasks.isEmpty());
+      if (primary().flushWanted() != null) {
+        primary().flush();
+      } else {
+        primary().tick();
+      }
+    } while (!tasks.isEmpty() || primary().flushWanted() != null);
   }
 
   @Override
@@ -163,11 +166,6 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
   @Override
   public <T> void background(Supplier<T> task, Consumer<T> then) {
     after(1, () -> then.accept(task.get()));
-  }
-
-  @Override
-  public void requestFlush(Urgency urgency) {
-    after(1, () -> primary().flush());
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.operator.Operations;
 import dev.semel.engine.outbox.Outbox;
 import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
@@ -17,6 +18,7 @@ import dev.semel.rows.ChangeTable;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a primary that has loaded its state, and the order in which events reach them. */
 final class LoadedPrimary {
@@ -63,6 +65,14 @@ final class LoadedPrimary {
       case GroupRequest.Query query -> runner.query(query, then);
       case GroupRequest.Operation operation -> operations.serve(operation, then);
     }
+  }
+
+  @Nullable Urgency flushWanted() {
+    return log.flushWanted();
+  }
+
+  boolean needsPromptTicks() {
+    return outbox.needsPromptTicks();
   }
 
   void flush() {

@@ -5,6 +5,7 @@ import dev.semel.engine.command.Handlers;
 import dev.semel.engine.entry.Applier;
 import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.PrimaryReport;
 import dev.semel.engine.request.GroupReply;
@@ -88,6 +89,11 @@ final class ViewPrimary implements GroupEngine {
   }
 
   @Override
+  public @Nullable Urgency flushWanted() {
+    return loaded == null || closed ? null : loaded.flushWanted();
+  }
+
+  @Override
   public void flush() {
     if (loaded != null && !closed) {
       openIfReady();
@@ -114,6 +120,11 @@ final class ViewPrimary implements GroupEngine {
       openIfReady();
       loaded.tick();
     }
+  }
+
+  @Override
+  public boolean needsPromptTicks() {
+    return !opened || loaded == null || loaded.needsPromptTicks();
   }
 
   @Override

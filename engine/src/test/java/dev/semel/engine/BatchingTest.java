@@ -12,9 +12,9 @@ class BatchingTest {
 
   @Test
   void aCommandIsSealedPromptlyAndItsOutcomesLazily() {
-    group.flushRequests.clear();
     group.submit(group.command("order", "\"a\""));
-    assertThat(group.flushRequests).endsWith(Urgency.PROMPT);
+    assertThat(group.primary.flushWanted()).isEqualTo(Urgency.PROMPT);
+    group.primary.flush();
 
     group.flushRequests.clear();
     group.runSeconds(1);

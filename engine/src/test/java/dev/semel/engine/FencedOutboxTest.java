@@ -95,11 +95,11 @@ class FencedOutboxTest {
     Counters counters = group.engine.counters();
     long mostWaiting = 0;
     for (int step = 0; step < 100_000 && ship.actions.size() < 200; step++) {
-      if (group.tasks.isEmpty()) {
+      if (group.tasks().isEmpty()) {
         group.replicate(group.log.size());
         group.tick();
       } else {
-        group.tasks.removeFirst().run();
+        group.tasks().removeFirst().run();
       }
       if (group.primary.report().opened()) {
         long handled = 200 - group.report("pay").open();

@@ -83,8 +83,8 @@ class RandomScheduleTest {
     Random random = group.random;
     int draw = random.nextInt(1000);
     int uncommitted = group.log.size() - group.commit;
-    if (draw < 500 && !group.tasks.isEmpty()) {
-      group.tasks.remove(random.nextInt(group.tasks.size())).run();
+    if (draw < 500 && !group.tasks().isEmpty()) {
+      group.tasks().remove(random.nextInt(group.tasks().size())).run();
     } else if (draw < 850) {
       group.tick();
     } else if (draw < 950) {

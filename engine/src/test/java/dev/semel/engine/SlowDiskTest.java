@@ -163,8 +163,8 @@ class SlowDiskTest {
     group.replicate(group.log.size());
     group.checkpoint();
     tickFor(Duration.ofSeconds(4));
-    List<Runnable> ready = List.copyOf(group.tasks);
-    group.tasks.clear();
+    List<Runnable> ready = List.copyOf(group.tasks());
+    group.tasks().clear();
     ready.forEach(Runnable::run);
   }
 

@@ -29,7 +29,8 @@ import java.util.random.RandomGenerator;
 final class TestGroup {
   final Random random;
   final MemoryRows rows = new MemoryRows();
-  final List<Runnable> tasks = new ArrayList<>();
+  private final List<Runnable> tasks = new ArrayList<>();
+  private final Runnable flush = () -> this.primary.flush();
   final FakeServices services = new FakeServices(tasks::add, this::runningMillis);
   final Shop shop = new Shop();
   final List<Entry> log = new ArrayList<>();
@@ -100,7 +101,6 @@ final class TestGroup {
             seat,
             new RecoveredState(rows, seat).add(log.subList(checkpoint, commit)),
             seat);
-    seat.holder = primary;
   }
 
   CompletableFuture<GroupReply> submit(GroupRequest request) {
@@ -159,7 +159,7 @@ final class TestGroup {
 
   void drain() {
     do {
-      while (!tasks.isEmpty()) {
+      while (!tasks().isEmpty()) {
         List<Runnable> ready = List.copyOf(tasks);
         tasks.clear();
         ready.forEach(Runnable::run);
@@ -169,7 +169,17 @@ final class TestGroup {
       } else if (backupsConfirm) {
         replicate(commit);
       }
-    } while (!tasks.isEmpty());
+    } while (!tasks().isEmpty());
+  }
+
+  /** The tasks that are ready, with a flush among them if the primary wants one. */
+  List<Runnable> tasks() {
+    Urgency urgency = primary.flushWanted();
+    if (urgency != null && !tasks.contains(flush)) {
+      flushRequests.add(urgency);
+      tasks.add(flush);
+    }
+    return tasks;
   }
 
   void replicate(int throughOp) {
@@ -229,7 +239,6 @@ final class TestGroup {
   /** What one view's primary is given. */
   private final class Seat implements PrimaryLog, PrimaryPorts {
     private final long ownView = view;
-    GroupEngine holder;
 
     @Override
     public long view() {
@@ -296,12 +305,6 @@ final class TestGroup {
             T result = task.get();
             tasks.add(() -> then.accept(result));
           });
-    }
-
-    @Override
-    public void requestFlush(Urgency urgency) {
-      flushRequests.add(urgency);
-      tasks.add(() -> holder.flush());
     }
 
     @Override

@@ -324,8 +324,11 @@ public final class DestinationQueue {
         && context.maySend().getAsBoolean();
   }
 
-  void tick(long nowNanos) {
+  boolean needsPromptTicks() {
+    return unfinished || ready.hasCommitted();
+  }
 
+  void tick(long nowNanos) {
     if (fence != null && fence.isFailing() && destinationState.isUnreachable()) {
       // While the fence fails no effect is sent, so no call is seen to fail. The node must slow
       // down all the same, so that the backlog drains gradually when the receiver returns.

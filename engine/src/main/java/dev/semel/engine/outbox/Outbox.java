@@ -226,6 +226,15 @@ public final class Outbox {
     }
   }
 
+  public boolean needsPromptTicks() {
+    for (DestinationQueue queue : queues) {
+      if (queue.needsPromptTicks()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void tick() {
     long nowNanos = view.ports().nanos();
     for (DestinationQueue queue : queues) {

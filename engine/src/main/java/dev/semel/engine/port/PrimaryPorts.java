@@ -17,9 +17,6 @@ public interface PrimaryPorts {
   /** Runs {@code task} where it may wait for a disk, and later {@code then} on the loop. */
   <T> void background(Supplier<T> task, Consumer<T> then);
 
-  /** Asks for a call of the primary's {@code flush}, soon but not inside this call. */
-  void requestFlush(Urgency urgency);
-
   /** Whether the node is short of memory or disk, so that new commands must be refused. */
   boolean shortOfRoom();
 

@@ -15,10 +15,4 @@ public record PrimaryReport(
     long commands,
     int waitingRequests,
     long pendingOutcomes,
-    List<DestinationReport> destinations) {
-  /** Whether the view is open, and no effect waits for anything but an answer or an operator. */
-  public boolean isIdle() {
-    return opened
-        && destinations.stream().allMatch(it -> it.open() <= it.inFlight() + it.unknown());
-  }
-}
+    List<DestinationReport> destinations) {}

@@ -115,13 +115,16 @@ public final class DecisionLog {
   }
 
   private void request(Urgency urgency) {
-    if (requested != urgency && requested != Urgency.PROMPT) {
+    if (requested != Urgency.PROMPT) {
       requested = urgency;
-      context.ports().requestFlush(urgency);
     }
   }
 
-  /** Seals the open entry. The host calls this in response to {@link #requestFlush}. */
+  public @Nullable Urgency flushWanted() {
+    return requested;
+  }
+
+  /** Seals the open entry. The host calls this when it sees {@link #flushWanted}. */
   public void flush() {
     requested = null;
     seal();

@@ -2,7 +2,6 @@ package dev.semel.host.loop;
 
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Sender;
-import dev.semel.engine.port.Urgency;
 import dev.semel.host.runtime.HostContext;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,11 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** What a group's engine sees of its node. */
 record EnginePorts(
-    HostContext context,
-    GroupExecutor executor,
-    Sender sender,
-    Consumer<Urgency> onWork,
-    BooleanSupplier isShortOfRoom)
+    HostContext context, GroupExecutor executor, Sender sender, BooleanSupplier isShortOfRoom)
     implements PrimaryPorts {
   private static final Logger LOG = LoggerFactory.getLogger(EnginePorts.class);
 
@@ -44,11 +39,6 @@ record EnginePorts(
           T result = task.get();
           executor.execute(() -> then.accept(result));
         });
-  }
-
-  @Override
-  public void requestFlush(Urgency urgency) {
-    onWork.accept(urgency);
   }
 
   @Override

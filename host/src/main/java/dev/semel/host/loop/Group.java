@@ -373,6 +373,13 @@ public final class Group
   }
 
   @Override
+  public void afterTask() {
+    if (held != null) {
+      held.afterWork();
+    }
+  }
+
+  @Override
   public void seal() {
     ifHeld(HostedReplica::seal);
   }

@@ -30,6 +30,7 @@ final class GroupExecutor implements Executor {
   final RandomGenerator random;
 
   private final Resident.Work work;
+  private final Runnable afterTask;
   private final Queue<Task> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainComing = new AtomicBoolean();
   private final AtomicLong tasksRun = new AtomicLong();
@@ -51,6 +52,7 @@ final class GroupExecutor implements Executor {
   GroupExecutor(int group, Resident.Work work, GroupLoop first, RandomGenerator random) {
     this.group = group;
     this.work = work;
+    afterTask = work::afterTask;
     this.random = random;
     loop = first;
     holder = first;
@@ -177,7 +179,12 @@ final class GroupExecutor implements Executor {
 
   private void run(Runnable task, @Nullable Runnable ifEnded) {
     tasksRun.setOpaque(tasksRun.getPlain() + 1);
-    if (!stay.loop.run(task) && ifEnded != null) {
+    Stay present = stay;
+    if (present.loop.run(task)) {
+      if (!present.over) {
+        present.loop.run(afterTask);
+      }
+    } else if (ifEnded != null) {
       ifEnded.run();
     }
   }

@@ -67,11 +67,6 @@ public final class HostedReplica {
   private @Nullable GroupEngine engine;
   private boolean shortOfRoom;
 
-  /**
-   * Whether the engine may have work that its ticks drive. Only a status shows that it has none.
-   */
-  private boolean engineIsBusy;
-
   /** Once the replica has left, events still on their way to it must write and send nothing. */
   private boolean closed;
 
@@ -85,9 +80,7 @@ public final class HostedReplica {
     this.executor = executor;
     this.context = context;
     group = executor.group;
-    enginePorts =
-        new EnginePorts(
-            context, executor, new GroupCalls(executor), this::onEngineWork, () -> shortOfRoom);
+    enginePorts = new EnginePorts(context, executor, new GroupCalls(executor), () -> shortOfRoom);
     prewarmer =
         new Prewarmer(
             () -> new RecoveredState(context.ports.store().rows(group), enginePorts),
@@ -156,11 +149,12 @@ public final class HostedReplica {
     afterStep();
   }
 
-  /** What the engine decides may leave effects waiting for a tick, so the loop stays awake. */
-  private void onEngineWork(Urgency urgency) {
-    engineIsBusy = true;
-    executor.requestSeal(urgency);
-    executor.wake();
+  /** Has the engine's open batch sealed, if the work just done has left one. */
+  void afterWork() {
+    Urgency urgency = engine == null ? null : engine.flushWanted();
+    if (urgency != null) {
+      executor.requestSeal(urgency);
+    }
   }
 
   /**
@@ -245,7 +239,7 @@ public final class HostedReplica {
   }
 
   Resident.Pace pace() {
-    if (engineIsBusy
+    if ((engine != null && engine.needsPromptTicks())
         || waitingHandOver != null
         || pendingRequests.isOpen()
         || isTransferTarget()
@@ -261,7 +255,6 @@ public final class HostedReplica {
 
   GroupStatus status(boolean takingSnapshot) {
     PrimaryReport report = engine == null ? null : engine.report();
-    engineIsBusy = report != null && !report.isIdle();
     return GroupStatus.of(group, replica, report, takingSnapshot, context.clusterHealth);
   }
 
@@ -274,7 +267,7 @@ public final class HostedReplica {
         case ReplicaEvent.ViewEntered(Member primary, String reason) ->
             onViewEntered(primary, reason);
         case ReplicaEvent.LeadStarted(PrimaryLog primaryLog) -> startEngine(primaryLog);
-        case ReplicaEvent.LeadProgressed _ -> requireNonNull(engine).onProgress();
+        case ReplicaEvent.LeadProgressed _ -> onLeadProgressed(requireNonNull(engine));
         case ReplicaEvent.LeadEnded _ -> closeEngine();
         case ReplicaEvent.SnapshotNeeded(Member source, boolean urgent) ->
             owner.takeSnapshot(source, urgent);
@@ -286,6 +279,14 @@ public final class HostedReplica {
     }
     if (replica.needsFlush()) {
       executor.requestSeal(Urgency.PROMPT);
+    }
+    afterWork();
+  }
+
+  private void onLeadProgressed(GroupEngine running) {
+    running.onProgress();
+    if (running.needsPromptTicks()) {
+      executor.wake();
     }
   }
 
@@ -307,7 +308,7 @@ public final class HostedReplica {
             prewarmer.take(replica.log()),
             enginePorts);
     shortOfRoom = context.clusterHealth.lacksRoomFor(replica.members());
-    engineIsBusy = true;
+    executor.wake();
     cooldown.afterPause(pendingRequests.size());
     pendingRequests.close();
     pendingRequests.release(this::submit);

@@ -39,6 +39,9 @@ final class Resident {
 
     Pace pace();
 
+    /** Called after each of the group's tasks, to ask for the seal that it may have made due. */
+    void afterTask();
+
     /** Appends and sends the open batch, if there is one. */
     void seal();
   }

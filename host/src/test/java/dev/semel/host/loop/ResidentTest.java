@@ -72,6 +72,9 @@ class ResidentTest implements Resident.Work {
   }
 
   @Override
+  public void afterTask() {}
+
+  @Override
   public void seal() {}
 
   private void runUntil(int endMillis) {

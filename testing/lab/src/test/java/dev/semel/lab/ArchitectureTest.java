@@ -49,8 +49,6 @@ class ArchitectureTest {
           "DevCommand NodeCommand Semel",
           "LeaseChecks ReceiverChecks");
 
-  private static final List<String> KNOWN_UPWARD_CALLS = List.of("PrimaryPorts.requestFlush");
-
   private static final Pattern IMPURE_TYPE =
       Pattern.compile(
           """
@@ -149,14 +147,14 @@ class ArchitectureTest {
    * instead, that layer runs in the middle of the lower one's step.
    */
   @Test
-  void noLayerCallsUpwardButTheKnownOnes() {
+  void noLayerCallsUpward() {
     Set<String> calls =
         SEMEL.stream()
             .flatMap(type -> type.getMethodCallsFromSelf().stream())
             .filter(ArchitectureTest::isUpward)
             .map(call -> call.getTargetOwner().getSimpleName() + "." + call.getName())
             .collect(toSet());
-    assertThat(calls).containsExactlyInAnyOrderElementsOf(KNOWN_UPWARD_CALLS);
+    assertThat(calls).isEmpty();
   }
 
   /** Published types keep their names, each in a library that users take on its own. */
