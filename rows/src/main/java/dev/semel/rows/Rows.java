@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one group's stored rows, from any thread. A checkpoint becomes visible all at once. A row
- * whose bucket has passed may still be returned.
+ * whose bucket is at or below that checkpoint's expiry watermark is never returned.
  */
 public interface Rows {
   /** What {@link #peek} returns when it would have to read the disk. Compare it by identity. */
@@ -21,8 +21,12 @@ public interface Rows {
   List<Row> scan(byte[] from, byte[] until, int limit);
 
   /**
-   * The first {@code limit} keys with {@code from <= key < until} of the rows that expire at or
-   * before a time, in order. Keys of rows that have been replaced or deleted may be among them.
+   * About {@code limit} keys of one {@linkplain RowHash family}'s rows that expire at or before a
+   * time, in no order. The pages together hold every such row that was stored throughout. A key may
+   * come twice, and keys of rows that have been replaced or deleted may be among them.
+   *
+   * @param family what the family's keys start with
+   * @param cursor null for the first page
    */
-  List<byte[]> expiringKeys(byte[] from, byte[] until, long throughSeconds, int limit);
+  KeyPage expiringKeys(byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit);
 }

@@ -1,0 +1,139 @@
+package dev.semel.rows;
+
+import com.github.luben.zstd.EndDirective;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDictCompress;
+import dev.semel.base.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compresses blocks. A block and its tail are one zstd frame that is flushed between the two, so
+ * the tail can refer to the block's rows, and the block can be read without the tail. It holds
+ * native memory, and is for one thread at a time.
+ */
+public final class BlockCompressor implements AutoCloseable {
+  private static final int LEVEL = 1;
+  private static final int DICTIONARY_BYTES = 2 << 10;
+
+  /** Fewer bytes than this do not pay for a frame's header. */
+  private static final int LEAST_BYTES = 48;
+
+  /** Input and output pass through native buffers of this size, in pieces if they are larger. */
+  private static final int BUFFER_BYTES = 32 << 10;
+
+  /** Shared by all of a thread's compressors, so that the buffers stay in the cache. */
+  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
+
+  private static final class Buffers {
+    final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    byte[] frame = new byte[BUFFER_BYTES];
+  }
+
+  private final ZstdCompressCtx context =
+      new ZstdCompressCtx()
+          .setLevel(LEVEL)
+          .setMagicless(true)
+          .setDictID(false)
+          .setContentSize(false);
+  private byte[] dictionary = new byte[0];
+  private @Nullable ZstdDictCompress digested;
+
+  /** Makes a dictionary, in some tens of milliseconds. It is empty if the samples give none. */
+  public static byte[] train(List<byte[]> samples) {
+    byte[] trained = new byte[DICTIONARY_BYTES];
+    long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), trained);
+    return Arrays.copyOf(trained, Zstd.isError(length) ? 0 : (int) length);
+  }
+
+  /** Sets the dictionary, which must not be empty, for later blocks. */
+  public void use(byte[] next) {
+    ZstdDictCompress before = digested;
+    dictionary = next;
+    digested = new ZstdDictCompress(next, LEVEL);
+    context.loadDict(digested);
+    if (before != null) {
+      before.close();
+    }
+  }
+
+  public byte[] dictionary() {
+    return dictionary;
+  }
+
+  /**
+   * Writes the payload and then the tail, each after its length. Each starts with its plain length
+   * times two, plus one if it is compressed. An empty tail has no such start.
+   */
+  void compress(ByteWriter rows, ByteWriter tail, ByteWriter out) {
+    int plainBytes = rows.size() + tail.size();
+    if (plainBytes >= LEAST_BYTES) {
+      Buffers buffers = BUFFERS.get();
+      context.setPledgedSrcSize(plainBytes);
+      // The last block of a frame has a flag that a reader could not add to, so rows are always
+      // flushed, and the frame is ended afterwards.
+      int split = rows.size() == 0 ? 0 : feed(buffers, rows, EndDirective.FLUSH, 0);
+      int end = feed(buffers, tail, EndDirective.END, split);
+      if (end < plainBytes) {
+        part(rows.size(), true, buffers.frame, 0, split, out);
+        tail(tail.size(), true, buffers.frame, split, end - split, out);
+        return;
+      }
+    }
+    part(rows.size(), false, rows.array(), 0, rows.size(), out);
+    tail(tail.size(), false, tail.array(), 0, tail.size(), out);
+  }
+
+  /** Compresses into the frame from {@code start} on, and returns where the frame now ends. */
+  private int feed(Buffers buffers, ByteWriter plain, EndDirective last, int start) {
+    int end = start;
+    int fed = 0;
+    do {
+      int piece = Math.min(BUFFER_BYTES, plain.size() - fed);
+      buffers.input.clear().put(plain.array(), fed, piece).flip();
+      fed += piece;
+      EndDirective directive = fed == plain.size() ? last : EndDirective.CONTINUE;
+      boolean drained;
+      do {
+        drained =
+            context.compressDirectByteBufferStream(
+                buffers.output.clear(), buffers.input, directive);
+        int length = buffers.output.position();
+        if (end + length > buffers.frame.length) {
+          buffers.frame = Arrays.copyOf(buffers.frame, 2 * (end + length));
+        }
+        buffers.output.get(0, buffers.frame, end, length);
+        end += length;
+      } while (buffers.input.hasRemaining() || (!drained && directive != EndDirective.CONTINUE));
+    } while (fed < plain.size());
+    return end;
+  }
+
+  private static void tail(
+      int plainBytes, boolean compressed, byte[] source, int offset, int length, ByteWriter out) {
+    if (plainBytes == 0) {
+      out.varint(0);
+    } else {
+      part(plainBytes, compressed, source, offset, length, out);
+    }
+  }
+
+  private static void part(
+      int plainBytes, boolean compressed, byte[] source, int offset, int length, ByteWriter out) {
+    long start = 2L * plainBytes + (compressed ? 1 : 0);
+    int startLength = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(start | 1), 7);
+    out.varint((long) startLength + length).varint(start).raw(source, offset, length);
+  }
+
+  @Override
+  public void close() {
+    context.close();
+    if (digested != null) {
+      digested.close();
+    }
+  }
+}
