@@ -13,7 +13,7 @@ import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.StalledGroup;
 import dev.semel.storage.Folders;
-import dev.semel.storage.rocks.RocksStore;
+import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -229,7 +229,7 @@ class RecoverTest extends ProcessTest {
     await()
         .atMost(LocalCluster.PATIENCE)
         .until(
-            () -> RocksStore.checkpointsIn(cluster.data(1).resolve("current/store")).get(0),
+            () -> StoreFolder.checkpointsIn(cluster.data(1).resolve("current/store")).get(0),
             checkpoint -> checkpoint.op() >= op);
     cluster.close();
     Folders.delete(cluster.data(2));

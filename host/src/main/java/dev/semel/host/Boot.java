@@ -13,6 +13,7 @@ import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.Lifecycle;
+import dev.semel.rows.GroupChanges;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.StateStore;
@@ -198,7 +199,7 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
       Members members = bootstrap.founders().get(group);
       if (members.contains(self)) {
         StoredReplica stored = StoredReplica.of(new Checkpoint(0, 0, members));
-        ports.store().write(group, stored.checkpoint(), List.of(), 0);
+        ports.store().write(group, stored.checkpoint(), new GroupChanges(List.of(), List.of(), 0));
         replicas.put(group, stored);
         records.add(new Entered(group, stored.view(), 0, 0));
       }

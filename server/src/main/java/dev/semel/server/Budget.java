@@ -4,7 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.semel.engine.port.Limits;
 import dev.semel.host.port.HostSettings;
 import dev.semel.http.server.ServerOptions;
-import dev.semel.storage.rocks.RocksStore;
+import dev.semel.storage.blocks.BlockStore;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -54,8 +54,8 @@ record Budget(long heapBytes, long files) {
     return usual.withMemory(shrunk(usual.checkpointBytes()), scaled(usual.spareBytes()));
   }
 
-  RocksStore.Memory fit(RocksStore.Memory usual) {
-    return new RocksStore.Memory(shrunk(usual.unflushedBytes()), scaled(usual.filterBytes()));
+  BlockStore.Settings fit(BlockStore.Settings usual) {
+    return usual.withKeyMapBytes(scaled(usual.keyMapBytes()));
   }
 
   ServerOptions fit(ServerOptions usual, int loops) {

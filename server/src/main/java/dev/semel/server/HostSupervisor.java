@@ -14,7 +14,7 @@ import dev.semel.server.data.DataFolder;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.DamagedDisk;
-import dev.semel.storage.rocks.RocksStore;
+import dev.semel.storage.blocks.BlockStore;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -112,7 +112,7 @@ final class HostSupervisor {
     try {
       OpenDisk opened =
           new OpenDisk(
-              parts.folder(), parts.budget().fit(RocksStore.Memory.DEFAULT), parts.ports());
+              parts.folder(), parts.budget().fit(BlockStore.Settings.DEFAULT), parts.ports());
       disk = opened;
       host =
           Host.open(

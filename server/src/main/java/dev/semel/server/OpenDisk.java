@@ -7,7 +7,8 @@ import dev.semel.server.data.FolderFingerprint;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.FileDisk;
 import dev.semel.storage.StateStore;
-import dev.semel.storage.rocks.RocksStore;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.rocks.StoreFolder;
 import dev.semel.storage.wal.SharedLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,6 +34,7 @@ final class OpenDisk implements Closeable {
   private static final int COPIERS = 4;
 
   private final List<ExecutorService> pools = new ArrayList<>();
+  private final StoreFolder storeFolder;
   private final FileDisk files;
   private final Path logFolder;
   private final Executor fingerprintWriter = pool("log-fingerprint", 1, Thread.NORM_PRIORITY);
@@ -53,11 +55,12 @@ final class OpenDisk implements Closeable {
   final Executor highPriority = pool("store-high-priority", HIGH_PRIORITY, Thread.NORM_PRIORITY);
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
-  OpenDisk(DataFolder folder, RocksStore.Memory memory, Ports ports)
+  OpenDisk(DataFolder folder, BlockStore.Settings settings, Ports ports)
       throws DamagedDisk, IOException {
     logFolder = folder.log();
     origin = FolderFingerprint.read(logFolder);
-    store = ports.store(RocksStore.open(folder.store(), memory));
+    storeFolder = StoreFolder.open(folder.store(), settings);
+    store = ports.store(storeFolder.store());
     files = new FileDisk(folder.log());
     log =
         new SharedLog.Ports(
@@ -105,7 +108,7 @@ final class OpenDisk implements Closeable {
   @Override
   public void close() throws IOException {
     pools.forEach(ExecutorService::close);
-    store.close();
+    storeFolder.close();
     files.close();
   }
 

@@ -4,6 +4,10 @@ package dev.semel.storage;
 public final class CorruptStore extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  public CorruptStore(String what) {
+    super(what);
+  }
+
   public CorruptStore(String what, Throwable cause) {
     super(what, cause);
   }

@@ -1,10 +1,8 @@
 package dev.semel.storage;
 
-import dev.semel.rows.Change;
-import dev.semel.rows.Row;
+import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Checkpoint;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +21,18 @@ public interface StateStore extends AutoCloseable {
   /** A live view, which follows later writes and installs. An unknown group has no rows. */
   Rows rows(int group);
 
-  /**
-   * Moves a group to a later checkpoint, atomically. It is durable after the next {@link #flush}.
-   *
-   * @param changes at most one for each key, sorted by key
-   * @param watermarkSeconds the group's rows in buckets up to this one have expired
-   */
-  void write(int group, Checkpoint checkpoint, List<Change> changes, long watermarkSeconds);
+  /** Moves a group to a later checkpoint, atomically. It is durable after the next {@link #flush}. */
+  void write(int group, Checkpoint checkpoint, GroupChanges changes);
 
-  /** Makes every finished write durable, then frees the space of expired buckets. */
+  /** Makes every finished write durable, and lets the space of expired buckets be freed. */
   void flush();
 
-  /** The group as it is now, whatever is written later; null if it has no checkpoint. */
-  @Nullable Snapshot openSnapshot(int group);
+  /**
+   * The group as it is now, whatever is written later; null if it has no checkpoint.
+   *
+   * @param inventory the receiver's {@link Install#inventory}. The snapshot leaves that out.
+   */
+  @Nullable Snapshot openSnapshot(int group, byte[] inventory);
 
   /** Starts to replace a group. It stays as it is, and may be written to, until the commit. */
   Install beginInstall(int group);
@@ -53,8 +50,8 @@ public interface StateStore extends AutoCloseable {
   interface Snapshot extends AutoCloseable {
     Checkpoint checkpoint();
 
-    /** The next rows, about {@code maxBytes} of them and at least one; empty at the end. */
-    List<Row> next(int maxBytes);
+    /** The next chunk, of about {@code maxBytes}; empty at the end. */
+    byte[] next(int maxBytes);
 
     @Override
     void close();
@@ -62,10 +59,13 @@ public interface StateStore extends AutoCloseable {
 
   /** The receiving end of a {@link Snapshot}. Use it from one thread at a time. */
   interface Install {
-    /** Each bucket's rows must come in key order, as a snapshot gives them. */
-    void add(List<Row> rows);
+    /** Says what this store has of the group already, and keeps until the install ends. */
+    byte[] inventory();
 
-    /** Replaces all of the group's rows with the added ones, atomically and durably. */
+    /** Takes the snapshot's next chunk. */
+    void add(byte[] chunk);
+
+    /** Replaces all of the group's rows with the snapshot's, atomically and durably. */
     void commit(Checkpoint checkpoint);
 
     void abort();

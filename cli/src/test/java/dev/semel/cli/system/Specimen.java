@@ -23,7 +23,7 @@ import dev.semel.http.server.ServerOptions;
 import dev.semel.receiver.Outcome;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.fixtures.FencedService;
-import dev.semel.storage.rocks.RocksStore;
+import dev.semel.storage.rocks.StoreFolder;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -110,7 +110,7 @@ final class Specimen implements AutoCloseable {
     await()
         .atMost(LocalCluster.PATIENCE)
         .until(
-            () -> RocksStore.checkpointsIn(store).get(last.group()),
+            () -> StoreFolder.checkpointsIn(store).get(last.group()),
             checkpoint -> checkpoint != null && checkpoint.op() >= last.op());
     openEffects(KEYS.getLast());
     cluster.node(1).kill();

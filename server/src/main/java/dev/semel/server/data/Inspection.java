@@ -6,7 +6,7 @@ import dev.semel.host.disk.Replay;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.FileDisk;
-import dev.semel.storage.rocks.RocksStore;
+import dev.semel.storage.rocks.StoreFolder;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.log.Member;
 import java.io.IOException;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a stopped node's data folder holds, read as the node would read it, but changing nothing.
- * The map, the log and the store's manifest are checked; the store's rows are not.
+ * The map, the log and the store's list of checkpoints are checked; the store's rows are not.
  *
  * @param copy whether the files are copies that no node has started on yet
  * @param damage why the node would not trust these files
@@ -74,7 +74,7 @@ public record Inspection(
     if (!Files.exists(folder.log()) && !Files.exists(folder.store())) {
       return new Replay(Map.of());
     }
-    Replay replay = new Replay(RocksStore.checkpointsIn(folder.store()));
+    Replay replay = new Replay(StoreFolder.checkpointsIn(folder.store()));
     if (Files.exists(folder.log())) {
       try (FileDisk disk = new FileDisk(folder.log())) {
         SharedLog.read(disk, SharedLog.Sizes.DEFAULT, (chunk, _) -> replay.addChunk(chunk));

@@ -13,14 +13,20 @@ import org.rocksdb.RocksDB;
  * an orderly exit of the JVM deletes, and a node never has one.
  */
 final class NativeLibrary {
+  private static boolean loaded;
+
   private NativeLibrary() {}
 
-  static void load() {
+  static synchronized void load() {
+    if (loaded) {
+      return;
+    }
     try {
       Path folder = Files.createTempDirectory("semel-rocksdb");
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
         RocksDB.loadLibrary();
+        loaded = true;
       } finally {
         Folders.delete(folder);
       }

@@ -1,7 +1,6 @@
 /**
- * The state store on RocksDB. Checkpoints wait in this package's own sorted memtables and are
- * ingested as whole files, so RocksDB's log and memtables carry no rows. Each expiry bucket is a
- * column family, which is dropped whole.
+ * The state store on a real disk: its folder, RocksDB for the permanent rows, and the migration of
+ * a store that release 1.0.0 wrote. {@code StoreFolder} is the way in.
  */
 @NullMarked
 package dev.semel.storage.rocks;

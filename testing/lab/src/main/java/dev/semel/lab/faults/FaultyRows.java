@@ -2,6 +2,7 @@ package dev.semel.lab.faults;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.List;
@@ -33,7 +34,7 @@ record FaultyRows(Rows real, FaultInjector injector) implements Rows {
   }
 
   @Override
-  public List<byte[]> expiringKeys(byte[] from, byte[] until, long throughSeconds, int limit) {
-    return real.expiringKeys(from, until, throughSeconds, limit);
+  public KeyPage expiringKeys(byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
+    return real.expiringKeys(family, throughSeconds, cursor, limit);
   }
 }

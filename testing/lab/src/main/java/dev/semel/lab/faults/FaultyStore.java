@@ -1,12 +1,11 @@
 package dev.semel.lab.faults;
 
-import dev.semel.rows.Change;
+import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Checkpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +38,13 @@ record FaultyStore(StateStore real, FaultInjector injector) implements StateStor
   }
 
   @Override
-  public void write(int group, Checkpoint checkpoint, List<Change> changes, long horizonSeconds) {
-    real.write(group, checkpoint, changes, horizonSeconds);
+  public void write(int group, Checkpoint checkpoint, GroupChanges changes) {
+    real.write(group, checkpoint, changes);
   }
 
   @Override
-  public @Nullable Snapshot openSnapshot(int group) {
-    return real.openSnapshot(group);
+  public @Nullable Snapshot openSnapshot(int group, byte[] inventory) {
+    return real.openSnapshot(group, inventory);
   }
 
   @Override

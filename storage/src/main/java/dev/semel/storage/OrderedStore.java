@@ -1,0 +1,66 @@
+package dev.semel.storage;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map from keys to values, in the order of unsigned bytes: RocksDB on a real node. A crash keeps
+ * a prefix of the batches, which includes all that were written before the last {@link #sync}.
+ *
+ * <p>Any thread may call. Damage is thrown as {@link CorruptStore}, any other failure of the disk
+ * as {@link java.io.UncheckedIOException}, and a call after {@link #close} as {@link
+ * IllegalStateException}.
+ */
+public interface OrderedStore extends AutoCloseable {
+  /** What {@link #peek} returns when it would have to read the disk. Compare it by identity. */
+  @SuppressWarnings("MutablePublicArray") // It has no elements.
+  byte[] NOT_IN_MEMORY = new byte[0];
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Like {@link #get}, but never waits for a disk. */
+  byte @Nullable [] peek(byte[] key);
+
+  /** The pairs with {@code from <= key < until} as they are now, whatever is written later. */
+  Cursor openCursor(byte[] from, byte[] until);
+
+  Batch newBatch();
+
+  void sync();
+
+  /** Checks that together cover every stored byte. */
+  List<FileCheck> checks();
+
+  long bytesOnDisk();
+
+  /** Also closes the open cursors. It does not sync. */
+  @Override
+  void close();
+
+  /** Use it from one thread at a time. */
+  interface Cursor extends AutoCloseable {
+    /** Moves to the next pair, and returns false at the end. It starts before the first. */
+    boolean next();
+
+    byte[] key();
+
+    byte[] value();
+
+    @Override
+    void close();
+  }
+
+  /** Changes that take effect in order, and all at once. Use it from one thread. */
+  interface Batch extends AutoCloseable {
+    void put(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+
+    void deleteRange(byte[] from, byte[] until);
+
+    void commit();
+
+    @Override
+    void close();
+  }
+}

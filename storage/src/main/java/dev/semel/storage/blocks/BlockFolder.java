@@ -1,0 +1,222 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.base.Invariant;
+import dev.semel.rows.RowHash;
+import dev.semel.storage.CorruptStore;
+import dev.semel.storage.Disk;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The store's files, and how long each lives. A group, a snapshot or an install <i>holds</i> the
+ * files that it uses. One that nobody holds is deleted, but only once a later flush has made it
+ * certain that no crash brings back a checkpoint that lists it. Thread-safe.
+ */
+final class BlockFolder {
+  private interface Call<T> {
+    T run() throws IOException;
+  }
+
+  private interface Change {
+    void run() throws IOException;
+  }
+
+  private interface Sync {
+    void run(Runnable whenDurable) throws IOException;
+  }
+
+  /** One file on the disk. */
+  static final class Usage {
+    private final long id;
+    private long bytes;
+    private int holders;
+
+    private Usage(long id, long bytes) {
+      this.id = id;
+      this.bytes = bytes;
+    }
+  }
+
+  private final Disk disk;
+  private final Long2ObjectOpenHashMap<Usage> files = new Long2ObjectOpenHashMap<>();
+  private final List<Usage> released = new ArrayList<>();
+  private final ArrayDeque<Usage> garbage = new ArrayDeque<>();
+  private long nextId;
+  private volatile long bytes;
+
+  /** Starts with no file held. Call {@link #releaseUnheld} once the groups hold theirs. */
+  BlockFolder(Disk disk) {
+    this.disk = disk;
+    long found = 0;
+    for (String name : call(disk::list)) {
+      long id = BlockFile.idOf(name);
+      if (id >= 0) {
+        Usage usage = new Usage(id, call(() -> disk.size(name)));
+        files.put(id, usage);
+        found += usage.bytes;
+        nextId = Math.max(nextId, id + 1);
+      }
+    }
+    bytes = found;
+  }
+
+  static CorruptStore damage(BlockFile file, String what) {
+    return new CorruptStore("the state store's file " + file.name() + " " + what);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Makes an empty file, which the caller holds. Its name is durable after {@link #syncNames}. */
+  BlockFile create(long bucket, RowHash rowHash) {
+    BlockFile file;
+    synchronized (this) {
+      file = BlockFile.empty(nextId++, bucket, rowHash);
+      files.put(file.id(), new Usage(file.id(), 0));
+      hold(List.of(file));
+    }
+    change(() -> disk.create(file.name(), 0));
+    return file;
+  }
+
+  byte[] read(BlockFile file, int offset, int length) {
+    return call(
+        () -> {
+          try {
+            return disk.read(file.name(), offset, length);
+          } catch (NoSuchFileException | EOFException lost) {
+            throw damage(file, "is missing or cut short");
+          }
+        });
+  }
+
+  /** Writes the first {@code length} bytes, and makes them durable. */
+  void write(long id, int offset, byte[] contents, int length) {
+    String name = BlockFile.nameOf(id);
+    change(() -> disk.write(name, offset, contents, length));
+    await(done -> disk.sync(name, done));
+    synchronized (this) {
+      Usage usage = files.get(id);
+      resize(usage, Math.max(usage.bytes, (long) offset + length));
+    }
+  }
+
+  void syncNames() {
+    await(disk::syncFolder);
+  }
+
+  /** Replaces a small file atomically and durably. One thread at a time may call. */
+  void replace(String name, byte[] contents) {
+    String next = name + ".next";
+    change(
+        () -> {
+          try {
+            disk.delete(next);
+          } catch (NoSuchFileException usual) {
+            // Only a crash leaves one.
+          }
+          disk.create(next, 0);
+          disk.write(next, 0, contents, contents.length);
+        });
+    await(done -> disk.sync(next, done));
+    change(() -> disk.rename(next, name));
+    syncNames();
+  }
+
+  synchronized void hold(List<BlockFile> held) {
+    for (BlockFile file : held) {
+      Usage usage = files.get(file.id());
+      if (usage == null || usage.bytes < file.bytes()) {
+        throw damage(file, "is missing or cut short");
+      }
+      usage.holders++;
+    }
+  }
+
+  /** Holds a file unless it is on its way out, and returns whether it did. */
+  synchronized boolean tryHold(BlockFile file) {
+    Usage usage = files.get(file.id());
+    if (usage == null || usage.holders == 0) {
+      return false;
+    }
+    usage.holders++;
+    return true;
+  }
+
+  synchronized void release(List<BlockFile> held) {
+    for (BlockFile file : held) {
+      Usage usage = files.get(file.id());
+      if (--usage.holders == 0) {
+        released.add(usage);
+      }
+    }
+  }
+
+  synchronized void releaseUnheld() {
+    files.values().stream().filter(usage -> usage.holders == 0).forEach(released::add);
+  }
+
+  /** The files that were released since the last call. A flush takes them before it syncs. */
+  synchronized List<Usage> takeReleased() {
+    List<Usage> taken = List.copyOf(released);
+    released.clear();
+    return taken;
+  }
+
+  synchronized void allowDeleting(List<Usage> taken) {
+    garbage.addAll(taken);
+  }
+
+  /** Deletes garbage until about this much is freed. One thread at a time may call. */
+  void deleteGarbage(long mostBytes) {
+    for (long freed = 0; freed < mostBytes; ) {
+      Usage usage;
+      synchronized (this) {
+        usage = garbage.poll();
+        if (usage == null) {
+          return;
+        }
+        freed += usage.bytes;
+        files.remove(usage.id);
+        resize(usage, 0);
+      }
+      change(() -> disk.delete(BlockFile.nameOf(usage.id)));
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // The caller has the lock.
+  private void resize(Usage usage, long size) {
+    bytes += size - usage.bytes;
+    usage.bytes = size;
+  }
+
+  private static void await(Sync sync) {
+    AtomicBoolean durable = new AtomicBoolean();
+    change(() -> sync.run(() -> durable.set(true)));
+    Invariant.check(durable.get(), "a sync of the store's disk blocks until it is done");
+  }
+
+  private static void change(Change change) {
+    call(
+        () -> {
+          change.run();
+          return true;
+        });
+  }
+
+  private static <T> T call(Call<T> call) {
+    try {
+      return call.run();
+    } catch (IOException cause) {
+      throw new UncheckedIOException("the state store failed: " + cause, cause);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.BlockReader;
+import dev.semel.rows.KeyPage;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows out of a group's files. It keeps the last block open, since rows that were written
+ * together are often read together. It holds native memory, and is for one thread at a time.
+ */
+final class BlockSearch implements AutoCloseable {
+  private static final byte[] NO_DICTIONARY = new byte[0];
+
+  private final BlockFolder folder;
+  private final BlockReader reader = new BlockReader();
+
+  // The block that the reader has open, and its dictionary.
+  private long fileId = -1;
+  private int blockOffset;
+  private int dictionaryOffset;
+  private byte[] dictionary = NO_DICTIONARY;
+
+  BlockSearch(BlockFolder folder) {
+    this.folder = folder;
+  }
+
+  /** A key has a value in at most one bucket, so the order of the buckets affects only speed. */
+  @Nullable Row find(GroupState state, byte[] key) {
+    List<RowHash> rowHashes = state.rowHashes();
+    long[] hashes = new long[rowHashes.size()];
+    Arrays.setAll(hashes, i -> ShortHash.of(rowHashes.get(i).of(key)));
+    for (Bucket bucket : state.buckets()) {
+      byte[] value = lastChange(bucket, key, rowHashes, hashes);
+      if (value != null && value != BlockReader.TOMBSTONE) {
+        return new Row(key, value, bucket.seconds());
+      }
+    }
+    return null;
+  }
+
+  private byte @Nullable [] lastChange(
+      Bucket bucket, byte[] key, List<RowHash> rowHashes, long[] hashes) {
+    for (int position = bucket.files().size() - 1; position >= 0; position--) {
+      IndexedFile each = bucket.files().get(position);
+      long hash = hashes[rowHashes.indexOf(each.file().rowHash())];
+      if (!bucket.mayName(position, hash)) {
+        continue;
+      }
+      // Another key may have the same hash, so the search goes on until a block names this key.
+      int offset = each.file().length();
+      while ((offset = each.index().lastBefore(hash, offset)) != FileIndex.ABSENT) {
+        byte[] value = open(each, offset).find(key);
+        if (value != null) {
+          return value;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** See {@link dev.semel.rows.Rows#expiringKeys}. A cursor is a bucket, a file and an offset. */
+  KeyPage keysOf(
+      GroupState state, byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
+    ByteReader from = new ByteReader(cursor == null ? new byte[3] : cursor);
+    long firstBucket = from.varint();
+    int firstPosition = from.varint32();
+    int firstOffset = from.varint32();
+    List<byte[]> keys = new ArrayList<>();
+    for (Bucket bucket : state.buckets().reversed()) {
+      if (bucket.seconds() < firstBucket || bucket.seconds() > throughSeconds) {
+        continue;
+      }
+      boolean resumed = bucket.seconds() == firstBucket;
+      for (int at = resumed ? firstPosition : 0; at < bucket.files().size(); at++) {
+        IndexedFile each = bucket.files().get(at);
+        for (int offset : blocksOf(each, family, resumed && at == firstPosition ? firstOffset : 0)) {
+          if (!keys.isEmpty() && keys.size() >= limit) {
+            ByteWriter next = new ByteWriter().varint(bucket.seconds()).varint(at).varint(offset);
+            return new KeyPage(keys, next.toArray());
+          }
+          open(each, offset).forEach((key, value) -> addIfOf(family, key, value, keys));
+        }
+      }
+    }
+    return new KeyPage(keys, null);
+  }
+
+  /** Gives every row of a bucket, in key order. It keeps them all in memory meanwhile. */
+  void forEachRow(Bucket bucket, BiConsumer<byte[], byte[]> action) {
+    TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    for (IndexedFile each : bucket.files()) {
+      for (FrameCursor frames = new FrameCursor(folder, each.file()); frames.hasNext(); ) {
+        int offset = frames.offset();
+        if (!frames.next().isDictionary()) {
+          open(each, offset).forEach((key, value) -> rows.compute(key, (_, _) -> value));
+        }
+      }
+    }
+    rows.forEach(action);
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private static void addIfOf(byte[] family, byte[] key, byte @Nullable [] value, List<byte[]> to) {
+    if (value != null
+        && Arrays.equals(key, 0, Math.min(key.length, family.length), family, 0, family.length)) {
+      to.add(key);
+    }
+  }
+
+  private static int[] blocksOf(IndexedFile each, byte[] family, int fromOffset) {
+    long hash = ShortHash.of(each.file().rowHash().of(family));
+    IntSortedSet offsets = new IntAVLTreeSet();
+    each.index()
+        .forEachBetween(
+            ShortHash.leastOfFamily(hash), ShortHash.greatestOfFamily(hash), offsets::add);
+    return offsets.subSet(fromOffset, each.file().length()).toIntArray();
+  }
+
+  private BlockReader open(IndexedFile each, int offset) {
+    BlockFile file = each.file();
+    boolean sameFile = fileId == file.id();
+    if (sameFile && blockOffset == offset) {
+      return reader;
+    }
+    fileId = -1;
+    int wanted = each.dictionaryOf(offset);
+    if (!sameFile || dictionaryOffset != wanted) {
+      dictionary =
+          wanted == FileIndex.ABSENT
+              ? NO_DICTIONARY
+              : FrameCursor.readOne(folder, file, wanted).payload();
+    }
+    Frame frame = FrameCursor.readOne(folder, file, offset);
+    reader.open(dictionary, frame.array(), frame.payloadOffset(), frame.payloadLength());
+    fileId = file.id();
+    blockOffset = offset;
+    dictionaryOffset = wanted;
+    return reader;
+  }
+}

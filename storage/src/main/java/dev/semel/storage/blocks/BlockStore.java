@@ -1,0 +1,339 @@
+package dev.semel.storage.blocks;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.semel.base.ByteReader;
+import dev.semel.rows.GroupChanges;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import dev.semel.storage.CorruptStore;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Disk;
+import dev.semel.storage.FileCheck;
+import dev.semel.storage.OrderedStore;
+import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Checkpoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state store. A write appends its blocks to their files and syncs them, and then commits one
+ * batch with the permanent rows and the group's record. So whatever part of the ordered store a
+ * crash keeps, the files that it lists are whole. This object's monitor is the flush lock.
+ */
+public final class BlockStore implements StateStore {
+  /** How often {@link #maintain} should be called. It sets the pace of deleting. */
+  public static final long MAINTAIN_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A disk that frees much more at once may hold up the log's syncs. */
+  private static final long DELETED_BYTES_A_STEP = 24 << 20;
+
+  private static final long SCRUBBED_BYTES_A_STEP = 3 << 20;
+
+  /**
+   * None of these bears on safety.
+   *
+   * @param fileBytes a file is sealed at this length. Replicas share files only if they agree on it.
+   * @param keyMapBytes the heap for the maps that say which keys are absent
+   * @param bootCheckBytes how much of the store a boot verifies, beside the open files
+   * @param scrubPauseNanos the time between two passes over all files
+   */
+  public record Settings(int fileBytes, long keyMapBytes, long bootCheckBytes, long scrubPauseNanos) {
+    public static final Settings DEFAULT =
+        new Settings(FileAppender.MOST_FILE_BYTES, 512 << 20, 256 << 20, HOURS.toNanos(6));
+
+    public Settings {
+      if (fileBytes > FileAppender.MOST_FILE_BYTES) {
+        throw new IllegalArgumentException("an index cannot address " + fileBytes + " bytes");
+      }
+    }
+
+    public Settings withKeyMapBytes(long bytes) {
+      return new Settings(fileBytes, bytes, bootCheckBytes, scrubPauseNanos);
+    }
+  }
+
+  private final Settings settings;
+  private final OrderedStore ordered;
+  private final BlockFolder folder;
+  private final PermanentRows permanent;
+  private final BlockSearches searches;
+  private final KeyMapBudget keyMaps;
+  private final Scrubber scrubber;
+  private final Map<Integer, StoredGroup> groups = new ConcurrentSkipListMap<>();
+
+  /** What the last flush wrote to its file. */
+  private FlushRecord lastFlush;
+
+  private volatile long orderedBytes;
+  private volatile boolean closed;
+
+  /** The first failure. Nothing is written after it, since a write may be half done. */
+  private volatile @Nullable RuntimeException failure;
+
+  private BlockStore(Disk disk, OrderedStore ordered, Settings settings, FlushRecord stored)
+      throws DamagedDisk {
+    this.settings = settings;
+    this.ordered = ordered;
+    lastFlush = stored;
+    folder = new BlockFolder(disk);
+    permanent = new PermanentRows(ordered);
+    searches = new BlockSearches(folder);
+    keyMaps = new KeyMapBudget(settings.keyMapBytes());
+    Map<Integer, GroupState> states = new TreeMap<>();
+    permanent.readRecords().forEach((group, it) -> states.put(group, GroupState.load(it, folder)));
+    stored.checkReachedBy(states);
+    states.forEach((group, state) -> groups.put(group, newGroup(group, state)));
+    scrubber = new Scrubber(this::checks, settings.scrubPauseNanos());
+    scrubber.check(settings.bootCheckBytes());
+    permanent.keepOnly(states.values().stream().map(GroupState::generation).toList());
+    folder.releaseUnheld();
+  }
+
+  /**
+   * Opens the store, or makes an empty one. The caller keeps both ports, and closes them last.
+   *
+   * @param disk its syncs must call back before they return
+   * @throws DamagedDisk if a file is missing or altered; in a store too large to check at once,
+   *     corruption may show later, as {@link CorruptStore}
+   * @throws dev.semel.storage.NewerFormat if a later release wrote the store
+   */
+  public static BlockStore open(Disk disk, OrderedStore ordered, Settings settings)
+      throws DamagedDisk, IOException {
+    try {
+      boolean isNew = !disk.list().contains(FlushRecord.NAME);
+      FlushRecord stored =
+          isNew
+              ? new FlushRecord(List.of())
+              : FlushRecord.decode(disk.read(FlushRecord.NAME, 0, (int) disk.size(FlushRecord.NAME)));
+      BlockStore store = new BlockStore(disk, ordered, settings, stored);
+      if (!isNew) {
+        // The last process may have died between renaming the flush record and syncing that.
+        store.folder.syncNames();
+      } else if (store.groups.isEmpty()) {
+        store.folder.replace(FlushRecord.NAME, stored.encode());
+      } else {
+        throw new DamagedDisk("the state store has lost its file " + FlushRecord.NAME);
+      }
+      store.flush();
+      return store;
+    } catch (CorruptStore | ByteReader.Malformed damage) {
+      throw new DamagedDisk(String.valueOf(damage.getMessage()), damage);
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  @Override
+  public Map<Integer, Checkpoint> checkpoints() {
+    checkUsable();
+    return recordWithout(null).checkpoints();
+  }
+
+  @Override
+  public Rows rows(int group) {
+    checkOpen();
+    return group(group);
+  }
+
+  /** Every row of a group, in key order. It opens every block, so it is for tests and tools. */
+  public List<Row> allRows(int group) {
+    checkOpen();
+    return group(group).allRows();
+  }
+
+  @Override
+  public void write(int group, Checkpoint checkpoint, GroupChanges changes) {
+    change(() -> group(group).write(checkpoint, changes, settings.fileBytes()));
+  }
+
+  @Override
+  public void flush() {
+    flushWithout(null);
+  }
+
+  @Override
+  public @Nullable Snapshot openSnapshot(int group, byte[] inventory) {
+    checkUsable();
+    return group(group)
+        .whileStill(it -> it == null ? null : new SnapshotSender(folder, permanent, it, inventory));
+  }
+
+  @Override
+  public Install beginInstall(int group) {
+    checkUsable();
+    SnapshotInstaller installer =
+        group(group).whileStill(present -> new SnapshotInstaller(folder, permanent, present));
+    return new Install() {
+      @Override
+      public byte[] inventory() {
+        return installer.inventory();
+      }
+
+      @Override
+      public void add(byte[] chunk) {
+        change(() -> installer.add(chunk));
+      }
+
+      @Override
+      public void commit(Checkpoint checkpoint) {
+        change(() -> replace(group, installer.finish(checkpoint)));
+      }
+
+      @Override
+      public void abort() {
+        change(installer::abort);
+      }
+    };
+  }
+
+  @Override
+  public void drop(int group) {
+    change(() -> replace(group, null));
+  }
+
+  @Override
+  public long bytesOnDisk() {
+    return folder.bytes() + orderedBytes;
+  }
+
+  /**
+   * Does a little of the background work: deletes expired files, verifies checksums and builds key
+   * maps. One thread at a time calls it. A failure is thrown by the next write or flush.
+   *
+   * @return whether to call again at once, since more key maps may be missing
+   */
+  public boolean maintain(long nowNanos) {
+    if (closed || failure != null) {
+      return false;
+    }
+    try {
+      if (keyMaps.review(groups.values(), nowNanos)) {
+        return true;
+      }
+      folder.deleteGarbage(DELETED_BYTES_A_STEP);
+      scrubber.step(nowNanos, SCRUBBED_BYTES_A_STEP);
+    } catch (CorruptStore | UncheckedIOException cause) {
+      fail(cause);
+    }
+    return false;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    searches.close();
+  }
+
+  /**
+   * If the group goes or moves back, the flush record forgets it first. Otherwise a boot after a crash
+   * would find less than the flush record lists, and take that for damage.
+   */
+  private synchronized void replace(int number, @Nullable GroupState next) {
+    StoredGroup group = group(number);
+    GroupState before = group.committed();
+    if (before != null && (next == null || next.checkpoint().op() < before.checkpoint().op())) {
+      flushWithout(group);
+    }
+    group.replace(next);
+    flush();
+  }
+
+  private synchronized void flushWithout(@Nullable StoredGroup omitted) {
+    change(
+        () -> {
+          // Both are taken before the sync, so it covers the batches that they stand on.
+          List<BlockFolder.Usage> released = folder.takeReleased();
+          FlushRecord next = recordWithout(omitted);
+          ordered.sync();
+          if (!next.equals(lastFlush)) {
+            folder.replace(FlushRecord.NAME, next.encode());
+            lastFlush = next;
+          }
+          folder.allowDeleting(released);
+          orderedBytes = ordered.bytesOnDisk();
+        });
+  }
+
+  private FlushRecord recordWithout(@Nullable StoredGroup omitted) {
+    List<FlushRecord.Flushed> flushed = new ArrayList<>();
+    groups.forEach(
+        (number, group) -> {
+          GroupState state = group.committed();
+          if (state != null && !group.equals(omitted)) {
+            flushed.add(new FlushRecord.Flushed(number, state.checkpoint()));
+          }
+        });
+    return new FlushRecord(flushed);
+  }
+
+  private List<FileCheck> checks() {
+    List<FileCheck> checks = new ArrayList<>(ordered.checks());
+    groups.values().stream()
+        .map(StoredGroup::committed)
+        .filter(Objects::nonNull)
+        .flatMap(state -> state.files().stream())
+        .forEach(file -> checks.add(new FileCheck(file.bytes(), () -> verify(file))));
+    return checks;
+  }
+
+  private void verify(BlockFile file) {
+    if (!folder.tryHold(file)) {
+      return;
+    }
+    try {
+      for (FrameCursor frames = new FrameCursor(folder, file); frames.hasNext(); ) {
+        frames.next();
+      }
+      if (file.isSealed()) {
+        new SortedIndex(folder, file).forEachHash(_ -> {});
+      }
+    } finally {
+      folder.release(List.of(file));
+    }
+  }
+
+  private StoredGroup group(int number) {
+    return groups.computeIfAbsent(number, _ -> newGroup(number, null));
+  }
+
+  private StoredGroup newGroup(int number, @Nullable GroupState state) {
+    return new StoredGroup(number, state, folder, permanent, searches);
+  }
+
+  private void change(Runnable work) {
+    checkUsable();
+    try {
+      work.run();
+    } catch (CorruptStore | UncheckedIOException cause) {
+      fail(cause);
+      throw cause;
+    }
+  }
+
+  private void fail(RuntimeException cause) {
+    failure = Objects.requireNonNullElse(failure, cause);
+  }
+
+  private void checkUsable() {
+    checkOpen();
+    RuntimeException earlier = failure;
+    if (earlier != null) {
+      throw earlier;
+    }
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException("the state store is closed");
+    }
+  }
+}

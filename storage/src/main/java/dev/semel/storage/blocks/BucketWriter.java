@@ -1,0 +1,128 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.rows.Block;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one checkpoint's blocks into the files of their buckets. Where a file ends depends only on
+ * the order of the blocks, and not on the checkpoints, so all replicas make the same files.
+ */
+final class BucketWriter {
+  /** More than a frame adds to a block's payload, beside its hashes. */
+  private static final int FRAME_BYTES = 16;
+
+  private final BlockFolder folder;
+  private final int fileBytes;
+  private final boolean mapped;
+  private final TreeMap<Long, Growing> buckets = new TreeMap<>();
+  private final List<BlockFile> expired = new ArrayList<>();
+  private boolean createdFiles;
+
+  BucketWriter(BlockFolder folder, int fileBytes, GroupState before) {
+    this.folder = folder;
+    this.fileBytes = fileBytes;
+    mapped = before.mapped();
+    before.buckets().forEach(bucket -> buckets.put(bucket.seconds(), new Growing(bucket)));
+  }
+
+  /** Returns the buckets that have not expired, once their files are durable. */
+  List<Bucket> write(List<Block> blocks, long watermarkSeconds) {
+    var passed = buckets.headMap(watermarkSeconds, true);
+    passed.values().forEach(each -> each.files.forEach(file -> expired.add(file.file())));
+    passed.clear();
+    List<Block> live =
+        blocks.stream().filter(it -> it.bucket() > watermarkSeconds && it.keyCount() > 0).toList();
+    for (Block block : live) {
+      buckets.computeIfAbsent(block.bucket(), _ -> new Growing(null)).expectedBytes +=
+          block.payloadLength() + (long) block.keyCount() * ShortHash.BYTES + FRAME_BYTES;
+    }
+    for (Block block : live) {
+      Growing bucket = Objects.requireNonNull(buckets.get(block.bucket()));
+      if (bucket.isEmpty()) {
+        // New rows have most likely moved on from the earlier buckets. Sealing their files frees
+        // the memory of the indexes, and lets a member that catches up keep them whole.
+        buckets.headMap(block.bucket()).values().forEach(Growing::seal);
+      }
+      bucket.add(block);
+    }
+    List<Bucket> written = buckets.values().stream().map(Growing::finish).toList();
+    if (createdFiles) {
+      folder.syncNames();
+    }
+    return written;
+  }
+
+  /** The files that the group no longer needs. */
+  List<BlockFile> expired() {
+    return expired;
+  }
+
+  private final class Growing {
+    private final @Nullable Bucket before;
+
+    /** Without the file that the appender has. */
+    private final List<IndexedFile> files = new ArrayList<>();
+
+    private @Nullable FileAppender appender;
+    private long expectedBytes;
+
+    Growing(@Nullable Bucket before) {
+      this.before = before;
+      if (before != null) {
+        files.addAll(before.files());
+      }
+    }
+
+    boolean isEmpty() {
+      return files.isEmpty() && appender == null;
+    }
+
+    void add(Block block) {
+      FileAppender open = resume();
+      if (open == null || !open.rowHash().equals(block.rowHash())) {
+        seal();
+        BlockFile file = folder.create(block.bucket(), block.rowHash());
+        createdFiles = true;
+        open = new FileAppender(folder, file, new OpenIndex(), expectedBytes);
+        appender = open;
+      }
+      open.add(block);
+      if (open.isFull(fileBytes)) {
+        seal();
+      }
+    }
+
+    void seal() {
+      FileAppender open = resume();
+      if (open != null) {
+        files.add(open.seal());
+        appender = null;
+      }
+    }
+
+    Bucket finish() {
+      if (appender != null) {
+        files.add(appender.finish());
+      }
+      if (before != null) {
+        return before.grownTo(List.copyOf(files));
+      }
+      Bucket bucket = new Bucket(files.getFirst().file().bucket(), List.copyOf(files), null);
+      return mapped ? bucket.mapped() : bucket;
+    }
+
+    /** The appender of the bucket's open file, or null if it has none. */
+    private @Nullable FileAppender resume() {
+      if (appender == null
+          && !files.isEmpty()
+          && files.getLast().index() instanceof OpenIndex index) {
+        appender = new FileAppender(folder, files.removeLast().file(), index, expectedBytes);
+      }
+      return appender;
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.Block;
+import dev.semel.rows.RowHash;
+import java.util.Arrays;
+
+/** Adds frames to an open file, for one checkpoint or one install. For one thread at a time. */
+final class FileAppender {
+  /** Each piece is synced as it is written, so that a sync of the log never waits behind more. */
+  private static final int PIECE_BYTES = 384 << 10;
+
+  /** With the limit on bytes, these bound an open file's index at about 2 MB. */
+  private static final int MOST_KEYS = 96_000;
+
+  private static final int MOST_ENTRIES = 2 * MOST_KEYS;
+
+  /** Room for a dictionary, which may come before a file's last block. */
+  static final int MOST_FILE_BYTES = SortedIndex.OFFSET_LIMIT - (1 << 20);
+
+  private final BlockFolder folder;
+  private final BlockFile start;
+  private final OpenIndex index;
+  private final ByteWriter unwritten;
+  private int written;
+  private long digest;
+
+  /** The last block's dictionary, which the next block most likely shares. */
+  private byte[] dictionary;
+
+  /** Goes on from where a file ends. {@code expectedBytes} only sizes the buffer. */
+  FileAppender(BlockFolder folder, BlockFile start, OpenIndex index, long expectedBytes) {
+    this.folder = folder;
+    this.start = start;
+    this.index = index;
+    unwritten = new ByteWriter((int) Math.min(expectedBytes, PIECE_BYTES * 9 / 8));
+    written = start.length();
+    digest = start.digest();
+    dictionary = index.dictionary();
+  }
+
+  RowHash rowHash() {
+    return start.rowHash();
+  }
+
+  void add(Block block) {
+    if (!Arrays.equals(dictionary, block.dictionary())) {
+      note(length(), Frame.writeDictionary(block.dictionary(), unwritten));
+    }
+    dictionary = block.dictionary();
+    note(length(), Frame.write(block, unwritten));
+  }
+
+  /** Copies a frame of another file. */
+  void add(Frame frame) {
+    int offset = length();
+    unwritten.raw(frame.array(), frame.start(), frame.length());
+    note(offset, frame);
+  }
+
+  /** Depends on the frames alone, so every replica ends its files at the same blocks. */
+  boolean isFull(int fileBytes) {
+    return length() >= fileBytes
+        || index.keys() >= MOST_KEYS
+        || index.entries() >= MOST_ENTRIES
+        || index.frames() >= OpenIndex.MOST_FRAMES;
+  }
+
+  /** Makes the frames durable, and leaves the file open. */
+  IndexedFile finish() {
+    writePiece();
+    return new IndexedFile(describe(0), index);
+  }
+
+  /** Makes the frames durable, with the index after them. */
+  IndexedFile seal() {
+    byte[] sorted = index.sorted();
+    BlockFile file = describe(sorted.length);
+    for (int at = 0, length; at < sorted.length; at += length) {
+      length = Math.min(PIECE_BYTES - unwritten.size(), sorted.length - at);
+      unwritten.raw(sorted, at, length);
+      writePiece();
+    }
+    return new IndexedFile(file, new SortedIndex(folder, file));
+  }
+
+  private int length() {
+    return written + unwritten.size();
+  }
+
+  private BlockFile describe(int indexBytes) {
+    return new BlockFile(
+        start.id(), start.bucket(), start.rowHash(), length(), digest, index.keys(), indexBytes);
+  }
+
+  private void note(int offset, Frame frame) {
+    index.add(offset, frame);
+    digest = frame.digestAfter(digest);
+    if (unwritten.size() >= PIECE_BYTES) {
+      writePiece();
+    }
+  }
+
+  private void writePiece() {
+    if (unwritten.size() > 0) {
+      folder.write(start.id(), written, unwritten.array(), unwritten.size());
+      written += unwritten.size();
+      unwritten.truncate(0);
+    }
+  }
+}

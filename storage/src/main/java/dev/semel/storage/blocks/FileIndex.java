@@ -1,0 +1,17 @@
+package dev.semel.storage.blocks;
+
+import java.util.function.IntConsumer;
+
+/** Finds a file's frames by the {@link ShortHash} of a key in them. Any thread may call. */
+sealed interface FileIndex permits OpenIndex, SortedIndex {
+  int ABSENT = -1;
+
+  /** The offset of the last frame before {@code limit} that lists a hash, or {@link #ABSENT}. */
+  int lastBefore(long hash, int limit);
+
+  /** Gives the offset of each frame that lists a hash in a range, in no order and with repeats. */
+  void forEachBetween(long leastHash, long greatestHash, IntConsumer offsets);
+
+  /** The offsets of the frames that hold dictionaries, in order. */
+  int[] dictionaries();
+}

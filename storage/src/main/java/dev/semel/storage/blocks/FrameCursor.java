@@ -1,0 +1,81 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.base.ByteReader;
+
+/** Reads a file's frames in order, and checks each. For one thread. */
+final class FrameCursor {
+  private static final int SCAN_BYTES = 256 << 10;
+
+  /** Most blocks are smaller than this. */
+  private static final int SINGLE_BYTES = 6 << 10;
+
+  private final BlockFolder folder;
+  private final BlockFile file;
+  private final int readBytes;
+
+  /** Holds the file's bytes from {@code bufferOffset} on. */
+  private byte[] buffer = new byte[0];
+
+  private int bufferOffset;
+  private int offset;
+  private long digest;
+
+  FrameCursor(BlockFolder folder, BlockFile file) {
+    this(folder, file, 0, SCAN_BYTES);
+  }
+
+  private FrameCursor(BlockFolder folder, BlockFile file, int offset, int readBytes) {
+    this.folder = folder;
+    this.file = file;
+    this.readBytes = readBytes;
+    this.offset = offset;
+    bufferOffset = offset;
+  }
+
+  static Frame readOne(BlockFolder folder, BlockFile file, int offset) {
+    return new FrameCursor(folder, file, offset, SINGLE_BYTES).read();
+  }
+
+  /** Where the next frame starts. */
+  int offset() {
+    return offset;
+  }
+
+  /** The digest of the frames that have been read. */
+  long digest() {
+    return digest;
+  }
+
+  boolean hasNext() {
+    return offset < file.length();
+  }
+
+  Frame next() {
+    Frame frame = read();
+    offset += frame.length();
+    digest = frame.digestAfter(digest);
+    if (!hasNext() && digest != file.digest()) {
+      throw BlockFolder.damage(file, "holds other blocks than its checkpoint says");
+    }
+    return frame;
+  }
+
+  private Frame read() {
+    try {
+      fill(Frame.MOST_HEADER_BYTES);
+      fill(Frame.lengthAt(buffer, offset - bufferOffset));
+      return Frame.at(buffer, offset - bufferOffset);
+    } catch (ByteReader.Malformed malformed) {
+      throw BlockFolder.damage(file, "is damaged at " + offset + ": " + malformed.getMessage());
+    }
+  }
+
+  /** Has the buffer hold this many bytes from the offset on, or as many as the file has. */
+  private void fill(long bytes) {
+    int left = file.length() - offset;
+    if (offset + Math.min(bytes, left) > bufferOffset + buffer.length) {
+      buffer = folder.read(file, offset, (int) Math.min(Math.max(bytes, readBytes), left));
+      bufferOffset = offset;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.RowHash;
+import dev.semel.vsr.log.Checkpoint;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Where one group's rows are at one checkpoint. It is immutable, and stored as the group's record.
+ *
+ * @param generation starts the keys of the group's permanent rows; an install takes a new one
+ * @param buckets those that have not expired, latest first
+ * @param rowHashes those of its files: one, or two while rows of release 1.0.0 remain
+ * @param mapped whether its buckets have {@link KeyMap}s
+ */
+record GroupState(
+    int generation,
+    Checkpoint checkpoint,
+    long watermarkSeconds,
+    List<Bucket> buckets,
+    List<RowHash> rowHashes,
+    boolean mapped) {
+
+  static GroupState of(
+      int generation,
+      Checkpoint checkpoint,
+      long watermarkSeconds,
+      List<Bucket> buckets,
+      boolean mapped) {
+    return new GroupState(
+        generation,
+        checkpoint,
+        watermarkSeconds,
+        buckets.stream().sorted(Comparator.comparingLong(Bucket::seconds).reversed()).toList(),
+        filesOf(buckets).stream().map(BlockFile::rowHash).distinct().toList(),
+        mapped);
+  }
+
+  /** A state that is not mapped. Each bucket's files must be in order. */
+  static GroupState of(
+      int generation, Checkpoint checkpoint, long watermarkSeconds, List<IndexedFile> files) {
+    TreeMap<Long, List<IndexedFile>> byBucket = new TreeMap<>();
+    for (IndexedFile each : files) {
+      byBucket.computeIfAbsent(each.file().bucket(), _ -> new ArrayList<>()).add(each);
+    }
+    List<Bucket> buckets = new ArrayList<>();
+    byBucket.forEach((seconds, own) -> buckets.add(new Bucket(seconds, List.copyOf(own), null)));
+    return of(generation, checkpoint, watermarkSeconds, buckets, false);
+  }
+
+  /** Reads a stored record, holds its files, and indexes those that are open. */
+  static GroupState load(byte[] record, BlockFolder folder) {
+    ByteReader in = new ByteReader(record);
+    int generation = in.varint32();
+    Checkpoint checkpoint = Checkpoint.readFrom(in);
+    long watermarkSeconds = in.varint();
+    List<BlockFile> files = in.list(BlockFile::readFrom);
+    folder.hold(files);
+    return of(
+        generation,
+        checkpoint,
+        watermarkSeconds,
+        files.stream().map(file -> IndexedFile.open(folder, file)).toList());
+  }
+
+  byte[] toRecord() {
+    ByteWriter out = new ByteWriter().varint(generation);
+    checkpoint.writeTo(out);
+    return out.varint(watermarkSeconds).list(files(), BlockFile::writeTo).toArray();
+  }
+
+  static List<BlockFile> filesOf(List<Bucket> buckets) {
+    return buckets.stream().flatMap(each -> each.files().stream()).map(IndexedFile::file).toList();
+  }
+
+  List<BlockFile> files() {
+    return filesOf(buckets);
+  }
+
+  List<IndexedFile> indexedFiles() {
+    return buckets.stream().flatMap(bucket -> bucket.files().stream()).toList();
+  }
+
+  GroupState withMaps(boolean wanted) {
+    UnaryOperator<Bucket> change = wanted ? Bucket::mapped : Bucket::unmapped;
+    List<Bucket> changed = buckets.stream().map(change).toList();
+    return new GroupState(generation, checkpoint, watermarkSeconds, changed, rowHashes, wanted);
+  }
+
+  /** What its key maps take, or would take if they were built now. */
+  long mapBytes() {
+    long bytes = 0;
+    for (Bucket bucket : buckets) {
+      KeyMap map = bucket.keyMap();
+      bytes += map == null ? KeyMap.bytesFor(bucket.sealedKeys()) : map.bytes();
+    }
+    return bytes;
+  }
+
+  /** Whether a block may name a key. It reads nothing, takes no lock and allocates nothing. */
+  boolean mayName(byte[] key) {
+    for (int i = 0; i < rowHashes.size(); i++) {
+      long hash = ShortHash.of(rowHashes.get(i).of(key));
+      for (int j = 0; j < buckets.size(); j++) {
+        if (buckets.get(j).mayName(hash)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.semel.storage.blocks;
+
+/**
+ * Says which of a bucket's sealed files may hold a hash, in about four bytes a key, so that a
+ * primary knows a key to be absent without reading anything. It is a hash table of 16 bits of each
+ * hash, and of the file's position modulo 256. An absent hash matches about once in 10,000 times.
+ *
+ * <p>It cannot grow, since it keeps too little of each hash; a full one is built again from the
+ * files' indexes. One thread writes and any may read, as for {@link OpenIndex#contains}.
+ */
+final class KeyMap {
+  private static final int CELL_BYTES = Character.BYTES + Byte.BYTES;
+  private static final double MOST_LOAD = 0.8;
+  private static final double FIRST_LOAD = 0.6;
+
+  /** Zero in an empty cell. */
+  private final char[] marks;
+
+  private final byte[] files;
+  private long keys;
+
+  /** Has room for a third more than this many keys. */
+  KeyMap(long expectedKeys) {
+    marks = new char[Math.toIntExact(bytesFor(expectedKeys) / CELL_BYTES)];
+    files = new byte[marks.length];
+  }
+
+  static long bytesFor(long keys) {
+    return ((long) (keys / FIRST_LOAD) + 2) * CELL_BYTES;
+  }
+
+  long bytes() {
+    return (long) marks.length * CELL_BYTES;
+  }
+
+  boolean hasRoomFor(long moreKeys) {
+    return keys + moreKeys <= marks.length * MOST_LOAD;
+  }
+
+  /** Adds a hash of the file at this position among the bucket's files. */
+  void add(long hash, int position) {
+    int at = ShortHash.slot(hash, marks.length);
+    while (marks[at] != 0) {
+      at = next(at);
+    }
+    files[at] = (byte) position;
+    marks[at] = markOf(hash);
+    keys++;
+  }
+
+  boolean mayBeInAny(long hash) {
+    char mark = markOf(hash);
+    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at)) {
+      if (marks[at] == mark) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean mayBeIn(int position, long hash) {
+    char mark = markOf(hash);
+    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at)) {
+      if (marks[at] == mark && files[at] == (byte) position) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int next(int at) {
+    return at + 1 == marks.length ? 0 : at + 1;
+  }
+
+  private static char markOf(long hash) {
+    return (char) Math.max(1, (char) hash);
+  }
+}

@@ -1,0 +1,193 @@
+package dev.semel.storage.blocks;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/**
+ * The index of a file that is still being appended to, in memory. An entry is one long: a hash, and
+ * below it the number of a frame that lists it, from 1. A hash table holds each hash's last entry.
+ * The earlier ones matter only if two keys collide, and lie in a list.
+ */
+final class OpenIndex implements FileIndex {
+  static final int MOST_FRAMES = Character.MAX_VALUE;
+
+  private static final VarHandle CELLS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int FIRST_CELLS = 16;
+
+  /** Zero in an empty cell. */
+  private volatile long[] cells = new long[FIRST_CELLS];
+
+  private final LongArrayList superseded = new LongArrayList();
+  private final IntArrayList frameOffsets = new IntArrayList();
+  private int[] dictionaries = new int[0];
+  private byte[] dictionary = new byte[0];
+  private int keys;
+
+  /** Reads an open file's frames again, as after a restart. */
+  static OpenIndex of(BlockFolder folder, BlockFile file) {
+    OpenIndex index = new OpenIndex();
+    for (FrameCursor frames = new FrameCursor(folder, file); frames.hasNext(); ) {
+      index.add(frames.offset(), frames.next());
+    }
+    return index;
+  }
+
+  synchronized void add(int offset, Frame frame) {
+    if (frame.isDictionary()) {
+      dictionaries = Arrays.copyOf(dictionaries, dictionaries.length + 1);
+      dictionaries[dictionaries.length - 1] = offset;
+      dictionary = frame.payload();
+      return;
+    }
+    frameOffsets.add(offset);
+    long[] table = tableFor(keys + frame.keyCount());
+    for (int i = 0; i < frame.keyCount(); i++) {
+      long hash = frame.hash(i);
+      long entry = hash << Character.SIZE | frameOffsets.size();
+      int at = slotOf(hash, table);
+      if (table[at] == 0) {
+        keys++;
+      } else if (table[at] != entry) {
+        superseded.add(table[at]);
+      }
+      CELLS.setOpaque(table, at, entry);
+    }
+  }
+
+  synchronized int keys() {
+    return keys;
+  }
+
+  synchronized int entries() {
+    return keys + superseded.size();
+  }
+
+  synchronized int frames() {
+    return frameOffsets.size();
+  }
+
+  /** The dictionary that is in force at the end of the file. */
+  synchronized byte[] dictionary() {
+    return dictionary;
+  }
+
+  /**
+   * Takes no lock, so an event loop may call it. It is sure to see a hash only if the caller has
+   * read a volatile value, such as the group's state, that was written after the hash was added.
+   */
+  boolean contains(long hash) {
+    return lastEntry(hash) != 0;
+  }
+
+  @Override
+  public int lastBefore(long hash, int limit) {
+    long last = lastEntry(hash);
+    if (last == 0) {
+      return ABSENT;
+    }
+    synchronized (this) {
+      if (offsetOf(last) < limit) {
+        return offsetOf(last);
+      }
+      for (int i = superseded.size() - 1; i >= 0; i--) {
+        long entry = superseded.getLong(i);
+        if (hashOf(entry) == hash && offsetOf(entry) < limit) {
+          return offsetOf(entry);
+        }
+      }
+      return ABSENT;
+    }
+  }
+
+  @Override
+  public synchronized void forEachBetween(long leastHash, long greatestHash, IntConsumer offsets) {
+    for (long entry : allEntries()) {
+      if (hashOf(entry) >= leastHash && hashOf(entry) <= greatestHash) {
+        offsets.accept(offsetOf(entry));
+      }
+    }
+  }
+
+  @Override
+  public synchronized int[] dictionaries() {
+    return dictionaries;
+  }
+
+  /** The bytes of the file's {@link SortedIndex}. */
+  synchronized byte[] sorted() {
+    long[] entries = allEntries();
+    LongArrays.radixSort(entries);
+    int[] offsets = new int[entries.length];
+    for (int i = 0; i < entries.length; i++) {
+      offsets[i] = offsetOf(entries[i]);
+      entries[i] = hashOf(entries[i]);
+    }
+    return SortedIndex.encode(entries, offsets, dictionaries);
+  }
+
+  private long[] allEntries() {
+    long[] entries = superseded.toArray(new long[entries()]);
+    int count = superseded.size();
+    for (long cell : cells) {
+      if (cell != 0) {
+        entries[count++] = cell;
+      }
+    }
+    return entries;
+  }
+
+  private long lastEntry(long hash) {
+    long[] table = cells;
+    for (int at = ShortHash.slot(hash, table.length); ; at = next(at, table)) {
+      long cell = (long) CELLS.getOpaque(table, at);
+      if (cell == 0 || hashOf(cell) == hash) {
+        return cell;
+      }
+    }
+  }
+
+  /** Grows the table until it has room for this many keys. */
+  private long[] tableFor(int count) {
+    long[] old = cells;
+    int length = old.length;
+    while (count > length / 4 * 3) {
+      length *= 2;
+    }
+    if (length == old.length) {
+      return old;
+    }
+    long[] table = new long[length];
+    for (long cell : old) {
+      if (cell != 0) {
+        table[slotOf(hashOf(cell), table)] = cell;
+      }
+    }
+    cells = table;
+    return table;
+  }
+
+  private int offsetOf(long entry) {
+    return frameOffsets.getInt((char) entry - 1);
+  }
+
+  private static long hashOf(long entry) {
+    return entry >> Character.SIZE;
+  }
+
+  private static int slotOf(long hash, long[] table) {
+    int at = ShortHash.slot(hash, table.length);
+    while (table[at] != 0 && hashOf(table[at]) != hash) {
+      at = next(at, table);
+    }
+    return at;
+  }
+
+  private static int next(int at, long[] table) {
+    return (at + 1) & (table.length - 1);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.rows.RowHash;
+
+/**
+ * The 48 bits of a {@link RowHash} that the store keeps: 16 that depend only on the key's family,
+ * and then 32 that depend on the whole key. They lie in a long as a signed number.
+ */
+final class ShortHash {
+  static final int BYTES = 6;
+
+  private static final long MEMBER_BITS = 0xFFFF_FFFFL;
+  private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  private ShortHash() {}
+
+  static long of(long rowHash) {
+    return (rowHash >> 48) << Integer.SIZE | (rowHash & MEMBER_BITS);
+  }
+
+  static long leastOfFamily(long hash) {
+    return hash & ~MEMBER_BITS;
+  }
+
+  static long greatestOfFamily(long hash) {
+    return hash | MEMBER_BITS;
+  }
+
+  /** Spreads hashes evenly over {@code [0, count)}, even if most of them are of one family. */
+  static int slot(long hash, int count) {
+    return (int) (((hash * ODD) >>> Integer.SIZE) * count >>> Integer.SIZE);
+  }
+
+  static long read(byte[] array, int offset) {
+    long hash = array[offset];
+    for (int i = 1; i < BYTES; i++) {
+      hash = hash << Byte.SIZE | (array[offset + i] & 0xFF);
+    }
+    return hash;
+  }
+
+  static void write(long hash, byte[] array, int offset) {
+    for (int i = 0; i < BYTES; i++) {
+      array[offset + i] = (byte) (hash >> (BYTES - 1 - i) * Byte.SIZE);
+    }
+  }
+}

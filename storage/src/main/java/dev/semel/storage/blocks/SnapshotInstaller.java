@@ -1,0 +1,155 @@
+package dev.semel.storage.blocks;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.vsr.log.Checkpoint;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a group from {@link SnapshotItem}s, beside the group's present state. It never writes to a
+ * file that the group has, since the group may go on with checkpoints of its own meanwhile.
+ */
+final class SnapshotInstaller {
+  private static final SnapshotItem[] ITEMS = SnapshotItem.values();
+
+  /** More than a chunk and the largest row together. */
+  private static final int MOST_ROW_BYTES = 32 << 20;
+
+  private static final int UNKNOWN = -1;
+
+  /** The file that is arriving, and how its source describes it. */
+  private record Arriving(FileAppender appender, BlockFile expected) {}
+
+  private final BlockFolder folder;
+  private final PermanentRows permanent;
+  private final int generation;
+
+  /** The group's files when the install began, by ID. They are held until it ends. */
+  private final Map<Long, IndexedFile> own = new LinkedHashMap<>();
+
+  /** The new state's files, which are held too. The one that is arriving is not among them yet. */
+  private final List<IndexedFile> files = new ArrayList<>();
+
+  private final List<BlockFile> held = new ArrayList<>();
+  private @Nullable Arriving arriving;
+  private long watermarkSeconds = UNKNOWN;
+
+  /** Nothing may change the group during this call. */
+  SnapshotInstaller(BlockFolder folder, PermanentRows permanent, @Nullable GroupState present) {
+    this.folder = folder;
+    this.permanent = permanent;
+    generation = permanent.takeGeneration();
+    if (present != null) {
+      present.indexedFiles().forEach(each -> own.put(each.file().id(), each));
+    }
+    folder.hold(ownFiles());
+  }
+
+  byte[] inventory() {
+    return new ByteWriter().list(ownFiles(), BlockFile::writeTo).toArray();
+  }
+
+  void add(byte[] chunk) {
+    for (ByteReader in = new ByteReader(chunk); in.hasMore(); ) {
+      switch (in.oneOf(ITEMS)) {
+        case KEPT_FILE -> keep(ownFile(in.varint()));
+        case FILE -> beginFile(BlockFile.readFrom(in), in.varint() - 1);
+        case FRAME -> {
+          Frame frame = Frame.at(chunk, in.position());
+          in.skip(frame.length());
+          arriving().appender.add(frame);
+        }
+        case END_OF_FILE -> endFile(arriving());
+        case ROWS -> permanent.add(generation, readRows(in.varint32(), in.bytes()));
+        case END -> watermarkSeconds = in.varint();
+      }
+    }
+  }
+
+  /** Returns the new state once its files are durable. The caller takes over the hold on them. */
+  GroupState finish(Checkpoint checkpoint) {
+    expect(watermarkSeconds != UNKNOWN && arriving == null, "ends early");
+    folder.syncNames();
+    folder.release(ownFiles());
+    return GroupState.of(generation, checkpoint, watermarkSeconds, files);
+  }
+
+  void abort() {
+    folder.release(ownFiles());
+    folder.release(held);
+    permanent.discard(generation);
+  }
+
+  private void keep(IndexedFile kept) {
+    expect(arriving == null && kept.file().isSealed(), "keeps a file that it cannot");
+    folder.hold(List.of(kept.file()));
+    held.add(kept.file());
+    files.add(kept);
+  }
+
+  private void beginFile(BlockFile expected, long startId) {
+    expect(arriving == null, "begins a file inside another");
+    BlockFile file = folder.create(expected.bucket(), expected.rowHash());
+    held.add(file);
+    FileAppender appender = new FileAppender(folder, file, new OpenIndex(), expected.bytes());
+    arriving = new Arriving(appender, expected);
+    if (startId >= 0) {
+      for (FrameCursor start = new FrameCursor(folder, ownFile(startId).file()); start.hasNext(); ) {
+        appender.add(start.next());
+      }
+    }
+  }
+
+  private void endFile(Arriving ended) {
+    IndexedFile made = ended.expected.isSealed() ? ended.appender.seal() : ended.appender.finish();
+    expect(made.file().withId(ended.expected.id()).equals(ended.expected), "garbles a file");
+    files.add(made);
+    arriving = null;
+  }
+
+  private static List<Change> readRows(int plainBytes, byte[] packed) {
+    expect(plainBytes <= MOST_ROW_BYTES, "has too many rows in one chunk");
+    List<Change> rows = new ArrayList<>();
+    try {
+      for (ByteReader in = new ByteReader(Zstd.decompress(packed, plainBytes)); in.hasMore(); ) {
+        rows.add(new Change(in.bytes(), in.bytes(), Row.PERMANENT, Change.NOTHING));
+      }
+    } catch (ZstdException e) {
+      throw new ByteReader.Malformed("a snapshot's rows do not decompress: " + e.getMessage());
+    }
+    return rows;
+  }
+
+  private Arriving arriving() {
+    if (arriving == null) {
+      throw new ByteReader.Malformed("a snapshot goes on with a file that it has not begun");
+    }
+    return arriving;
+  }
+
+  private IndexedFile ownFile(long id) {
+    IndexedFile file = own.get(id);
+    if (file == null) {
+      throw new ByteReader.Malformed("a snapshot refers to a file that this node did not offer");
+    }
+    return file;
+  }
+
+  private List<BlockFile> ownFiles() {
+    return own.values().stream().map(IndexedFile::file).toList();
+  }
+
+  private static void expect(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new ByteReader.Malformed("a snapshot " + otherwise);
+    }
+  }
+}

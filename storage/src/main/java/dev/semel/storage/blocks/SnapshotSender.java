@@ -1,0 +1,132 @@
+package dev.semel.storage.blocks;
+
+import com.github.luben.zstd.Zstd;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.storage.OrderedStore;
+import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Checkpoint;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a group into {@link SnapshotItem}s, leaving out the blocks that the receiver has. */
+final class SnapshotSender implements StateStore.Snapshot {
+  private static final int ZSTD_LEVEL = 1;
+
+  private final BlockFolder folder;
+  private final GroupState state;
+  private final OrderedStore.Cursor rows;
+  private final ArrayDeque<BlockFile> unsent;
+
+  /** The IDs of the receiver's sealed files, by their contents. */
+  private final Map<BlockFile, Long> sealed = new HashMap<>();
+
+  /** The receiver's open file of each bucket, until it has been tried. */
+  private final Map<Long, BlockFile> open = new HashMap<>();
+
+  /** The file that is being sent. */
+  private @Nullable FrameCursor frames;
+
+  private boolean ended;
+  private boolean closed;
+
+  /** Nothing may change the group during this call. */
+  SnapshotSender(BlockFolder folder, PermanentRows permanent, GroupState state, byte[] inventory) {
+    this.folder = folder;
+    this.state = state;
+    List<BlockFile> theirs = new ByteReader(inventory).list(BlockFile::readFrom);
+    for (BlockFile file : theirs) {
+      if (file.isSealed()) {
+        sealed.put(file.withId(0), file.id());
+      } else {
+        open.put(file.bucket(), file);
+      }
+    }
+    unsent = new ArrayDeque<>(state.files());
+    rows = permanent.openCursor(state.generation());
+    folder.hold(state.files());
+  }
+
+  @Override
+  public Checkpoint checkpoint() {
+    return state.checkpoint();
+  }
+
+  @Override
+  public byte[] next(int maxBytes) {
+    if (closed) {
+      throw new IllegalStateException("the snapshot is closed");
+    }
+    ByteWriter out = new ByteWriter();
+    while (out.size() < maxBytes && (frames != null || !unsent.isEmpty())) {
+      if (frames == null) {
+        beginFile(unsent.remove(), out);
+      } else if (frames.hasNext()) {
+        Frame frame = frames.next();
+        tag(SnapshotItem.FRAME, out).raw(frame.array(), frame.start(), frame.length());
+      } else {
+        tag(SnapshotItem.END_OF_FILE, out);
+        frames = null;
+      }
+    }
+    if (out.size() < maxBytes && !ended) {
+      addRows(maxBytes - out.size(), out);
+    }
+    return out.toArray();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      rows.close();
+      folder.release(state.files());
+    }
+  }
+
+  private void beginFile(BlockFile file, ByteWriter out) {
+    Long kept = sealed.remove(file.withId(0));
+    if (kept != null) {
+      tag(SnapshotItem.KEPT_FILE, out).varint(kept);
+      return;
+    }
+    // The receiver's open file is most likely the start of the first file that it lacks.
+    BlockFile start = open.remove(file.bucket());
+    FrameCursor rest = start == null ? null : after(start, file);
+    file.writeTo(tag(SnapshotItem.FILE, out));
+    out.varint(start == null || rest == null ? 0 : start.id() + 1);
+    frames = rest == null ? new FrameCursor(folder, file) : rest;
+  }
+
+  /** The frames of a file that follow those of {@code start}; null if it starts otherwise. */
+  private @Nullable FrameCursor after(BlockFile start, BlockFile file) {
+    FrameCursor cursor = new FrameCursor(folder, file);
+    while (cursor.hasNext() && cursor.offset() < start.length()) {
+      cursor.next();
+    }
+    return cursor.offset() == start.length() && cursor.digest() == start.digest() ? cursor : null;
+  }
+
+  private void addRows(int plainBytes, ByteWriter out) {
+    ByteWriter plain = new ByteWriter();
+    while (plain.size() < plainBytes && !ended) {
+      if (rows.next()) {
+        plain.bytes(PermanentRows.rowKey(rows)).bytes(rows.value());
+      } else {
+        ended = true;
+      }
+    }
+    tag(SnapshotItem.ROWS, out).varint(plain.size());
+    out.bytes(Zstd.compress(plain.toArray(), ZSTD_LEVEL));
+    if (ended) {
+      tag(SnapshotItem.END, out).varint(state.watermarkSeconds());
+    }
+  }
+
+  private static ByteWriter tag(SnapshotItem item, ByteWriter out) {
+    return out.int8(item.ordinal());
+  }
+}

@@ -1,0 +1,216 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.base.ByteReader;
+import dev.semel.storage.ChecksummedFile;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index at the end of a sealed file. An entry is a hash and the offset of a frame that lists
+ * it. The entries are sorted by both, and cut into pages. A summary comes first, with each page's
+ * first entry. It is read once and kept, so a look-up reads one page.
+ */
+final class SortedIndex implements FileIndex {
+  /** No frame starts at or after this offset, since an entry has three bytes for it. */
+  static final int OFFSET_LIMIT = 1 << 24;
+
+  private static final int ENTRY_BYTES = ShortHash.BYTES + 3;
+  private static final int PAGE_ENTRIES = 224;
+  private static final int PAGE_BYTES = PAGE_ENTRIES * ENTRY_BYTES + Integer.BYTES;
+  private static final int COUNTS_BYTES = 2 * Integer.BYTES;
+
+  /** A scan reads this many pages at a time. */
+  private static final int SCAN_PAGES = 128;
+
+  /** A run of entries in an array. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Entries(byte[] array, int start, int count) {
+    long hash(int index) {
+      return ShortHash.read(array, start + index * ENTRY_BYTES);
+    }
+
+    int offset(int index) {
+      int at = start + index * ENTRY_BYTES + ShortHash.BYTES;
+      return (array[at] & 0xFF) << 16 | (array[at + 1] & 0xFF) << 8 | (array[at + 2] & 0xFF);
+    }
+
+    /** The index of the last entry that sorts before this one, or -1. */
+    int lastBefore(long hash, int offset) {
+      int low = 0;
+      for (int high = count; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (hash(middle) < hash || (hash(middle) == hash && offset(middle) < offset)) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low - 1;
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Summary(int bytes, int entries, int[] dictionaries, Entries firsts) {}
+
+  private final BlockFolder folder;
+  private final BlockFile file;
+  private volatile @Nullable Summary kept;
+
+  SortedIndex(BlockFolder folder, BlockFile file) {
+    this.folder = folder;
+    this.file = file;
+  }
+
+  static byte[] encode(long[] hashes, int[] offsets, int[] dictionaries) {
+    int pages = pagesFor(hashes.length);
+    int summaryBytes = (int) summaryBytes(hashes.length, dictionaries.length);
+    ByteBuffer out =
+        ByteBuffer.allocate(summaryBytes + hashes.length * ENTRY_BYTES + pages * Integer.BYTES);
+    out.putInt(hashes.length).putInt(dictionaries.length);
+    for (int offset : dictionaries) {
+      out.putInt(offset);
+    }
+    for (int first = 0; first < hashes.length; first += PAGE_ENTRIES) {
+      put(hashes[first], offsets[first], out);
+    }
+    putChecksum(0, out);
+    for (int first = 0; first < hashes.length; first += PAGE_ENTRIES) {
+      int start = out.position();
+      for (int i = first; i < Math.min(first + PAGE_ENTRIES, hashes.length); i++) {
+        put(hashes[i], offsets[i], out);
+      }
+      putChecksum(start, out);
+    }
+    return out.array();
+  }
+
+  @Override
+  public int lastBefore(long hash, int limit) {
+    Summary summary = summary();
+    int number = summary.firsts.lastBefore(hash, limit);
+    if (number < 0) {
+      return ABSENT;
+    }
+    Entries page = page(readPages(summary, number, 1), 0);
+    int index = page.lastBefore(hash, limit);
+    return index >= 0 && page.hash(index) == hash ? page.offset(index) : ABSENT;
+  }
+
+  @Override
+  public void forEachBetween(long leastHash, long greatestHash, IntConsumer offsets) {
+    Summary summary = summary();
+    scan(
+        summary,
+        Math.max(0, summary.firsts.lastBefore(leastHash, 0)),
+        summary.firsts.lastBefore(greatestHash, OFFSET_LIMIT) + 1,
+        page -> {
+          for (int i = 0; i < page.count; i++) {
+            if (page.hash(i) >= leastHash && page.hash(i) <= greatestHash) {
+              offsets.accept(page.offset(i));
+            }
+          }
+        });
+  }
+
+  @Override
+  public int[] dictionaries() {
+    return summary().dictionaries;
+  }
+
+  /** Gives each different hash once. It reads the whole index from the disk, and so checks it. */
+  void forEachHash(LongConsumer action) {
+    Summary summary = readSummary();
+    long[] previous = {Long.MIN_VALUE};
+    scan(
+        summary,
+        0,
+        summary.firsts.count,
+        page -> {
+          for (int i = 0; i < page.count; i++) {
+            long hash = page.hash(i);
+            if (hash != previous[0]) {
+              previous[0] = hash;
+              action.accept(hash);
+            }
+          }
+        });
+  }
+
+  private void scan(Summary summary, int fromPage, int untilPage, Consumer<Entries> action) {
+    for (int first = fromPage; first < untilPage; first += SCAN_PAGES) {
+      byte[] pages = readPages(summary, first, Math.min(SCAN_PAGES, untilPage - first));
+      for (int start = 0; start < pages.length; start += PAGE_BYTES) {
+        action.accept(page(pages, start));
+      }
+    }
+  }
+
+  private byte[] readPages(Summary summary, int first, int count) {
+    int entries = Math.min(count * PAGE_ENTRIES, summary.entries - first * PAGE_ENTRIES);
+    int offset = file.length() + summary.bytes + first * PAGE_BYTES;
+    return folder.read(file, offset, entries * ENTRY_BYTES + count * Integer.BYTES);
+  }
+
+  private Entries page(byte[] pages, int start) {
+    int bytes = Math.min(PAGE_BYTES, pages.length - start);
+    check(pages, start, bytes);
+    return new Entries(pages, start, (bytes - Integer.BYTES) / ENTRY_BYTES);
+  }
+
+  private Summary summary() {
+    Summary summary = kept;
+    if (summary == null) {
+      summary = readSummary();
+      kept = summary;
+    }
+    return summary;
+  }
+
+  private Summary readSummary() {
+    ByteReader counts = new ByteReader(folder.read(file, file.length(), COUNTS_BYTES));
+    int entries = counts.int32();
+    int dictionaryCount = counts.int32();
+    if (entries < 0
+        || dictionaryCount < 0
+        || summaryBytes(entries, dictionaryCount) > file.indexBytes()) {
+      throw BlockFolder.damage(file, "has an index of an impossible size");
+    }
+    byte[] bytes = folder.read(file, file.length(), (int) summaryBytes(entries, dictionaryCount));
+    check(bytes, 0, bytes.length);
+    int[] dictionaries = new int[dictionaryCount];
+    ByteBuffer.wrap(bytes).position(COUNTS_BYTES).asIntBuffer().get(dictionaries);
+    int firsts = COUNTS_BYTES + dictionaryCount * Integer.BYTES;
+    return new Summary(
+        bytes.length, entries, dictionaries, new Entries(bytes, firsts, pagesFor(entries)));
+  }
+
+  /** Checks bytes that end with their checksum. */
+  private void check(byte[] array, int start, int bytes) {
+    int length = bytes - Integer.BYTES;
+    if (ByteBuffer.wrap(array).getInt(start + length)
+        != ChecksummedFile.checksum(array, start, length)) {
+      throw BlockFolder.damage(file, "has an index that fails its checksum");
+    }
+  }
+
+  private static void put(long hash, int offset, ByteBuffer out) {
+    out.putLong(hash << Character.SIZE | offset >>> Byte.SIZE).put((byte) offset);
+  }
+
+  private static void putChecksum(int start, ByteBuffer out) {
+    out.putInt(ChecksummedFile.checksum(out.array(), start, out.position() - start));
+  }
+
+  private static long summaryBytes(int entries, int dictionaries) {
+    return COUNTS_BYTES
+        + (dictionaries + 1L) * Integer.BYTES
+        + (long) pagesFor(entries) * ENTRY_BYTES;
+  }
+
+  private static int pagesFor(int entries) {
+    return Math.ceilDiv(entries, PAGE_ENTRIES);
+  }
+}

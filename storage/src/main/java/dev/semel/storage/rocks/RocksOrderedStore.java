@@ -1,0 +1,250 @@
+package dev.semel.storage.rocks;
+
+import dev.semel.storage.FileCheck;
+import dev.semel.storage.OrderedStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Holder;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.WriteBatch;
+
+/** RocksDB, with one column family and its own write-ahead log. */
+final class RocksOrderedStore implements OrderedStore {
+  private interface Call<T extends @Nullable Object> {
+    T run() throws RocksDBException;
+  }
+
+  private interface Step {
+    void run() throws RocksDBException;
+  }
+
+  static {
+    NativeLibrary.load();
+  }
+
+  private final RocksDB db;
+  private final RocksTuning tuning;
+  private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
+
+  /**
+   * A native call on a closed database would crash the process, so each holds this for reading.
+   * Closing takes it for writing, and never releases it.
+   */
+  private final StampedLock life = new StampedLock();
+
+  private volatile boolean closed;
+
+  private RocksOrderedStore(RocksDB db, RocksTuning tuning) {
+    this.db = db;
+    this.tuning = tuning;
+  }
+
+  static RocksOrderedStore open(Path folder, boolean isNew) throws RocksDBException {
+    RocksTuning tuning = new RocksTuning();
+    try {
+      tuning.options.setCreateIfMissing(isNew);
+      return new RocksOrderedStore(RocksDB.open(tuning.options, folder.toString()), tuning);
+    } catch (RocksDBException failure) {
+      tuning.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return call(() -> db.get(key));
+  }
+
+  @Override
+  public byte @Nullable [] peek(byte[] key) {
+    Holder<byte[]> value = new Holder<>();
+    if (!call(() -> db.keyMayExist(key, value))) {
+      return null;
+    }
+    // With an index block out of the cache, RocksDB claims to have found an empty value.
+    byte[] found = value.getValue();
+    return found == null || found.length == 0 ? NOT_IN_MEMORY : found;
+  }
+
+  @Override
+  public Cursor openCursor(byte[] from, byte[] until) {
+    return call(() -> new RocksCursor(from, until));
+  }
+
+  @Override
+  public Batch newBatch() {
+    return new RocksBatch();
+  }
+
+  @Override
+  public void sync() {
+    run(db::syncWal);
+  }
+
+  @Override
+  public List<FileCheck> checks() {
+    return call(db::getLiveFilesMetaData).stream()
+        .map(file -> new FileCheck(file.size(), () -> run(() -> verify(file))))
+        .toList();
+  }
+
+  /** The memtables stand for RocksDB's log, which holds the same rows. */
+  @Override
+  public long bytesOnDisk() {
+    return call(
+        () ->
+            db.getLongProperty("rocksdb.total-sst-files-size")
+                + db.getLongProperty("rocksdb.cur-size-all-mem-tables"));
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      life.asWriteLock().lock();
+      cursors.forEach(RocksCursor::free);
+      db.close();
+      tuning.close();
+    }
+  }
+
+  private void verify(LiveFileMetaData file) throws RocksDBException {
+    try (Options options = new Options();
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(Path.of(file.path(), file.fileName()).toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException failure) {
+      // Since it was listed, the file may have been compacted away.
+      if (db.getLiveFilesMetaData().stream().anyMatch(it -> it.fileName().equals(file.fileName()))) {
+        throw failure;
+      }
+    }
+  }
+
+  private void run(Step step) {
+    call(
+        () -> {
+          step.run();
+          return true;
+        });
+  }
+
+  private <T extends @Nullable Object> T call(Call<T> call) {
+    long stamp = closed ? 0 : life.tryReadLock();
+    if (stamp == 0) {
+      throw new IllegalStateException("the state store is closed");
+    }
+    try {
+      return call.run();
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    } finally {
+      life.unlockRead(stamp);
+    }
+  }
+
+  private final class RocksCursor implements Cursor {
+    private final Slice until;
+    private final ReadOptions options;
+    private final RocksIterator pairs;
+    private byte[] key = NOT_IN_MEMORY;
+    private byte[] value = NOT_IN_MEMORY;
+
+    RocksCursor(byte[] from, byte[] until) {
+      this.until = new Slice(until);
+      options = new ReadOptions().setFillCache(false).setIterateUpperBound(this.until);
+      pairs = db.newIterator(options);
+      pairs.seek(from);
+      cursors.add(this);
+    }
+
+    @Override
+    public boolean next() {
+      return call(
+          () -> {
+            if (!pairs.isValid()) {
+              // An iterator also ends when it meets corruption.
+              pairs.status();
+              return false;
+            }
+            key = pairs.key();
+            value = pairs.value();
+            pairs.next();
+            return true;
+          });
+    }
+
+    @Override
+    public byte[] key() {
+      return key;
+    }
+
+    @Override
+    public byte[] value() {
+      return value;
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        run(this::free);
+      }
+    }
+
+    private void free() {
+      cursors.remove(this);
+      pairs.close();
+      options.close();
+      until.close();
+    }
+  }
+
+  private final class RocksBatch implements Batch {
+    private final WriteBatch batch = new WriteBatch();
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      edit(() -> batch.put(key, value));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      edit(() -> batch.delete(key));
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] until) {
+      edit(() -> batch.deleteRange(from, until));
+    }
+
+    @Override
+    public void commit() {
+      run(() -> db.write(tuning.writes, batch));
+    }
+
+    @Override
+    public void close() {
+      batch.close();
+    }
+
+    /** A batch is apart from the database until its commit, so this takes no lock. */
+    private void edit(Step step) {
+      try {
+        step.run();
+      } catch (RocksDBException failure) {
+        throw RocksFailures.translate(failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.semel.storage.rocks;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.semel.storage.ChecksummedFile;
+import dev.semel.storage.CorruptStore;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Folders;
+import dev.semel.storage.PooledFileDisk;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.blocks.FlushRecord;
+import dev.semel.vsr.log.Checkpoint;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An open state store in a real folder, with the thread that does its background work. */
+public final class StoreFolder implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+
+  /** Says which layout the folder has. Every release reads this file first. */
+  static final String CATALOG = "catalog";
+
+  /** Versions 1 and 2 are the layout of {@link OldStore}. */
+  static final int VERSION = 3;
+
+  static final String BLOCKS = "blocks";
+  static final String PERMANENT = "permanent";
+
+  /** Enough for the files that are being appended to, and for most of those that are read. */
+  private static final int MOST_OPEN_FILES = 256;
+
+  private final PooledFileDisk disk;
+  private final RocksOrderedStore ordered;
+  private final BlockStore store;
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private final Thread maintainer =
+      Thread.ofPlatform().name("store-maintainer").daemon().unstarted(this::maintain);
+
+  private StoreFolder(Path folder, BlockStore.Settings settings)
+      throws DamagedDisk, IOException, RocksDBException {
+    boolean isNew = !Files.exists(flushRecord(folder));
+    if (!isNew && !Files.exists(folder.resolve(PERMANENT).resolve("CURRENT"))) {
+      throw new DamagedDisk("the state store has lost " + PERMANENT + "/CURRENT");
+    }
+    Folders.create(folder.resolve(PERMANENT));
+    disk = new PooledFileDisk(folder.resolve(BLOCKS), MOST_OPEN_FILES);
+    ordered = RocksOrderedStore.open(folder.resolve(PERMANENT), isNew);
+    try {
+      store = BlockStore.open(disk, ordered, settings);
+    } catch (DamagedDisk | IOException | RuntimeException failure) {
+      ordered.close();
+      disk.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Opens the store in a folder, or makes an empty one there. A store of release 1.0.0 is migrated
+   * first, which takes time in proportion to its size.
+   *
+   * @throws DamagedDisk if a file is missing or altered; in a store too large to check at once,
+   *     corruption may show later, as {@link CorruptStore}
+   * @throws dev.semel.storage.NewerFormat if a later release wrote the store
+   */
+  public static StoreFolder open(Path folder, BlockStore.Settings settings)
+      throws DamagedDisk, IOException {
+    try {
+      prepare(folder, settings);
+      StoreFolder opened = new StoreFolder(folder, settings);
+      opened.maintainer.start();
+      return opened;
+    } catch (RocksDBException failure) {
+      String what = "the state store does not open: " + failure.getMessage();
+      if (RocksFailures.isDamage(failure)) {
+        throw new DamagedDisk(what, failure);
+      }
+      throw new IOException(what, failure);
+    } catch (CorruptStore failure) {
+      throw new DamagedDisk(String.valueOf(failure.getMessage()), failure);
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  /** The checkpoints of a store's last flush, read without opening it or writing anything. */
+  public static Map<Integer, Checkpoint> checkpointsIn(Path folder)
+      throws DamagedDisk, IOException {
+    Optional<OldStore.Manifest> old = readCatalog(folder);
+    if (old.isEmpty()) {
+      return FlushRecord.decode(Files.readAllBytes(flushRecord(folder))).checkpoints();
+    }
+    Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
+    old.get().groups().forEach(group -> checkpoints.put(group.number(), group.checkpoint()));
+    return checkpoints;
+  }
+
+  public BlockStore store() {
+    return store;
+  }
+
+  /** Does not flush. No other thread may still use the store. */
+  @Override
+  public void close() throws IOException {
+    closing.countDown();
+    try {
+      maintainer.join();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    store.close();
+    ordered.close();
+    disk.close();
+  }
+
+  private static void prepare(Path folder, BlockStore.Settings settings)
+      throws DamagedDisk, IOException, RocksDBException {
+    Folders.create(folder);
+    if (!Files.exists(folder.resolve(CATALOG))) {
+      try (Stream<Path> files = Files.list(folder)) {
+        if (files.anyMatch(Files::isDirectory)) {
+          throw new DamagedDisk("the state store has lost its " + CATALOG);
+        }
+      }
+      writeCatalog(folder);
+    }
+    // The last process may have died between renaming the catalog and syncing that.
+    Folders.sync(folder);
+    Optional<OldStore.Manifest> old = readCatalog(folder);
+    if (old.isPresent()) {
+      migrate(folder, old.get(), settings);
+    }
+    deleteAll(folder, OldStore.FOLDERS);
+  }
+
+  /**
+   * Builds the new store beside the old one. Replacing the catalog commits it, so until then a
+   * crash leaves a store of release 1.0.0, and the next start begins again.
+   */
+  private static void migrate(Path folder, OldStore.Manifest old, BlockStore.Settings settings)
+      throws DamagedDisk, IOException, RocksDBException {
+    deleteAll(folder, List.of(BLOCKS, PERMANENT));
+    Migration.checkSpace(folder, folder.toFile().getUsableSpace());
+    try (StoreFolder target = new StoreFolder(folder, settings)) {
+      Migration.copy(folder, old, target.store);
+    }
+    writeCatalog(folder);
+    LOG.info("the state store is upgraded; release 1.0.0 can no longer open it");
+  }
+
+  /** What the catalog holds if the folder has the old layout. In the new one it holds nothing. */
+  private static Optional<OldStore.Manifest> readCatalog(Path folder)
+      throws DamagedDisk, IOException {
+    byte[] file = Files.readAllBytes(folder.resolve(CATALOG));
+    return ChecksummedFile.unwrap(
+        "the state store's " + CATALOG,
+        file,
+        VERSION,
+        in -> file[0] < VERSION ? Optional.of(OldStore.Manifest.readFrom(in)) : Optional.empty());
+  }
+
+  private static void writeCatalog(Path folder) throws IOException {
+    Folders.replace(folder.resolve(CATALOG), ChecksummedFile.wrap(VERSION, _ -> {}));
+  }
+
+  private static Path flushRecord(Path folder) {
+    return folder.resolve(BLOCKS).resolve(FlushRecord.NAME);
+  }
+
+  private static void deleteAll(Path folder, List<String> names) throws IOException {
+    for (String name : names) {
+      if (Files.exists(folder.resolve(name))) {
+        Folders.delete(folder.resolve(name));
+      }
+    }
+  }
+
+  private void maintain() {
+    try {
+      long pauseNanos;
+      do {
+        pauseNanos = store.maintain(System.nanoTime()) ? 0 : BlockStore.MAINTAIN_NANOS;
+      } while (!closing.await(pauseNanos, NANOSECONDS));
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
