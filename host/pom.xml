@@ -20,9 +20,5 @@
       <artifactId>semel-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -14,7 +14,6 @@ import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.NodeLoad;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.TransferTarget;
-import dev.semel.rows.Row;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
@@ -47,9 +46,6 @@ class DecoderFuzzTest {
       List.of(
           new Entry(41, VIEW, VIEW - 1, Entry.Kind.VIEW_START, new byte[0]),
           new Entry(42, VIEW, VIEW, Entry.Kind.DECISIONS, new byte[] {1, 2, 3}));
-  private static final List<Row> ROWS =
-      List.of(
-          new Row(new byte[] {1}, new byte[200], 0), new Row(new byte[] {2, 3}, new byte[0], 64));
   private static final List<LogRecord> RECORDS =
       List.of(
           new LogRecord.Identity(1, -5, 100, List.of(POSITION)),
@@ -138,26 +134,11 @@ class DecoderFuzzTest {
   void snapshotMessages() {
     fuzz(
         List.<SnapshotMessage>of(
-            new SnapshotMessage.GetChunk(-1, 3, true),
+            new SnapshotMessage.GetChunk(-1, 3, true, new byte[] {4, 5}),
             new SnapshotMessage.Refused(-1),
-            SnapshotMessage.Chunk.of(-1, 3, CHECKPOINT, ROWS)),
+            new SnapshotMessage.Chunk(-1, 3, CHECKPOINT, new byte[] {1, 2, 3})),
         SnapshotMessage::writeTo,
         SnapshotMessage::readFrom);
-  }
-
-  @Test
-  void theRowsInsideASnapshotChunk() {
-    SnapshotMessage.Chunk chunk = SnapshotMessage.Chunk.of(1, 0, CHECKPOINT, ROWS);
-    assertThat(chunk.rows()).usingRecursiveComparison().isEqualTo(ROWS);
-
-    survivesMutantsOf(
-        encode(chunk, SnapshotMessage::writeTo),
-        bytes -> {
-          if (SnapshotMessage.readFrom(new ByteReader(bytes))
-              instanceof SnapshotMessage.Chunk read) {
-            read.rows();
-          }
-        });
   }
 
   @Test

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.port.Limits;
 import dev.semel.host.port.HostSettings;
-import dev.semel.storage.rocks.RocksStore;
+import dev.semel.storage.blocks.BlockStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,7 +18,7 @@ class BudgetTest {
 
     assertThat(budget.fit(Limits.DEFAULT)).isEqualTo(Limits.DEFAULT);
     assertThat(budget.fit(HostSettings.DEFAULTS)).isEqualTo(HostSettings.DEFAULTS);
-    assertThat(budget.fit(RocksStore.Memory.DEFAULT)).isEqualTo(RocksStore.Memory.DEFAULT);
+    assertThat(budget.fit(BlockStore.Settings.DEFAULT)).isEqualTo(BlockStore.Settings.DEFAULT);
     assertThat(budget.connections()).isEqualTo(10_000);
   }
 
@@ -29,14 +29,14 @@ class BudgetTest {
     Budget budget = new Budget(mebibytes << 20, FILES);
     Limits limits = budget.fit(Limits.DEFAULT);
     HostSettings host = budget.fit(HostSettings.DEFAULTS);
-    RocksStore.Memory store = budget.fit(RocksStore.Memory.DEFAULT);
+    BlockStore.Settings store = budget.fit(BlockStore.Settings.DEFAULT);
 
     long log = host.spareBytes() * 5 / 4 + 4 * host.checkpointBytes();
     long engine =
         limits.rowCacheBytes()
             + limits.effectBytes()
             + 13 * (limits.cachedBytes() + 2 * limits.uncommittedBytes());
-    assertThat(log + engine + store.unflushedBytes() + store.filterBytes() + budget.requestBytes(3))
+    assertThat(log + engine + store.keyMapBytes() + budget.requestBytes(3))
         .isBetween(budget.heapBytes() / 3, budget.heapBytes());
   }
 

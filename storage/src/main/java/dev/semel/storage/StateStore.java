@@ -21,7 +21,9 @@ public interface StateStore extends AutoCloseable {
   /** A live view, which follows later writes and installs. An unknown group has no rows. */
   Rows rows(int group);
 
-  /** Moves a group to a later checkpoint, atomically. It is durable after the next {@link #flush}. */
+  /**
+   * Moves a group to a later checkpoint, atomically. It is durable after the next {@link #flush}.
+   */
   void write(int group, Checkpoint checkpoint, GroupChanges changes);
 
   /** Makes every finished write durable, and lets the space of expired buckets be freed. */
@@ -59,7 +61,10 @@ public interface StateStore extends AutoCloseable {
 
   /** The receiving end of a {@link Snapshot}. Use it from one thread at a time. */
   interface Install {
-    /** Says what this store has of the group already, and keeps until the install ends. */
+    /**
+     * Says what this store has of the group already, and keeps until the install ends. Never
+     * blocks.
+     */
     byte[] inventory();
 
     /** Takes the snapshot's next chunk. */

@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pulls one snapshot into the store, beside the group's current rows. The next chunk travels while
- * the last ones are stored.
+ * Pulls one snapshot into the store, beside the group's current rows. The source leaves out the
+ * blocks that this store has already. The next chunk travels while the last ones are stored.
  */
 final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
@@ -48,6 +48,8 @@ final class SnapshotReceiver {
   }
 
   private enum Step {
+    /** The store is listing what it has. */
+    PREPARING,
     /** Waiting, before the next request, for the rate limit or for the store to catch up. */
     PAUSING,
     ASKING,
@@ -71,7 +73,7 @@ final class SnapshotReceiver {
   /** The first chunk's checkpoint, which every other chunk must have too. */
   private @Nullable Checkpoint checkpoint;
 
-  private Step step = Step.PAUSING;
+  private Step step = Step.PREPARING;
   private int index;
   private int unstoredChunks;
   private long bytes;
@@ -93,7 +95,12 @@ final class SnapshotReceiver {
     queue = new StoreQueue(context.copiers(urgent), executor);
     begunNanos = now();
     dueNanos = begunNanos;
-    askIfDue();
+    queue.add(
+        () -> install = context.ports.store().beginInstall(executor.group),
+        () -> {
+          step = Step.PAUSING;
+          askIfDue();
+        });
   }
 
   /**
@@ -132,10 +139,10 @@ final class SnapshotReceiver {
     checkpoint = chunk.checkpoint();
     index++;
     unstoredChunks++;
-    bytes += chunk.packed().length;
+    bytes += chunk.bytes().length;
     boolean repair = lacksCopy(chunk.checkpoint().members());
-    dueNanos = now() + context.snapshotIntake.pauseNanosAfter(chunk.packed().length, repair);
-    queue.add(() -> store(chunk), () -> onStored(chunk));
+    dueNanos = now() + context.snapshotIntake.pauseNanosAfter(chunk.bytes().length, repair);
+    queue.add(() -> requireNonNull(install).add(chunk.bytes()), () -> onStored(chunk));
     askIfDue();
   }
 
@@ -145,13 +152,6 @@ final class SnapshotReceiver {
             member ->
                 member.node() == context.self.node()
                     || context.clusterHealth.healthOf(member) == Health.DOWN);
-  }
-
-  private void store(Chunk chunk) {
-    if (install == null) {
-      install = context.ports.store().beginInstall(executor.group);
-    }
-    install.add(chunk.rows());
   }
 
   private void onStored(Chunk chunk) {
@@ -184,8 +184,8 @@ final class SnapshotReceiver {
     dueNanos = now() + REST_NANOS;
     if (index > 0) {
       LOG.info("group {}: gave up node {}'s snapshot: {}", executor.group, source.node(), reason);
-      queue.add(() -> requireNonNull(install).abort(), () -> {});
     }
+    queue.add(() -> requireNonNull(install).abort(), () -> {});
   }
 
   private void askIfDue() {
@@ -198,7 +198,8 @@ final class SnapshotReceiver {
     }
     if (step == Step.ASKING) {
       dueNanos = now() + RESEND_NANOS;
-      group.send(source, new GetChunk(transfer, index, urgent));
+      byte[] inventory = index == 0 ? requireNonNull(install).inventory() : new byte[0];
+      group.send(source, new GetChunk(transfer, index, urgent, inventory));
     }
   }
 

@@ -92,6 +92,7 @@ final class SnapshotSource {
   private final class Transfer {
     final long id;
     private final Member receiver;
+    private final byte[] inventory;
     private final StoreQueue queue;
 
     /** The snapshot's op; until it is open, a lower bound. */
@@ -112,6 +113,7 @@ final class SnapshotSource {
     Transfer(Member receiver, GetChunk first) {
       this.receiver = receiver;
       id = first.transfer();
+      inventory = first.inventory();
       queue = new StoreQueue(context.copiers(first.urgent()), executor);
     }
 
@@ -141,12 +143,12 @@ final class SnapshotSource {
 
     private void readChunk(int index) {
       if (index == 0) {
-        snapshot = context.ports.store().openSnapshot(executor.group);
+        snapshot = context.ports.store().openSnapshot(executor.group, inventory);
       }
       // The group may have left since it was asked. It refuses the receiver's next request.
       if (snapshot != null) {
         int bytes = context.settings.snapshotChunkBytes();
-        Chunk chunk = Chunk.of(id, index, snapshot.checkpoint(), snapshot.next(bytes));
+        Chunk chunk = new Chunk(id, index, snapshot.checkpoint(), snapshot.next(bytes));
         executor.execute(() -> onRead(chunk));
       }
     }

@@ -15,7 +15,8 @@ import dev.semel.vsr.port.ReplicaSettings;
  * @param spareBytes memory for checkpointed entries, which save a lagging member a snapshot.
  *     Backups may keep a quarter as much again.
  * @param reserveBytes with less disk free than this, commands are refused
- * @param snapshotBytesPerSecond what a node may take in to repair groups; moves get a quarter
+ * @param snapshotBytesPerSecond what a node may take in to repair groups. By default the network or
+ *     the disk is the limit, since only a few chunks are in flight. Moves get less.
  */
 public record HostSettings(
     ReplicaSettings replica,
@@ -37,7 +38,7 @@ public record HostSettings(
           640 << 20,
           512 << 20,
           1 << 20,
-          60_000_000);
+          1_000_000_000);
 
   /** With these sizes in bytes, which a node derives from its heap. */
   public HostSettings withMemory(long checkpoint, long spare) {

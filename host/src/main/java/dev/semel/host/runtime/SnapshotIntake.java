@@ -18,8 +18,11 @@ public final class SnapshotIntake {
   /** Keeps one source from bearing the whole load or, if it is slow, from holding every slot. */
   private static final int SLOTS_PER_SOURCE = 2;
 
-  /** A transfer that only moves a replica, and repairs nothing, gets the rate divided by this. */
-  private static final int MOVE_RATE_DIVISOR = 4;
+  /**
+   * A transfer that only moves a replica repairs nothing, and must not crowd out the log on the
+   * network. It gets a quarter of the rate, and no more than this.
+   */
+  private static final long MOVE_BYTES_PER_SECOND = 30_000_000;
 
   /**
    * An urgent transfer that found no slot keeps others out for this long, within which its primary
@@ -35,13 +38,16 @@ public final class SnapshotIntake {
 
   private final LongSupplier nanoTime;
 
+  /** The tokens that one byte of a move takes. */
+  private final double moveCost;
+
   /** The source of each transfer under way. */
   private final List<Member> sources = new ArrayList<>();
 
   private long urgentUntilNanos;
 
   SnapshotIntake(long bytesPerSecond, LongSupplier nanoTime) {
-
+    moveCost = Math.max(4, (double) bytesPerSecond / MOVE_BYTES_PER_SECOND);
     this.nanoTime = nanoTime;
     urgentUntilNanos = nanoTime.getAsLong();
     double capacity = CREDIT_NANOS / 1e9 * bytesPerSecond;
@@ -70,7 +76,7 @@ public final class SnapshotIntake {
   /** Counts a received chunk, and returns how long to wait before asking for the next. */
   public synchronized long pauseNanosAfter(int bytes, boolean repair) {
     bucket.refill(nanoTime.getAsLong());
-    bucket.take((double) bytes * (repair ? 1 : MOVE_RATE_DIVISOR));
+    bucket.take((double) bytes * (repair ? 1 : moveCost));
     return bucket.debtNanos();
   }
 }

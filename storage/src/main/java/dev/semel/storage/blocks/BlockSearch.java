@@ -84,7 +84,8 @@ final class BlockSearch implements AutoCloseable {
       boolean resumed = bucket.seconds() == firstBucket;
       for (int at = resumed ? firstPosition : 0; at < bucket.files().size(); at++) {
         IndexedFile each = bucket.files().get(at);
-        for (int offset : blocksOf(each, family, resumed && at == firstPosition ? firstOffset : 0)) {
+        for (int offset :
+            blocksOf(each, family, resumed && at == firstPosition ? firstOffset : 0)) {
           if (!keys.isEmpty() && keys.size() >= limit) {
             ByteWriter next = new ByteWriter().varint(bucket.seconds()).varint(at).varint(offset);
             return new KeyPage(keys, next.toArray());

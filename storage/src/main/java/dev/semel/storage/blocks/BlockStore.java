@@ -41,12 +41,14 @@ public final class BlockStore implements StateStore {
   /**
    * None of these bears on safety.
    *
-   * @param fileBytes a file is sealed at this length. Replicas share files only if they agree on it.
+   * @param fileBytes a file is sealed at this length. Replicas share files only if they agree on
+   *     it.
    * @param keyMapBytes the heap for the maps that say which keys are absent
    * @param bootCheckBytes how much of the store a boot verifies, beside the open files
    * @param scrubPauseNanos the time between two passes over all files
    */
-  public record Settings(int fileBytes, long keyMapBytes, long bootCheckBytes, long scrubPauseNanos) {
+  public record Settings(
+      int fileBytes, long keyMapBytes, long bootCheckBytes, long scrubPauseNanos) {
     public static final Settings DEFAULT =
         new Settings(FileAppender.MOST_FILE_BYTES, 512 << 20, 256 << 20, HOURS.toNanos(6));
 
@@ -113,7 +115,8 @@ public final class BlockStore implements StateStore {
       FlushRecord stored =
           isNew
               ? new FlushRecord(List.of())
-              : FlushRecord.decode(disk.read(FlushRecord.NAME, 0, (int) disk.size(FlushRecord.NAME)));
+              : FlushRecord.decode(
+                  disk.read(FlushRecord.NAME, 0, (int) disk.size(FlushRecord.NAME)));
       BlockStore store = new BlockStore(disk, ordered, settings, stored);
       if (!isNew) {
         // The last process may have died between renaming the flush record and syncing that.
@@ -234,8 +237,8 @@ public final class BlockStore implements StateStore {
   }
 
   /**
-   * If the group goes or moves back, the flush record forgets it first. Otherwise a boot after a crash
-   * would find less than the flush record lists, and take that for damage.
+   * If the group goes or moves back, the flush record forgets it first. Otherwise a boot after a
+   * crash would find less than the flush record lists, and take that for damage.
    */
   private synchronized void replace(int number, @Nullable GroupState next) {
     StoredGroup group = group(number);

@@ -24,7 +24,10 @@ public record FlushRecord(List<Flushed> groups) {
 
   public static FlushRecord decode(byte[] file) throws DamagedDisk, NewerFormat {
     return ChecksummedFile.unwrap(
-        "the state store's " + NAME, file, VERSION, in -> new FlushRecord(in.list(FlushRecord::read)));
+        "the state store's " + NAME,
+        file,
+        VERSION,
+        in -> new FlushRecord(in.list(FlushRecord::read)));
   }
 
   public byte[] encode() {

@@ -11,8 +11,7 @@ import java.util.Arrays;
  * and a checksum of all that. A frame with no hashes holds the dictionary of the frames after it.
  * It lies at {@code [start, end)} of an array.
  */
-record Frame(
-    byte[] array, int start, int end, int keyCount, int payloadOffset, int payloadLength) {
+record Frame(byte[] array, int start, int end, int keyCount, int payloadOffset, int payloadLength) {
   /** The two varints that start a frame take no more than this. */
   static final int MOST_HEADER_BYTES = 10;
 

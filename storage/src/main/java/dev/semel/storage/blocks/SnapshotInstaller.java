@@ -102,7 +102,8 @@ final class SnapshotInstaller {
     FileAppender appender = new FileAppender(folder, file, new OpenIndex(), expected.bytes());
     arriving = new Arriving(appender, expected);
     if (startId >= 0) {
-      for (FrameCursor start = new FrameCursor(folder, ownFile(startId).file()); start.hasNext(); ) {
+      for (FrameCursor start = new FrameCursor(folder, ownFile(startId).file());
+          start.hasNext(); ) {
         appender.add(start.next());
       }
     }

@@ -24,7 +24,9 @@ import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies every row of an {@link OldStore} into an empty store. It changes no row of the old one. */
+/**
+ * Copies every row of an {@link OldStore} into an empty store. It changes no row of the old one.
+ */
 final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
 
@@ -75,7 +77,8 @@ final class Migration {
         Runnable copy =
             () -> {
               copyGroup(old, group, target);
-              LOG.info("upgrading the state store: {} of {} groups", done.incrementAndGet(), groups);
+              LOG.info(
+                  "upgrading the state store: {} of {} groups", done.incrementAndGet(), groups);
             };
         copies.add(CompletableFuture.runAsync(copy, pool));
       }

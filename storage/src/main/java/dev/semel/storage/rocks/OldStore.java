@@ -42,7 +42,11 @@ final class OldStore implements AutoCloseable {
 
   /** One group. Its buckets include the permanent one. */
   record Group(
-      int number, int generation, Checkpoint checkpoint, long watermarkSeconds, List<Long> buckets) {}
+      int number,
+      int generation,
+      Checkpoint checkpoint,
+      long watermarkSeconds,
+      List<Long> buckets) {}
 
   /** The contents of the catalog. {@code flush} counts the flushes, and is 0 in a new store. */
   record Manifest(long flush, List<Group> groups) {

@@ -126,7 +126,8 @@ final class RocksOrderedStore implements OrderedStore {
       reader.verifyChecksum();
     } catch (RocksDBException failure) {
       // Since it was listed, the file may have been compacted away.
-      if (db.getLiveFilesMetaData().stream().anyMatch(it -> it.fileName().equals(file.fileName()))) {
+      if (db.getLiveFilesMetaData().stream()
+          .anyMatch(it -> it.fileName().equals(file.fileName()))) {
         throw failure;
       }
     }

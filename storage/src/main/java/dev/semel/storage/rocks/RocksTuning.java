@@ -16,7 +16,9 @@ import org.rocksdb.SstFileManager;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
 
-/** RocksDB's settings, and the native objects behind them. journal/block-store.md has the figures. */
+/**
+ * RocksDB's settings, and the native objects behind them. journal/block-store.md has the figures.
+ */
 final class RocksTuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
 

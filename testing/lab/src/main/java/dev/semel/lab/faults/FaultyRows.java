@@ -34,7 +34,8 @@ record FaultyRows(Rows real, FaultInjector injector) implements Rows {
   }
 
   @Override
-  public KeyPage expiringKeys(byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
+  public KeyPage expiringKeys(
+      byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
     return real.expiringKeys(family, throughSeconds, cursor, limit);
   }
 }
