@@ -13,6 +13,7 @@ import dev.semel.engine.port.QuotaGrant;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.state.CacheBudget;
 import dev.semel.engine.state.ViewContext;
+import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.port.PrimaryLog;
@@ -27,6 +28,12 @@ import java.util.TreeMap;
 
 /** What a node's groups share: applications, destinations, limits and counters. Thread-safe. */
 public final class Engine {
+  /** The most that one write to the store holds of unpacked rows, unless one entry has more. */
+  private static final long APPLIED_BYTES = 32 << 20;
+
+  /** What the first {@code count} entries of a run do to the store. */
+  public record Applied(int count, GroupChanges changes) {}
+
   private final Map<String, Handlers> apps = new HashMap<>();
 
   /** By name, which is the order in which new destinations get their numbers. */
@@ -66,13 +73,21 @@ public final class Engine {
   }
 
   /**
-   * Coalesces committed entries into changes to the store. It may wait for a disk.
+   * Turns committed entries into changes to the store. It may wait for a disk. If they unpack to
+   * much, it covers only the first of them, and the caller must store those and ask again.
    *
    * @param entries without gaps, of every kind, from the one after the checkpoint of {@code rows}
    */
-  public static StoreChanges apply(Rows rows, List<Entry> entries) {
-    Applier applier = new Applier(rows, entries.size()).add(entries);
-    return new StoreChanges(applier.changes(), applier.metadata().watermarkSeconds());
+  public static Applied apply(Rows rows, List<Entry> entries) {
+    int count = entries.size();
+    while (true) {
+      Applier applier = new Applier(rows);
+      long storedOp = applier.metadata().op();
+      if (applier.add(entries.subList(0, count), count > 1 ? APPLIED_BYTES : Long.MAX_VALUE)) {
+        return new Applied(count, applier.changes());
+      }
+      count = Math.max(1, (int) (applier.metadata().op() - storedOp) / 2);
+    }
   }
 
   /**

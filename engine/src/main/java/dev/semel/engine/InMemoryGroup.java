@@ -10,6 +10,7 @@ import dev.semel.engine.port.ReceiverTime;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
@@ -253,8 +254,8 @@ public class InMemoryGroup implements PrimaryLog, PrimaryPorts {
     }
 
     @Override
-    public List<byte[]> expiringKeys(byte[] from, byte[] until, long bucket, int limit) {
-      return List.of();
+    public KeyPage expiringKeys(byte[] family, long bucket, byte @Nullable [] cursor, int limit) {
+      return new KeyPage(List.of(), null);
     }
 
     @Override

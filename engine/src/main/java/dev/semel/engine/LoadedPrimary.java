@@ -3,6 +3,7 @@ package dev.semel.engine;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.command.Handlers;
 import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.engine.entry.InheritedRows;
 import dev.semel.engine.operator.Operations;
 import dev.semel.engine.outbox.Outbox;
 import dev.semel.engine.outbox.limit.RateLimiter;
@@ -14,7 +15,6 @@ import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.ViewContext;
-import dev.semel.rows.ChangeTable;
 import java.util.Collection;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -38,12 +38,12 @@ final class LoadedPrimary {
   LoadedPrimary(
       ViewContext view,
       GroupMetadata metadata,
-      ChangeTable rows,
+      InheritedRows rows,
       Map<String, Handlers> apps,
       Collection<RateLimiter> destinations) {
     this.view = view;
     GroupClock clock = new GroupClock(view.ports(), metadata);
-    log = new DecisionLog(view, clock, metadata.dictionary());
+    log = new DecisionLog(view, clock, metadata);
     pending = new PendingState(view, log, clock, rows);
     outbox = new Outbox(view, log, clock, pending);
     runner = new HandlerRunner(view, log, clock, pending, outbox, apps);

@@ -6,6 +6,7 @@ import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,25 @@ import org.jspecify.annotations.Nullable;
  * little is left to do while clients wait. Every call is made on the replica's loop.
  */
 public final class RecoveredState {
+  /**
+   * If the log unpacks to more than this, as a long run of large rows that compress well can, the
+   * primary waits for a checkpoint and applies only what is above that.
+   */
+  private static final long MOST_PLAIN_BYTES = 128 << 20;
+
   final Rows rows;
   private final PrimaryPorts ports;
-  private List<Entry> unapplied = new ArrayList<>();
+
+  /** All that were added. The applier has been given the first {@code given} of them. */
+  private final List<Entry> entries = new ArrayList<>();
+
+  private int given;
   private @Nullable Applier applier;
   private boolean applying;
+
+  /** Whether the store has moved on since the last attempt that started from it. */
+  private boolean storeMoved = true;
+
   private @Nullable Consumer<Applier> onReady;
   private volatile boolean abandoned;
 
@@ -35,7 +50,7 @@ public final class RecoveredState {
    *     that the rows already reflect
    */
   public RecoveredState add(List<Entry> committed) {
-    unapplied.addAll(committed);
+    entries.addAll(committed);
     proceed();
     return this;
   }
@@ -53,37 +68,59 @@ public final class RecoveredState {
   /** Passes the applier to the callback once it covers every entry, but never inside this call. */
   void passTo(Consumer<Applier> onReady) {
     this.onReady = onReady;
+    // Only a primary hears of checkpoints, so one may have passed unnoticed.
+    onCheckpoint();
+  }
+
+  /** Tries again, if the log was too large to apply. */
+  void onCheckpoint() {
+    storeMoved = true;
     proceed();
   }
 
   private void proceed() {
-    if (applying || abandoned) {
+    if (applying || abandoned || (given == entries.size() && onReady == null)) {
       return;
     }
-    if (!unapplied.isEmpty() || onReady != null) {
-      List<Entry> entries = unapplied;
-      Applier before = applier;
-      unapplied = new ArrayList<>();
-      applying = true;
-      ports.background(() -> extend(before, entries), this::onApplied);
+    Applier before = applier;
+    if (before == null) {
+      if (!storeMoved) {
+        return;
+      }
+      storeMoved = false;
     }
+    List<Entry> next = List.copyOf(entries.subList(given, entries.size()));
+    given = entries.size();
+    applying = true;
+    ports.background(() -> extend(before, next), this::onApplied);
   }
 
-  private Applier extend(@Nullable Applier before, List<Entry> entries) {
-    Applier extended = before == null ? new Applier(rows, entries.size()) : before;
+  /** Returns nothing if the entries unpack to too much. */
+  private Optional<Applier> extend(@Nullable Applier before, List<Entry> next) {
+    Applier extended = before == null ? new Applier(rows) : before;
     // This is checked after the rows were read. If they were dropped before the read, the entries
     // would not follow on from them.
-    return abandoned ? extended : extended.add(entries);
+    if (abandoned || !extended.add(next, MOST_PLAIN_BYTES)) {
+      return Optional.empty();
+    }
+    extended.records(); // The blocks are indexed here, and not on the loop.
+    return Optional.of(extended);
   }
 
-  private void onApplied(Applier extended) {
+  private void onApplied(Optional<Applier> extended) {
     applying = false;
-    if (onReady != null && unapplied.isEmpty() && !abandoned) {
-      applier = null; // The primary frees its parts as it finishes with them.
-      onReady.accept(extended);
-    } else {
-      applier = extended;
-      proceed();
+    applier = extended.orElse(null);
+    Consumer<Applier> ready = onReady;
+    if (extended.isEmpty()) {
+      given = 0;
+    } else if (ready != null && given == entries.size() && !abandoned) {
+      // The primary frees the applier's parts as it finishes with them.
+      applier = null;
+      onReady = null;
+      entries.clear();
+      given = 0;
+      ready.accept(extended.get());
     }
+    proceed();
   }
 }

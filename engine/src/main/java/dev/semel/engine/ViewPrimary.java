@@ -130,6 +130,7 @@ final class ViewPrimary implements GroupEngine {
   @Override
   public void onCheckpoint(long op) {
     checkpointOp = op;
+    recovered.onCheckpoint();
     if (loaded != null && !stopped) {
       loaded.onCheckpoint(op);
     }

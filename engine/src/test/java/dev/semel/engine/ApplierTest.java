@@ -20,7 +20,7 @@ class ApplierTest {
   private final Random random = new Random(1);
   private final List<Entry> log = history();
 
-  /** A log with every kind of mutation, that leaves effects in every state. */
+  /** A log with every kind of step, that leaves effects in every state. */
   private static List<Entry> history() {
     TestGroup group = new TestGroup(1);
     group.destinations =
@@ -41,7 +41,7 @@ class ApplierTest {
 
   private static MemoryRows store(List<List<Entry>> spans) {
     MemoryRows rows = new MemoryRows();
-    spans.forEach(span -> rows.write(Engine.apply(rows, span)));
+    spans.forEach(rows::apply);
     return rows;
   }
 
@@ -64,9 +64,9 @@ class ApplierTest {
     TestGroup group = new TestGroup(1).newView();
     group.ask(group.command("flood", "50"));
     assertThat(group.services.get("ship").actions).hasSize(50);
-    assertThat(Engine.apply(group.rows, group.log).changes())
-        .as("the group metadata and an idempotency record")
-        .hasSize(2);
+    assertThat(Engine.apply(group.rows, group.log).changes().permanent())
+        .as("the group metadata")
+        .hasSize(1);
   }
 
   @Test

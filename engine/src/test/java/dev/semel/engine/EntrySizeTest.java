@@ -10,17 +10,20 @@ import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
-import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.Compressor;
 import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,7 +55,7 @@ class EntrySizeTest {
 
     GroupReply reply = group.ask(app.command(tx -> pagesIn(tx) + charge(tx, "reader")));
     assertThat(body(reply)).isEqualTo(Integer.toString(PAGES));
-    assertThat(largestEntry()).isLessThan(2 * PAGE_BYTES);
+    assertThat(largestEntry()).isBetween(PAGE_BYTES, 2 * PAGE_BYTES);
 
     pay.instead = body -> body.contains("reader") ? FakeServices.REFUSED : null;
     group.runSeconds(60);
@@ -99,14 +102,14 @@ class EntrySizeTest {
                   return 0;
                 }));
     assertThat(body(reply)).isEqualTo("0");
-    assertThat(largestEntry()).isBetween(1 << 20, Compressor.MOST_BYTES / 2);
+    assertThat(largestEntry()).isBetween(1 << 20, EntryWriter.MOST_BYTES / 2);
   }
 
   @Test
   void theWriterCannotSealAnOversizedEntry() {
-    try (EntryWriter writer = new EntryWriter(new byte[0])) {
-      writer.put(
-          ANN, ANN.record("a"), new byte[Compressor.MOST_BYTES], Row.PERMANENT, Change.NOTHING);
+    try (EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED)) {
+      byte[] value = new byte[EntryWriter.MOST_BYTES];
+      writer.put(ANN.record("a"), value, Row.PERMANENT, Change.NOTHING);
       assertThatThrownBy(() -> writer.seal(0, 0)).hasMessageContaining("small enough");
     }
   }
@@ -114,18 +117,59 @@ class EntrySizeTest {
   @Test
   void anOversizedEntryThatTheFirstReleaseCommittedIsRead() {
     ByteWriter body = new ByteWriter().int8(1).varint(0).varint(0);
-    try (EntryWriter writer = new EntryWriter(new byte[0]);
-        ZstdCompressCtx zstd = new ZstdCompressCtx().setMagicless(true)) {
-      for (int i = 0; i < 80; i++) {
-        writer.put(ANN, ANN.record("p" + i), new byte[PAGE_BYTES], Row.PERMANENT, Change.NOTHING);
-      }
-      byte[] compressed = zstd.compress(writer.firstBytes(writer.size()));
-      body.varint(writer.size()).raw(compressed, 0, compressed.length);
+    ByteWriter mutations = new ByteWriter().int8(0).bytes(ANN.prefix());
+    for (int i = 0; i < 80; i++) {
+      mutations.int8(1).text("rp" + i).varint(0).varint(i % 2 * 64).bytes(new byte[PAGE_BYTES]);
+    }
+    try (ZstdCompressCtx zstd = new ZstdCompressCtx().setMagicless(true)) {
+      byte[] compressed = zstd.compress(mutations.toArray());
+      body.varint(mutations.size()).raw(compressed, 0, compressed.length);
     }
     Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, body.toArray());
 
-    group.rows.write(Engine.apply(group.rows, List.of(entry)));
+    group.rows.apply(List.of(entry));
+    assertThat(group.rows.get(ANN.record("p78")).value()).hasSize(PAGE_BYTES);
     assertThat(group.rows.get(ANN.record("p79")).value()).hasSize(PAGE_BYTES);
+  }
+
+  @Test
+  void aLogThatUnpacksToFarMoreThanItsSizeIsStoredInPartsAndInheritedAfterThat() {
+    group.newView();
+    for (int i = 0; i < 200; i++) {
+      byte[] value = new byte[PAGE_BYTES + i];
+      group.ask(
+          app.command(
+              tx -> {
+                tx.put("page", value);
+                return 0;
+              }));
+    }
+    assertThat(group.log.stream().mapToInt(entry -> entry.body().length).sum()).isLessThan(100_000);
+    assertThat(new MemoryRows().apply(group.log)).isGreaterThan(5);
+
+    group.newView().runSeconds(1);
+    assertThat(group.primary.report().opened()).isFalse();
+    group.checkpoint();
+    GroupReply reply = group.ask(app.command(tx -> tx.get("page", byte[].class).get().length));
+    assertThat(body(reply)).isEqualTo(Integer.toString(PAGE_BYTES + 199));
+  }
+
+  @Test
+  void openEffectsThatUnpackToMuchAreStoredInParts() {
+    group.services.get("ship").down = true;
+    group.newView();
+    String page = "x".repeat(PAGE_BYTES);
+    for (int i = 0; i < 50; i++) {
+      group.ask(
+          app.command(
+              tx -> {
+                tx.emit(Effect.call("ship", "", page));
+                return 0;
+              }));
+    }
+    MemoryRows rows = new MemoryRows();
+    assertThat(rows.apply(group.log)).isGreaterThan(1);
+    assertThat(rows.scan(new byte[] {1}, new byte[] {2}, 100)).hasSize(50);
   }
 
   private static int charge(Transaction tx, String who) {
@@ -139,18 +183,18 @@ class EntrySizeTest {
         .count();
   }
 
-  /** Before compression. */
+  /** The greater of an entry's size and that of its blocks' rows and hashes, uncompressed. */
   private int largestEntry() {
-    int largest = 0;
-    for (Entry entry : group.log) {
-      if (entry.kind() == Entry.Kind.DECISIONS) {
-        ByteReader header = new ByteReader(entry.body());
-        header.int8();
-        header.varint();
-        header.varint();
-        largest = Math.max(largest, Math.max(header.varint32(), entry.body().length));
-      }
+    int[] plainBytes = new int[group.log.size() + 1];
+    for (Block block : Engine.apply(new MemoryRows(), group.log).changes().blocks()) {
+      BlockReader.ofThread()
+          .open(block)
+          .forEach(
+              (key, value) ->
+                  plainBytes[(int) block.op()] +=
+                      Long.BYTES + 2 + key.length + (value == null ? 0 : value.length));
     }
-    return largest;
+    int largest = group.log.stream().mapToInt(entry -> entry.body().length).max().orElseThrow();
+    return Math.max(largest, Arrays.stream(plainBytes).max().orElseThrow());
   }
 }

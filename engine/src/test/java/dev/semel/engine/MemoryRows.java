@@ -1,12 +1,23 @@
 package dev.semel.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.entry.RowKey;
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
+import dev.semel.rows.GroupChanges;
+import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** A store that checks what the engine promises of its changes. */
 final class MemoryRows implements Rows {
@@ -16,24 +27,41 @@ final class MemoryRows implements Rows {
   /** How many rows all scans have returned. */
   int scanned;
 
-  void write(StoreChanges changes) {
-    byte[] previous = new byte[0];
-    for (Change change : changes.changes()) {
-      if (Arrays.compareUnsigned(previous, change.key()) >= 0) {
-        throw new AssertionError("changes are not sorted");
-      }
-      previous = change.key();
-      Row old =
-          change.value() == null
-              ? rows.remove(change.key())
-              : rows.put(change.key(), new Row(change.key(), change.value(), change.bucket()));
-      if (old == null ? change.replaces() == Row.PERMANENT : old.bucket() != change.replaces()) {
-        throw new AssertionError("a change names the wrong bucket as replaced");
-      }
+  /** Stores all the entries, and returns in how many writes. */
+  int apply(List<Entry> entries) {
+    int writes = 0;
+    for (int done = 0; done < entries.size(); writes++) {
+      Engine.Applied applied = Engine.apply(this, entries.subList(done, entries.size()));
+      write(applied.changes());
+      done += applied.count();
     }
-    rows.values()
-        .removeIf(
-            row -> row.bucket() != Row.PERMANENT && row.bucket() <= changes.watermarkSeconds());
+    return writes;
+  }
+
+  private void write(GroupChanges changes) {
+    Map<Long, TreeMap<byte[], Row>> buckets = new HashMap<>();
+    Function<Long, TreeMap<byte[], Row>> bucket =
+        number -> buckets.computeIfAbsent(number, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    rows.forEach((key, row) -> bucket.apply(row.bucket()).put(key, row));
+    assertThat(changes.permanent()).map(Change::key).isSortedAccordingTo(Arrays::compareUnsigned);
+    for (Change change : changes.permanent()) {
+      set(bucket.apply(Row.PERMANENT), change.key(), change.value(), Row.PERMANENT);
+    }
+    for (Block block : changes.blocks()) {
+      BlockReader.ofThread()
+          .open(block)
+          .forEach((key, value) -> set(bucket.apply(block.bucket()), key, value, block.bucket()));
+    }
+    buckets.keySet().removeIf(number -> Row.expiresBy(number, changes.watermarkSeconds()));
+    rows.clear();
+    buckets.values().forEach(rows::putAll);
+    assertThat(rows)
+        .as("no key has a value in two buckets")
+        .hasSize(buckets.values().stream().mapToInt(Map::size).sum());
+  }
+
+  private static void set(Map<byte[], Row> rows, byte[] key, byte[] value, long bucket) {
+    rows.compute(key, (_, _) -> value == null ? null : new Row(key, value, bucket));
   }
 
   @Override
@@ -47,12 +75,16 @@ final class MemoryRows implements Rows {
   }
 
   @Override
-  public List<byte[]> expiringKeys(byte[] from, byte[] until, long throughSeconds, int limit) {
-    return rows.subMap(from, until).values().stream()
-        .filter(row -> Row.expiresBy(row.bucket(), throughSeconds))
-        .limit(limit)
-        .map(Row::key)
-        .toList();
+  public KeyPage expiringKeys(byte[] family, long throughSeconds, byte[] cursor, int limit) {
+    byte[] until = family.clone();
+    until[until.length - 1]++;
+    List<byte[]> keys =
+        rows.subMap(cursor == null ? family : cursor, until).values().stream()
+            .filter(row -> Row.expiresBy(row.bucket(), throughSeconds))
+            .limit(limit)
+            .map(Row::key)
+            .toList();
+    return new KeyPage(keys, keys.size() < limit ? null : RowKey.after(keys.getLast()));
   }
 
   @Override

@@ -226,7 +226,7 @@ final class TestGroup {
   /** Stores the log through an op, or through the last checkpoint if that is later. */
   void checkpoint(int throughOp) {
     int op = Math.max(checkpoint, throughOp);
-    rows.write(Engine.apply(rows, log.subList(checkpoint, op)));
+    rows.apply(log.subList(checkpoint, op));
     checkpoint = op;
     primary.onCheckpoint(op);
   }

@@ -17,13 +17,16 @@ public final class BlockReader implements AutoCloseable {
   public static final byte[] TOMBSTONE = new byte[0];
 
   /** No zstd frame expands further: a zstd block takes 4 bytes or more, and gives up to 128 KiB. */
-  private static final long MOST_EXPANSION = 32 << 10;
+  public static final long MOST_EXPANSION = 32 << 10;
 
   /** An empty zstd block that is marked as the last, which ends a frame that was only flushed. */
   private static final byte[] END_OF_FRAME = {1, 0, 0};
 
   /** Buffers that grew larger than this for one block are not kept for the next. */
   private static final int KEPT_BYTES = 64 << 10;
+
+  private static final ThreadLocal<BlockReader> OF_THREAD =
+      ThreadLocal.withInitial(BlockReader::new);
 
   /** A payload or a tail, as {@link BlockCompressor#compress} wrote it. */
   private record Part(int plainBytes, boolean compressed, int offset, int length) {
@@ -47,6 +50,11 @@ public final class BlockReader implements AutoCloseable {
   private byte[] plain = new byte[0];
   private ByteReader changes = new ByteReader(plain);
   private int plainBytes;
+
+  /** The calling thread's own reader. Do not close it, or keep it from one task to the next. */
+  public static BlockReader ofThread() {
+    return OF_THREAD.get();
+  }
 
   public BlockReader open(Block block) {
     return open(block.dictionary(), block.bytes(), block.payloadOffset(), block.payloadLength());

@@ -191,7 +191,7 @@ final class Commands {
           new IdempotencyRecord(
               fingerprint(request.name(), body), op, commandId, status, effects, reply);
       long bucket = context.clock().bucketFor(limits.idempotencyRetention());
-      context.pending().write(appKey, recordRef, stored.encode(), bucket);
+      context.pending().write(recordRef, stored.encode(), bucket);
       count++;
       view.counters().count(Event.COMMAND);
       answer(stored, false, then);

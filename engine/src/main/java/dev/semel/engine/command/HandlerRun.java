@@ -111,7 +111,7 @@ final class HandlerRun extends WriteSet<RowRef> {
       if (record.isWritten()) {
         Duration lifetime = record.lifetime();
         long bucket = lifetime == null ? Row.PERMANENT : context.clock().bucketFor(lifetime);
-        context.pending().write(appKey, record.row(), record.value(), bucket);
+        context.pending().write(record.row(), record.value(), bucket);
       }
     }
     return ids;
@@ -139,7 +139,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     }
     for (Overdue row : overdue) {
       long bucket = context.clock().bucketFor(Duration.ZERO);
-      context.pending().write(appKey, row.ref(), row.value(), bucket);
+      context.pending().write(row.ref(), row.value(), bucket);
       context.log().sealIfFull();
     }
   }

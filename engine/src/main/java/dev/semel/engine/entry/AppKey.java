@@ -34,10 +34,6 @@ public record AppKey(String app, String key, byte[] prefix) {
     return record("");
   }
 
-  public byte[] keyAfterRecords() {
-    return row((byte) (RECORD + 1), "");
-  }
-
   public byte[] idempotencyRecord(String idempotencyKey) {
     return row(IDEMPOTENCY_RECORD, idempotencyKey);
   }

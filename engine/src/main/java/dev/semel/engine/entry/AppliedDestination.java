@@ -4,11 +4,13 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.port.Destination;
 import dev.semel.rows.Change;
-import dev.semel.rows.ChangeTable;
 import dev.semel.rows.Row;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -18,23 +20,9 @@ import org.jspecify.annotations.Nullable;
  * One destination's part of the group metadata, and what the applied entries did to its effects.
  */
 public final class AppliedDestination {
-  /** In {@link #amended}, an effect that has been closed. */
-  private static final byte[] CLOSED = new byte[0];
-
-  /** An effect still inside its entry. Nearly all are closed before anyone needs their row. */
-  record Emitted(
-      long commandId,
-      long nonce,
-      Mutations mutations,
-      int appKeyOffset,
-      int headOffset,
-      int bodyOffset) {
-    EffectRow row() {
-      AppKey appKey = AppKey.parse(mutations.from(appKeyOffset).bytes());
-      Intent intent = Intent.readFrom(mutations.from(headOffset), mutations.from(bodyOffset));
-      return new EffectRow(commandId, appKey, intent, EffectProgress.PLAIN, nonce, 0);
-    }
-  }
+  // These stand in place of a packed row's number.
+  private static final int CLOSED = -1;
+  private static final int UNPACKED = -2;
 
   /** Receives effects in order of sequence. */
   public interface EffectConsumer {
@@ -45,10 +33,20 @@ public final class AppliedDestination {
   private final long storedThrough;
   private final boolean anyStored;
 
-  /** Sequence {@code storedThrough + 1 + i} is at index i, until it is closed. */
-  private final List<@Nullable Emitted> emitted = new ArrayList<>();
+  /**
+   * For sequence {@code storedThrough + 1 + i}, at index i, the number of its latest row among the
+   * {@link PackedEffects}.
+   */
+  private final IntArrayList emitted = new IntArrayList();
 
-  private final Long2ObjectMap<byte[]> amended = new Long2ObjectOpenHashMap<>();
+  /** The same for the stored effects that the entries have changed. */
+  private final Long2IntMap amended = new Long2IntOpenHashMap();
+
+  private final Long2ObjectMap<EffectRow> unpacked = new Long2ObjectOpenHashMap<>();
+
+  /** No row is packed below this index of {@link #emitted}. */
+  private int firstPacked;
+
   private DestinationRecord record;
 
   public AppliedDestination(DestinationRecord record) {
@@ -84,18 +82,15 @@ public final class AppliedDestination {
 
   /** What a row from the store has become by the end of the entries, or null if it was closed. */
   public @Nullable EffectRow update(long sequence, byte[] stored) {
-    byte[] value = amended.getOrDefault(sequence, stored);
-    return value.length == 0 ? null : EffectRow.decode(value);
+    return amended.containsKey(sequence) ? unpacked.get(sequence) : EffectRow.decode(stored);
   }
 
   /** The effects that the applied entries emitted and did not close. */
   public void forEachEmitted(EffectConsumer consumer) {
     for (int i = 0; i < emitted.size(); i++) {
-      Emitted effect = emitted.get(i);
-      if (effect != null) {
+      if (emitted.getInt(i) != CLOSED) {
         long sequence = storedThrough + 1 + i;
-        byte[] value = amended.get(sequence);
-        consumer.accept(sequence, value == null ? effect.row() : EffectRow.decode(value));
+        consumer.accept(sequence, Objects.requireNonNull(unpacked.get(sequence)));
       }
     }
   }
@@ -116,39 +111,55 @@ public final class AppliedDestination {
     }
   }
 
-  void emit(Emitted effect, boolean hasHandler) {
+  void emit(int rowNumber, boolean hasHandler) {
     sequences.issue(hasHandler);
-    effect.mutations().retain();
-    emitted.add(effect);
+    emitted.add(rowNumber);
   }
 
-  void amend(long sequence, byte[] value) {
-    requireOpen(sequence);
-    amended.put(sequence, value);
+  void amend(long sequence, int rowNumber) {
+    replace(sequence, rowNumber);
+    if (sequence > storedThrough) {
+      firstPacked = Math.min(firstPacked, indexOf(sequence));
+    }
   }
 
   void close(long sequence) {
-    requireOpen(sequence);
+    replace(sequence, CLOSED);
     sequences.close(sequence);
-    if (sequence > storedThrough) {
-      Objects.requireNonNull(emitted.set(indexOf(sequence), null)).mutations().release();
-    } else {
-      amended.put(sequence, CLOSED);
+  }
+
+  /** Lists the open effects whose rows are packed. The caller must unpack them all. */
+  void takeWanted(List<PackedEffects.Wanted> wanted) {
+    for (; firstPacked < emitted.size(); firstPacked++) {
+      int number = emitted.getInt(firstPacked);
+      if (number >= 0) {
+        wanted.add(new PackedEffects.Wanted(number, this, storedThrough + 1 + firstPacked));
+        emitted.set(firstPacked, UNPACKED);
+      }
+    }
+    for (Long2IntMap.Entry effect : Long2IntMaps.fastIterable(amended)) {
+      if (effect.getIntValue() >= 0) {
+        wanted.add(new PackedEffects.Wanted(effect.setValue(UNPACKED), this, effect.getLongKey()));
+      }
     }
   }
 
-  /** Adds this destination's changes. */
-  void addChanges(int number, ChangeTable changes) {
+  void onUnpacked(long sequence, EffectRow row) {
+    unpacked.put(sequence, row);
+  }
+
+  /** Adds the changes to this destination's rows, in key order. */
+  void addChanges(int number, List<Change> changes) {
     long[] touched = amended.keySet().toLongArray();
     Arrays.sort(touched);
-    for (int i = 0; i < touched.length && touched[i] <= storedThrough; i++) {
-      byte[] value = amended.get(touched[i]);
-      byte[] key = RowKey.ofEffect(number, touched[i]);
-      changes.put(new Change(key, value.length == 0 ? null : value, Row.PERMANENT, Row.PERMANENT));
+    for (long sequence : touched) {
+      EffectRow row = unpacked.get(sequence);
+      byte[] key = RowKey.ofEffect(number, sequence);
+      changes.add(new Change(key, row == null ? null : row.encode(), Row.PERMANENT, Row.PERMANENT));
     }
     forEachEmitted(
         (sequence, row) ->
-            changes.put(
+            changes.add(
                 new Change(
                     RowKey.ofEffect(number, sequence),
                     row.encode(),
@@ -165,14 +176,18 @@ public final class AppliedDestination {
     return new AppliedDestination(DestinationRecord.readFrom(in, version), Sequences.readFrom(in));
   }
 
-  private void requireOpen(long sequence) {
-    boolean open =
-        sequence > storedThrough
-            ? sequence <= sequences.issued() && emitted.get(indexOf(sequence)) != null
-            : sequence > 0 && !Arrays.equals(amended.get(sequence), CLOSED);
-    if (!open) {
+  private void replace(long sequence, int next) {
+    int before = CLOSED;
+    if (sequence > storedThrough && sequence <= sequences.issued()) {
+      before = emitted.set(indexOf(sequence), next);
+    } else if (sequence > 0 && sequence <= storedThrough) {
+      before = amended.put(sequence, next);
+    }
+    if (before == CLOSED) {
       throw new ByteReader.Malformed(
           "effect " + sequence + " of " + record.name() + " is not open");
+    } else if (before == UNPACKED) {
+      unpacked.remove(sequence);
     }
   }
 

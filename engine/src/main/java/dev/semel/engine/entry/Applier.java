@@ -2,167 +2,176 @@ package dev.semel.engine.entry;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.Invariant;
-import dev.semel.engine.entry.EntryFormat.Mutation;
+import dev.semel.engine.entry.EntryFormat.Step;
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
 import dev.semel.rows.ChangeTable;
+import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Applies a run of entries in memory, and holds their net result. It reads only the group metadata
- * row, and runs no application code. A checkpoint writes the result to the store, and a new primary
- * uses it as an overlay on the store.
+ * row, runs no application code, and opens no block but for the effects that stay open. A
+ * checkpoint writes the result to the store, and a new primary uses it as an overlay on the store.
  */
 public final class Applier {
-  private static final Mutation[] MUTATIONS = Mutation.values();
-  private static final int NOWHERE = -1;
-
-  /** A first guess, for the size of the table. */
-  private static final int ROWS_AN_ENTRY = 16;
+  private static final Step[] STEPS = Step.values();
 
   private final GroupMetadata metadata;
-  private final ChangeTable records;
+  private final ChangeTable permanent;
+  private final List<Block> blocks = new ArrayList<>();
+  private final InheritedRows inherited;
+  private long effectBytes;
 
-  // What the entry being read has selected, and where in its mutations.
-  private int appKeyOffset;
-  private long commandId;
-  private long nonce;
-  private int bodyOffset;
-
-  /** Starts from what the rows reflect, with room for about this many entries. */
-  public Applier(Rows rows, int entries) {
+  /** Starts from what the rows reflect. */
+  public Applier(Rows rows) {
     metadata = GroupMetadata.read(rows);
-    records = new ChangeTable(metadata.op * 31 + metadata.clockMillis, ROWS_AN_ENTRY * entries);
+    permanent = new ChangeTable(metadata.rowHash.secret() + metadata.clockMillis, 0);
+    inherited = new InheritedRows(permanent, blocks);
   }
 
-  /** Applies those of the entries that it does not reflect yet. */
-  public Applier add(List<Entry> entries) {
-    try (Decompressor decompressor = new Decompressor()) {
-      decompressor.use(metadata.dictionary);
+  /**
+   * Applies those of the entries that it does not reflect yet. A small log can unpack to any size,
+   * so this gives up and returns false once it has unpacked more than {@code mostBytes} in all.
+   * Nothing but the metadata's op, which says how far it came, may be used after that.
+   */
+  public boolean add(List<Entry> entries, long mostBytes) {
+    PackedEffects effects = new PackedEffects();
+    try (Version1 version1 = new Version1(metadata)) {
       for (Entry entry : entries) {
         if (entry.op() > metadata.op) {
-          Invariant.check(
-              entry.op() == metadata.op + 1, "entries follow the stored state with no gap");
-          metadata.op = entry.op();
-          if (entry.kind() == Entry.Kind.DECISIONS) {
-            read(entry.body(), decompressor);
-          } else if (entry.followsRestore()) {
-            metadata.restoredCommandId = metadata.lastCommandId;
-            metadata.destinations.forEach(AppliedDestination::onRestore);
+          apply(entry, version1, effects);
+          if (plainBytes() > mostBytes) {
+            return false;
           }
         }
       }
     }
-    return this;
+    effectBytes +=
+        effects.unpack(metadata.destinations, BlockReader.ofThread(), mostBytes - plainBytes());
+    return plainBytes() <= mostBytes;
   }
 
   public GroupMetadata metadata() {
     return metadata;
   }
 
-  /** The last change to each row of an app key, in no order, with every delete. */
-  public ChangeTable records() {
-    return records;
+  /** What the entries did to applications' rows. It indexes those added since the last call. */
+  public InheritedRows records() {
+    inherited.index();
+    return inherited;
   }
 
-  /** What the store must do, in key order. It adds the outbox's rows to {@link #records}. */
-  public List<Change> changes() {
-    records.put(metadata.toChange());
+  /** What the store must do. No entry may be added afterwards. */
+  public GroupChanges changes() {
+    List<Change> changes = new ArrayList<>();
+    changes.add(metadata.toChange());
     for (int i = 0; i < metadata.destinations.size(); i++) {
-      metadata.destinations.get(i).addChanges(i + 1, records);
+      metadata.destinations.get(i).addChanges(i + 1, changes);
     }
-    return records.sorted();
+    changes.addAll(permanent.sorted());
+    blocks.removeIf(block -> Row.expiresBy(block.bucket(), metadata.watermarkSeconds));
+    return new GroupChanges(changes, blocks, metadata.watermarkSeconds);
   }
 
-  private void read(byte[] body, Decompressor decompressor) {
-    ByteReader header = new ByteReader(body);
-    int version = EntryFormat.readVersion(header, "an entry");
-    metadata.clockMillis = header.varint();
-    metadata.watermarkSeconds = header.varint();
-    Mutations mutations = decompressor.decompress(header, body);
-    ByteReader in = mutations.from(0);
-    bodyOffset = NOWHERE;
-    appKeyOffset = NOWHERE;
-    commandId = CommandId.NONE;
-    nonce = Nonce.NONE;
+  private long plainBytes() {
+    return permanent.heapBytes() + effectBytes;
+  }
+
+  private void apply(Entry entry, Version1 version1, PackedEffects effects) {
+    Invariant.check(entry.op() == metadata.op + 1, "entries follow the stored state with no gap");
+    metadata.op = entry.op();
+    if (entry.kind() == Entry.Kind.DECISIONS) {
+      byte[] body = entry.body();
+      boolean old = EntryFormat.readVersion(new ByteReader(body), "an entry") == 1;
+      read(old ? version1.translate(body) : body, effects);
+    } else if (entry.followsRestore()) {
+      metadata.restoredCommandId = metadata.lastCommandId;
+      metadata.destinations.forEach(AppliedDestination::onRestore);
+    }
+  }
+
+  private void read(byte[] body, PackedEffects effects) {
+    ByteReader in = new ByteReader(body, 1, body.length - 1);
+    metadata.clockMillis = in.varint();
+    metadata.watermarkSeconds = in.varint();
+    metadata.lastCommandId += in.varint();
+    // A step may set another dictionary, which is only for later entries.
+    byte[] dictionary = metadata.dictionary;
+    int stepsLength = in.varint32() - 1;
+    if (stepsLength >= 0) {
+      follow(body, in.skip(stepsLength), stepsLength, effects);
+    } else {
+      Block empty = Block.readFrom(in, body, metadata.op, metadata.rowHash, dictionary);
+      int length = in.varint32();
+      byte[] steps = BlockReader.ofThread().tail(empty, in.skip(length), length);
+      follow(steps, 0, steps.length, effects);
+    }
     while (in.hasMore()) {
-      switch (in.oneOf(MUTATIONS)) {
-        case APP_KEY -> select(in, mutations);
-        case PUT -> put(key(in, mutations), in, mutations);
-        case DELETE ->
-            records.put(new Change(key(in, mutations), null, Row.PERMANENT, in.varint() - 1));
-        case COMMAND_ID -> moveCommandId(in.varint());
-        case NONCE -> nonce = in.int64();
-        case EMIT -> emit(destination(in), in, mutations, true);
-        case EMIT_SAME_BODY -> emit(destination(in), in, mutations, false);
-        case CLOSE -> destination(in).close(in.varint());
-        case AMEND -> destination(in).amend(in.varint(), in.bytes());
-        case DESTINATION -> declare(in.varint32(), DestinationRecord.readFrom(in, version));
-        case DICTIONARY -> {
-          metadata.dictionary = in.bytes();
-          decompressor.use(metadata.dictionary);
+      Block block = Block.readFrom(in, body, metadata.op, metadata.rowHash, dictionary);
+      if (block.keyCount() > 0) {
+        blocks.add(block);
+      }
+      effects.readTail(block, in);
+    }
+    effects.endEntry();
+  }
+
+  private void follow(byte[] steps, int offset, int length, PackedEffects effects) {
+    ByteReader in = new ByteReader(steps, offset, length);
+    byte[] key = new byte[0];
+    while (in.hasMore()) {
+      int start = in.varint32();
+      int kind = start & ((1 << EntryFormat.STEP_BITS) - 1);
+      int number = start >> EntryFormat.STEP_BITS;
+      if (kind >= STEPS.length) {
+        throw new ByteReader.Malformed("unknown step " + kind);
+      }
+      switch (STEPS[kind]) {
+        case PUT -> {
+          key = nextKey(key, number, in, steps);
+          int size = in.varint32();
+          permanent.put(key, steps, in.skip(size), size, Row.PERMANENT, Row.PERMANENT);
         }
+        case DELETE -> {
+          key = nextKey(key, number, in, steps);
+          permanent.put(new Change(key, null, Row.PERMANENT, Row.PERMANENT));
+        }
+        case EMIT -> destination(number).emit(effects.claim(), false);
+        case EMIT_WITH_HANDLER -> destination(number).emit(effects.claim(), true);
+        case AMEND -> destination(number).amend(sequence(number, in), effects.claim());
+        case CLOSE -> destination(number).close(sequence(number, in));
+        case DESTINATION -> declare(number, DestinationRecord.readFrom(in, EntryFormat.VERSION));
+        case DICTIONARY -> metadata.dictionary = in.bytes();
+        case ROW_HASH -> metadata.rowHash = new RowHash(in.int64(), in.int64());
       }
     }
-    mutations.release();
   }
 
-  private void select(ByteReader in, Mutations mutations) {
-    appKeyOffset = in.position();
-    int length = in.varint32();
-    int start = in.skip(length);
-    if (length == 0 || mutations.bytes[start] != RowKey.APP_KEY) {
-      throw new ByteReader.Malformed("an app key does not start as a row's key does");
+  private static byte[] nextKey(byte[] last, int shared, ByteReader in, byte[] steps) {
+    int rest = in.varint32();
+    int start = in.skip(rest);
+    if (shared > last.length) {
+      throw new ByteReader.Malformed("a key shares more than the last key holds");
     }
-  }
-
-  private int appKeyOffset() {
-    if (appKeyOffset == NOWHERE) {
-      throw new ByteReader.Malformed("a row or an effect has no app key");
+    byte[] key = Arrays.copyOf(last, shared + rest);
+    System.arraycopy(steps, start, key, shared, rest);
+    if (key.length == 0 || key[0] != RowKey.APP_KEY) {
+      throw new ByteReader.Malformed("a row's key does not start as an app key does");
     }
-    return appKeyOffset;
-  }
-
-  private byte[] key(ByteReader in, Mutations mutations) {
-    ByteReader appKey = mutations.from(appKeyOffset());
-    int shared = appKey.varint32();
-    int length = in.varint32();
-    int start = in.skip(length);
-    byte[] key = new byte[shared + length];
-    System.arraycopy(mutations.bytes, appKey.position(), key, 0, shared);
-    System.arraycopy(mutations.bytes, start, key, shared, length);
     return key;
   }
 
-  private void put(byte[] key, ByteReader in, Mutations mutations) {
-    long replaces = in.varint() - 1;
-    long bucket = in.varint();
-    int length = in.varint32();
-    records.put(key, mutations.bytes, in.skip(length), length, bucket, replaces);
-  }
-
-  private void moveCommandId(long zigzag) {
-    commandId += zigzag >>> 1 ^ -(zigzag & 1);
-    metadata.lastCommandId = Math.max(metadata.lastCommandId, commandId);
-  }
-
-  private void emit(
-      AppliedDestination destination, ByteReader in, Mutations mutations, boolean hasBody) {
-    int headOffset = in.position();
-    boolean hasHandler = Intent.skipHead(in);
-    if (hasBody) {
-      bodyOffset = in.position();
-      in.skip(in.varint32());
-    } else if (bodyOffset == NOWHERE) {
-      throw new ByteReader.Malformed("an entry's first effect has no body");
-    }
-    destination.emit(
-        new AppliedDestination.Emitted(
-            commandId, nonce, mutations, appKeyOffset(), headOffset, bodyOffset),
-        hasHandler);
-    nonce = Nonce.NONE;
+  /** A sequence is written as its distance below the destination's last. */
+  private long sequence(int destination, ByteReader in) {
+    return destination(destination).sequences().issued() - in.varint();
   }
 
   private void declare(int number, DestinationRecord record) {
@@ -171,10 +180,6 @@ public final class Applier {
     } else {
       destination(number).set(record);
     }
-  }
-
-  private AppliedDestination destination(ByteReader in) {
-    return destination(in.varint32());
   }
 
   private AppliedDestination destination(int number) {

@@ -3,27 +3,35 @@ package dev.semel.engine.entry;
 import dev.semel.base.ByteReader;
 
 /**
- * The format version that starts every entry and the group metadata row. The version in that row
- * covers all of the group's rows.
+ * The layout of an entry of decisions: a header, then <i>steps</i>, then blocks. Every replica
+ * follows the steps, which are short. It stores the blocks, which hold the rows with a lifetime,
+ * without opening them. A block's tail holds the rows of effects, and is opened only for an effect
+ * that is still open at a checkpoint or a take-over.
  */
 final class EntryFormat {
+  /** Starts every entry and the group metadata row, where it covers all of the group's rows. */
   static final int VERSION = 2;
 
-  /** The kinds of mutation in an entry. The order is part of the format. */
-  enum Mutation {
-    APP_KEY,
+  /** A step starts with a varint that has its kind in this many low bits, above them a number. */
+  static final int STEP_BITS = 4;
+
+  /** The kinds of step. The order is part of the format. */
+  enum Step {
+    /** Of a permanent row. The number is how much of its key the last such row's key shares. */
     PUT,
     DELETE,
-    COMMAND_ID,
+    /**
+     * This and the next two take the next effect row from the tails. The number is a destination.
+     */
     EMIT,
-    CLOSE,
+    EMIT_WITH_HANDLER,
     AMEND,
+    CLOSE,
     DESTINATION,
-    /** An effect with the same body as the one before it in the entry. */
-    EMIT_SAME_BODY,
+    /** For the entries after this one. */
     DICTIONARY,
-    /** The nonce of the next effect. */
-    NONCE
+    /** For this entry's blocks, and later ones. */
+    ROW_HASH
   }
 
   private EntryFormat() {}
@@ -35,5 +43,13 @@ final class EntryFormat {
           what + " has format " + version + ", and this Semel reads only formats 1 to " + VERSION);
     }
     return version;
+  }
+
+  static long zigzag(long value) {
+    return value << 1 ^ value >> 63;
+  }
+
+  static long unzigzag(long coded) {
+    return coded >>> 1 ^ -(coded & 1);
   }
 }

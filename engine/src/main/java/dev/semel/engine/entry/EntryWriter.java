@@ -1,101 +1,164 @@
 package dev.semel.engine.entry;
 
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.entry.EntryFormat.Mutation;
+import dev.semel.base.Invariant;
+import dev.semel.engine.entry.EntryFormat.Step;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.BlockWriter;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds one entry of decisions after another; {@link Applier} reads them. An app key or a command
- * ID is written only when it changes. An emitted effect's sequence is not written, since it is
- * always the destination's next.
+ * Builds one entry of decisions after another; {@link Applier} reads them. An emitted effect's
+ * sequence is not written, since it is always the destination's next. It holds native memory.
  */
 public final class EntryWriter implements AutoCloseable {
-  private final ByteWriter mutations = new ByteWriter(4096);
+  /**
+   * The most plain bytes that an entry may hold, well within what a segment of the log and a frame
+   * between nodes take. An entry is sealed at 256 KiB, and its last decision then adds at most 1
+   * MiB, or several times that with the framing and hashes of very many tiny records.
+   */
+  public static final int MOST_BYTES = 8 << 20;
+
+  /**
+   * Every replica must unpack compressed steps. So they are compressed only if they are this long,
+   * and more than a fifth of the entry, as when an application's rows are mostly permanent.
+   */
+  private static final int LEAST_COMPRESSED_STEPS = 256;
+
+  private static final byte[] NO_KEY = new byte[0];
+
+  private final BlockCompressor compressor = new BlockCompressor();
+  private final BlockWriter noRows;
+  private final OpenBlocks blocks;
+  private final ByteWriter steps = new ByteWriter(1024);
   private final ByteWriter body = new ByteWriter(4096);
-  private final Compressor compressor = new Compressor();
-  private @Nullable AppKey appKey;
-  private long commandId;
-  private byte @Nullable [] lastBody;
+
+  /** The last sequence of destination number n is at index n - 1. */
+  private final LongArrayList issued = new LongArrayList();
+
+  private long loggedCommandId;
+  private long lastCommandId;
+  private byte[] lastPermanentKey = NO_KEY;
   private byte @Nullable [] nextDictionary;
 
-  /** The dictionary is that of the log so far, and may be empty. */
-  public EntryWriter(byte[] dictionary) {
-    if (dictionary.length > 0) {
-      compressor.use(dictionary);
+  /**
+   * Starts after the log so far.
+   *
+   * @param rowHash the first entry logs it, if it is not the one in the metadata
+   */
+  public EntryWriter(GroupMetadata metadata, RowHash rowHash) {
+    noRows = new BlockWriter(rowHash);
+    blocks = new OpenBlocks(rowHash, compressor);
+    loggedCommandId = metadata.lastCommandId;
+    metadata.destinations.forEach(destination -> issued.add(destination.sequences().issued()));
+    if (metadata.dictionary.length > 0) {
+      compressor.use(metadata.dictionary);
+    }
+    if (!rowHash.equals(metadata.rowHash)) {
+      begin(Step.ROW_HASH, 0).int64(rowHash.secret()).int64(rowHash.mask());
     }
   }
 
-  public void put(AppKey owner, byte[] key, byte[] value, long bucket, long replaces) {
-    row(Mutation.PUT, owner, key, replaces).varint(bucket).bytes(value);
+  /** Writes a row that bucket {@code replaces} has held so far, or {@link Change#NOTHING} has. */
+  public void put(byte[] key, byte[] value, long bucket, long replaces) {
+    if (replaces != bucket && replaces != Change.NOTHING) {
+      delete(key, replaces);
+    }
+    if (bucket == Row.PERMANENT) {
+      permanentKey(Step.PUT, key).bytes(value);
+    } else {
+      blocks.add(bucket, key, value);
+    }
   }
 
-  public void delete(AppKey owner, byte[] key, long replaces) {
-    row(Mutation.DELETE, owner, key, replaces);
+  /** Deletes a row from the bucket that holds it. */
+  public void delete(byte[] key, long bucket) {
+    if (bucket == Row.PERMANENT) {
+      permanentKey(Step.DELETE, key);
+    } else {
+      blocks.add(bucket, key, null);
+    }
   }
 
+  /** Logs the whole row, progress included, under the destination's next sequence. */
   public void emit(int destination, EffectRow effect) {
-    select(effect.appKey());
-    if (effect.commandId() != commandId) {
-      long distance = effect.commandId() - commandId;
-      begin(Mutation.COMMAND_ID).varint(distance << 1 ^ distance >> 63);
-      commandId = effect.commandId();
-    }
-    if (effect.nonce() != Nonce.NONE) {
-      begin(Mutation.NONCE).int64(effect.nonce());
-    }
-    Intent intent = effect.intent();
-    boolean same = Arrays.equals(intent.body(), lastBody);
-    intent.writeHead(begin(same ? Mutation.EMIT_SAME_BODY : Mutation.EMIT).varint(destination));
-    if (!same) {
-      lastBody = intent.body();
-      mutations.bytes(lastBody);
-    }
+    begin(effect.intent().hasHandler() ? Step.EMIT_WITH_HANDLER : Step.EMIT, destination);
+    issued.elements()[destination - 1]++;
+    lastCommandId = Math.max(lastCommandId, effect.commandId());
+    blocks.add(effect);
   }
 
   public void close(int destination, long sequence) {
-    begin(Mutation.CLOSE).varint(destination).varint(sequence);
+    begin(Step.CLOSE, destination).varint(distanceTo(destination, sequence));
   }
 
-  /** Replaces an effect's whole row, since the applier never reads one. */
+  /** Replaces an effect's whole row, since the applier never reads one from the store. */
   public void amend(int destination, long sequence, EffectRow effect) {
-    begin(Mutation.AMEND).varint(destination).varint(sequence).bytes(effect.encode());
+    begin(Step.AMEND, destination).varint(distanceTo(destination, sequence));
+    blocks.add(effect);
   }
 
   /** Sets a destination's record. A new destination takes the next number. */
   public void destination(int number, DestinationRecord record) {
-    record.writeTo(begin(Mutation.DESTINATION).varint(number));
+    issued.size(Math.max(number, issued.size()));
+    record.writeTo(begin(Step.DESTINATION, number));
   }
 
   /** Sets what the entries after this one are compressed with. */
   public void dictionary(byte[] dictionary) {
-    begin(Mutation.DICTIONARY).bytes(dictionary);
+    begin(Step.DICTIONARY, 0).bytes(dictionary);
     nextDictionary = dictionary;
   }
 
-  /** A copy of the start of the mutations, to train a dictionary on. */
-  public byte[] firstBytes(int most) {
-    return Arrays.copyOf(mutations.array(), Math.min(most, mutations.size()));
+  /** Ends a block that is full. Between two decisions, that keeps effects with their own rows. */
+  public void endDecision() {
+    blocks.cutIfFull();
   }
 
-  /** The size of the mutations before compression. */
+  /** A copy of some of what is about to be compressed, to train a dictionary on. */
+  public byte[] sample(int mostBytes) {
+    body.truncate(0);
+    blocks.sample(body);
+    if (compressesSteps()) {
+      body.raw(steps.array(), 0, steps.size());
+    }
+    return Arrays.copyOf(body.array(), Math.min(mostBytes, body.size()));
+  }
+
+  /** The size of the entry before compression. */
   public int size() {
-    return mutations.size();
+    return steps.size() + blocks.plainBytes();
   }
 
   /** Returns the entry's body, and starts the next. */
   public byte[] seal(long clockMillis, long watermarkSeconds) {
+    // Halting here loses one uncommitted entry. Appending it could halt every replica for good.
+    Invariant.check(size() <= MOST_BYTES, "an entry is small enough to be stored and sent");
+    return sealAtAnySize(clockMillis, watermarkSeconds);
+  }
+
+  byte[] sealAtAnySize(long clockMillis, long watermarkSeconds) {
     body.truncate(0);
     body.int8(EntryFormat.VERSION).varint(clockMillis).varint(watermarkSeconds);
-    compressor.compress(mutations.array(), mutations.size(), body);
+    body.varint(Math.max(0, lastCommandId - loggedCommandId));
+    loggedCommandId = Math.max(loggedCommandId, lastCommandId);
+    if (compressesSteps()) {
+      noRows.seal(Row.PERMANENT, steps, compressor, body.varint(0));
+    } else {
+      body.varint(steps.size() + 1L).raw(steps.array(), 0, steps.size());
+    }
+    blocks.seal(body);
+    steps.truncate(0);
+    lastPermanentKey = NO_KEY;
     if (nextDictionary != null) {
       compressor.use(nextDictionary);
       nextDictionary = null;
     }
-    lastBody = null;
-    mutations.truncate(0);
-    appKey = null;
-    commandId = CommandId.NONE;
     return body.toArray();
   }
 
@@ -104,22 +167,24 @@ public final class EntryWriter implements AutoCloseable {
     compressor.close();
   }
 
-  private ByteWriter row(Mutation mutation, AppKey owner, byte[] key, long replaces) {
-    select(owner);
-    int shared = owner.prefix().length;
-    int rest = key.length - shared;
-    return begin(mutation).varint(rest).raw(key, shared, rest).varint(replaces + 1);
+  private boolean compressesSteps() {
+    return steps.size() > Math.max(LEAST_COMPRESSED_STEPS, blocks.plainBytes() / 4);
   }
 
-  @SuppressWarnings("ReferenceEquality") // A missed match only repeats the app key.
-  private void select(AppKey next) {
-    if (next != appKey) {
-      appKey = next;
-      begin(Mutation.APP_KEY).bytes(next.prefix());
-    }
+  private long distanceTo(int destination, long sequence) {
+    long distance = issued.getLong(destination - 1) - sequence;
+    Invariant.check(distance >= 0 && sequence > 0, "an effect is emitted before it changes");
+    return distance;
   }
 
-  private ByteWriter begin(Mutation mutation) {
-    return mutations.int8(mutation.ordinal());
+  private ByteWriter permanentKey(Step step, byte[] key) {
+    int mismatch = Arrays.mismatch(key, lastPermanentKey);
+    int shared = mismatch < 0 ? key.length : mismatch;
+    lastPermanentKey = key;
+    return begin(step, shared).varint(key.length - shared).raw(key, shared, key.length - shared);
+  }
+
+  private ByteWriter begin(Step step, int number) {
+    return steps.varint((long) number << EntryFormat.STEP_BITS | step.ordinal());
   }
 }

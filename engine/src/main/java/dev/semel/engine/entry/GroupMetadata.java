@@ -4,13 +4,14 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The row that holds a group's clock, expiry watermark, dictionary and destinations. The {@link
- * Applier} derives its counters from the mutations, so entries need not carry them.
+ * Applier} derives its counters from the steps, so entries need not carry them.
  */
 public final class GroupMetadata {
   long op;
@@ -19,6 +20,7 @@ public final class GroupMetadata {
   long lastCommandId;
   long restoredCommandId;
   byte[] dictionary = new byte[0];
+  RowHash rowHash = RowHash.UNKEYED;
 
   /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
   final List<AppliedDestination> destinations = new ArrayList<>();
@@ -27,7 +29,7 @@ public final class GroupMetadata {
 
   private GroupMetadata() {}
 
-  static GroupMetadata read(Rows rows) {
+  public static GroupMetadata read(Rows rows) {
     GroupMetadata metadata = new GroupMetadata();
     Row row = rows.get(RowKey.ofMetadata());
     if (row != null) {
@@ -40,7 +42,10 @@ public final class GroupMetadata {
       metadata.lastCommandId = in.varint();
       metadata.dictionary = in.bytes();
       metadata.destinations.addAll(in.list(item -> AppliedDestination.readFrom(item, version)));
-      metadata.restoredCommandId = version == 1 ? CommandId.NONE : in.varint();
+      if (version > 1) {
+        metadata.restoredCommandId = in.varint();
+        metadata.rowHash = new RowHash(in.int64(), in.int64());
+      }
     }
     return metadata;
   }
@@ -53,6 +58,7 @@ public final class GroupMetadata {
         .varint(lastCommandId)
         .bytes(dictionary);
     out.list(destinations, AppliedDestination::writeTo).varint(restoredCommandId);
+    out.int64(rowHash.secret()).int64(rowHash.mask());
     return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT, storedIn);
   }
 
@@ -85,6 +91,11 @@ public final class GroupMetadata {
   /** What the next entry is compressed with; empty if nothing. */
   public byte[] dictionary() {
     return dictionary;
+  }
+
+  /** How blocks hash their keys; {@link RowHash#UNKEYED} until a primary has drawn a secret. */
+  public RowHash rowHash() {
+    return rowHash;
   }
 
   /** In order of number, from 1. */

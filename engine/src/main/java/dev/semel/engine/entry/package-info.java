@@ -1,6 +1,6 @@
 /**
  * The formats of entries and rows, and the {@link dev.semel.engine.entry.Applier}, which turns
- * committed entries into changes to rows. Every replica runs it.
+ * committed entries into blocks and changes to permanent rows. Every replica runs it.
  */
 @NullMarked
 package dev.semel.engine.entry;

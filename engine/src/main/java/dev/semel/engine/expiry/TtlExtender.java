@@ -9,7 +9,9 @@ import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.RowRef;
 import dev.semel.engine.state.ViewContext;
+import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,12 +38,13 @@ final class TtlExtender {
   private static final int APP_KEYS_PER_READ = 128;
   private static final int MOST_APP_KEYS_WAITING = 16_384;
 
-  /**
-   * The key of a record to extend, or the key at which the search of an app key's records resumes.
-   */
+  /** The key of a record to extend. */
   private record Place(AppKey appKey, byte[] key) {}
 
-  private record Found(List<Place> records, List<Place> unfinished) {}
+  /** Where the search of an app key's records resumes; the cursor is null at its start. */
+  private record Search(AppKey appKey, byte @Nullable [] cursor) {}
+
+  private record Found(List<Place> records, List<Search> unfinished) {}
 
   private final ViewContext view;
   private final DecisionLog log;
@@ -53,8 +56,8 @@ final class TtlExtender {
   /** The key at which the scan of stored effects resumes, or null once the scan is complete. */
   private byte @Nullable [] nextEffect = RowKey.ofEffect(0, 0);
 
-  /** The app keys whose records must still be searched, by the key at which each search resumes. */
-  private final LinkedHashMap<RowKey, Place> toSearch = new LinkedHashMap<>();
+  /** The app keys whose records must still be searched, by their prefixes. */
+  private final LinkedHashMap<ByteBuffer, Search> toSearch = new LinkedHashMap<>();
 
   private final ArrayDeque<Place> toWrite = new ArrayDeque<>();
   private int readsUnderWay;
@@ -112,12 +115,16 @@ final class TtlExtender {
 
   private void include(EffectRow effect) {
     if (effect.intent().hasHandler() && CommandId.seconds(effect.commandId()) < throughSeconds) {
-      search(new Place(effect.appKey(), effect.appKey().firstRecordKey()));
+      search(new Search(effect.appKey(), null));
     }
   }
 
-  private void search(Place from) {
-    toSearch.put(new RowKey(from.key()), from);
+  private void search(Search from) {
+    // Any one search that ends finds all the records, so the one that has come further is kept.
+    toSearch.merge(
+        ByteBuffer.wrap(from.appKey().prefix()),
+        from,
+        (waiting, added) -> waiting.cursor() == null ? added : waiting);
   }
 
   private void scanEffects(byte[] from) {
@@ -130,7 +137,7 @@ final class TtlExtender {
   }
 
   private void searchRecords() {
-    List<Place> starts = new ArrayList<>();
+    List<Search> starts = new ArrayList<>();
     while (!toSearch.isEmpty() && starts.size() < APP_KEYS_PER_READ) {
       starts.add(toSearch.pollFirstEntry().getValue());
     }
@@ -142,16 +149,16 @@ final class TtlExtender {
         });
   }
 
-  private Found findRecords(List<Place> starts) {
+  private Found findRecords(List<Search> starts) {
     Found found = new Found(new ArrayList<>(), new ArrayList<>());
-    for (Place start : starts) {
+    for (Search start : starts) {
       AppKey appKey = start.appKey();
-      List<byte[]> keys =
+      KeyPage page =
           view.rows()
-              .expiringKeys(start.key(), appKey.keyAfterRecords(), throughSeconds, ROWS_PER_READ);
-      keys.forEach(key -> found.records().add(new Place(appKey, key)));
-      if (keys.size() == ROWS_PER_READ) {
-        found.unfinished().add(new Place(appKey, RowKey.after(keys.getLast())));
+              .expiringKeys(appKey.firstRecordKey(), throughSeconds, start.cursor(), ROWS_PER_READ);
+      page.keys().forEach(key -> found.records().add(new Place(appKey, key)));
+      if (page.next() != null) {
+        found.unfinished().add(new Search(appKey, page.next()));
       }
     }
     return found;
@@ -180,7 +187,7 @@ final class TtlExtender {
   private void extend(AppKey appKey, RowRef ref) {
     byte[] value = pending.read(ref);
     if (value != null && Row.expiresBy(ref.bucket(), throughSeconds)) {
-      pending.write(appKey, ref, value, clock.bucketFor(Duration.ZERO));
+      pending.write(ref, value, clock.bucketFor(Duration.ZERO));
       log.sealIfFull();
     }
   }

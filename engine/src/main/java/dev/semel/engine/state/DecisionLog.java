@@ -2,8 +2,10 @@ package dev.semel.engine.state;
 
 import dev.semel.base.Invariant;
 import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.port.Urgency;
 import dev.semel.engine.report.Counters.Event;
+import dev.semel.rows.RowHash;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,21 +45,28 @@ public final class DecisionLog {
   private boolean stopped;
   private long lastEntryMillis;
 
-  public DecisionLog(ViewContext context, GroupClock clock, byte[] dictionary) {
+  public DecisionLog(ViewContext context, GroupClock clock, GroupMetadata metadata) {
     this.context = context;
     this.primaryLog = context.primaryLog();
     this.clock = clock;
     this.lastEntryMillis = clock.millis();
-    this.writer = new EntryWriter(dictionary);
+    this.writer = new EntryWriter(metadata, rowHash(context, metadata));
     this.dictionaries =
         new Dictionaries(
             context.ports(),
-            dictionary.length > 0,
+            metadata.dictionary().length > 0,
             trained -> {
               if (!stopped) {
                 entry().dictionary(trained);
               }
             });
+  }
+
+  /** A group's first primary draws the secret, and all later ones keep it. */
+  private static RowHash rowHash(ViewContext context, GroupMetadata metadata) {
+    return metadata.rowHash().equals(RowHash.UNKEYED)
+        ? new RowHash(context.ports().random().nextLong(), -1)
+        : metadata.rowHash();
   }
 
   /** The open entry, to add to. Unless somebody waits for it, it is sealed lazily. */
@@ -130,10 +139,12 @@ public final class DecisionLog {
     seal();
   }
 
-  /** Keeps entries small. Call it only between two decisions: each must commit whole. */
+  /** Keeps entries and blocks small. Call it only between two decisions: each must commit whole. */
   public void sealIfFull() {
     if (writer.size() >= FULL_ENTRY_BYTES) {
       seal();
+    } else if (!stopped) {
+      writer.endDecision();
     }
   }
 

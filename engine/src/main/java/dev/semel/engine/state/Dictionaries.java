@@ -1,8 +1,8 @@
 package dev.semel.engine.state;
 
-import dev.semel.engine.entry.Compressor;
 import dev.semel.engine.entry.EntryWriter;
 import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.rows.BlockCompressor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -56,10 +56,13 @@ final class Dictionaries {
   /** Looks at the open entry just before it is sealed. */
   void sample(EntryWriter entry) {
     List<byte[]> gathered = samples;
-    if (gathered == null || entry.size() == 0) {
+    if (gathered == null) {
       return;
     }
-    byte[] sample = entry.firstBytes(ONE_SAMPLE_BYTES);
+    byte[] sample = entry.sample(ONE_SAMPLE_BYTES);
+    if (sample.length == 0) {
+      return;
+    }
     gathered.add(sample);
     sampledBytes += sample.length;
     if (sampledBytes >= SAMPLES_BYTES) {
@@ -67,7 +70,7 @@ final class Dictionaries {
       sampledBytes = 0;
       cooldownEndNanos =
           ports.nanos() + ports.random().nextLong(LEAST_AGE_NANOS, 2 * LEAST_AGE_NANOS);
-      ports.background(() -> Compressor.train(gathered), this::onTrained);
+      ports.background(() -> BlockCompressor.train(gathered), this::onTrained);
     }
   }
 

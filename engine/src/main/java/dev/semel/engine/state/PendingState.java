@@ -1,9 +1,8 @@
 package dev.semel.engine.state;
 
 import dev.semel.base.Invariant;
-import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.InheritedRows;
 import dev.semel.rows.Change;
-import dev.semel.rows.ChangeTable;
 import dev.semel.rows.KeyHash;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -30,7 +29,7 @@ public final class PendingState {
   private final long salt;
 
   /** What the log held above the checkpoint when the view began; null once it is not needed. */
-  private @Nullable ChangeTable inherited;
+  private @Nullable InheritedRows inherited;
 
   private final long inheritedOp;
   private final long startNanos;
@@ -45,7 +44,7 @@ public final class PendingState {
   private RowIndex.@Nullable Pin resumedPin;
 
   public PendingState(
-      ViewContext context, DecisionLog log, GroupClock clock, ChangeTable inherited) {
+      ViewContext context, DecisionLog log, GroupClock clock, InheritedRows inherited) {
     this.context = context;
     this.log = log;
     this.clock = clock;
@@ -81,13 +80,13 @@ public final class PendingState {
   }
 
   /** Decides a row's next value; null deletes it. */
-  public void write(AppKey appKey, RowRef ref, byte @Nullable [] value, long bucket) {
+  public void write(RowRef ref, byte @Nullable [] value, long bucket) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
     if (value != null) {
-      log.entry().put(appKey, ref.key, value, bucket, ref.bucket);
+      log.entry().put(ref.key, value, bucket, ref.bucket);
       index.put(ref, value, bucket, log.tipOp());
     } else if (ref.exists()) {
-      log.entry().delete(appKey, ref.key, ref.bucket);
+      log.entry().delete(ref.key, ref.bucket);
       index.put(ref, null, Change.NOTHING, log.tipOp());
     }
   }

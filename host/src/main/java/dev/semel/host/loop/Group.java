@@ -1,8 +1,6 @@
 package dev.semel.host.loop;
 
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.Engine;
-import dev.semel.engine.StoreChanges;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.disk.LogRecord.Appended;
@@ -12,6 +10,7 @@ import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.host.port.Network;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.runtime.StoreWrites;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.SnapshotMessage;
@@ -334,11 +333,7 @@ public final class Group
     Checkpoint reached = log.checkpointAt(cut);
     CompletableFuture<Runnable> written = new CompletableFuture<>();
     storeQueue.add(
-        () -> {
-          StateStore store = context.ports.store();
-          StoreChanges changes = Engine.apply(store.rows(number), entries);
-          store.write(number, reached, changes.changes(), changes.watermarkSeconds());
-        },
+        () -> StoreWrites.write(context.ports.store(), number, from, entries),
         () -> written.complete(() -> onCheckpoint(replica, reached)));
     return written;
   }
