@@ -1,5 +1,6 @@
 package dev.semel.storage.rocks;
 
+import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.FileCheck;
 import dev.semel.storage.OrderedStore;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
-/** RocksDB, with one column family and its own write-ahead log. */
+/** RocksDB, with one column family and its own write-ahead log. No key may start with 0xFF. */
 final class RocksOrderedStore implements OrderedStore {
   private interface Call<T extends @Nullable Object> {
     T run() throws RocksDBException;
@@ -35,6 +36,7 @@ final class RocksOrderedStore implements OrderedStore {
 
   private final RocksDB db;
   private final RocksTuning tuning;
+  private final BatchChain chain;
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
 
   /**
@@ -45,17 +47,22 @@ final class RocksOrderedStore implements OrderedStore {
 
   private volatile boolean closed;
 
-  private RocksOrderedStore(RocksDB db, RocksTuning tuning) {
+  private RocksOrderedStore(RocksDB db, RocksTuning tuning) throws DamagedDisk, RocksDBException {
     this.db = db;
     this.tuning = tuning;
+    chain = new BatchChain(db);
   }
 
-  static RocksOrderedStore open(Path folder, boolean isNew) throws RocksDBException {
+  static RocksOrderedStore open(Path folder, boolean isNew) throws DamagedDisk, RocksDBException {
     RocksTuning tuning = new RocksTuning();
+    RocksDB db = null;
     try {
-      tuning.options.setCreateIfMissing(isNew);
-      return new RocksOrderedStore(RocksDB.open(tuning.options, folder.toString()), tuning);
-    } catch (RocksDBException failure) {
+      db = RocksDB.open(tuning.options.setCreateIfMissing(isNew), folder.toString());
+      return new RocksOrderedStore(db, tuning);
+    } catch (DamagedDisk | RocksDBException failure) {
+      if (db != null) {
+        db.close();
+      }
       tuning.close();
       throw failure;
     }
@@ -231,7 +238,7 @@ final class RocksOrderedStore implements OrderedStore {
 
     @Override
     public void commit() {
-      run(() -> db.write(tuning.writes, batch));
+      run(() -> chain.write(batch, tuning.writes));
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
 /** A folder in memory that loses whatever {@link Disk} allows it to, and can fail at any call. */
-final class FakeDisk implements Disk {
+public final class FakeDisk implements Disk {
   private static final int SECTOR_BYTES = 16;
 
   private static final class File {
@@ -37,16 +37,16 @@ final class FakeDisk implements Disk {
   private int failAt = -1;
   private int created;
 
-  FakeDisk(Executor completions) {
+  public FakeDisk(Executor completions) {
     this.completions = completions;
   }
 
   /** Makes the change or sync that is this many from now fail, once. */
-  void failAfter(int count) {
+  public void failAfter(int count) {
     failAt = changes + count;
   }
 
-  int changes() {
+  public int changes() {
     return changes;
   }
 
@@ -55,16 +55,16 @@ final class FakeDisk implements Disk {
   }
 
   /** The live contents, for a test to damage. */
-  byte[] contents(String name) {
+  public byte[] contents(String name) {
     return names.get(name).current;
   }
 
-  void truncate(String name, int size) {
+  public void truncate(String name, int size) {
     names.get(name).current = Arrays.copyOf(contents(name), size);
   }
 
   /** Each unsynced sector and each unsynced name is kept with this probability. */
-  void cutPower(Random random, double kept) {
+  public void cutPower(Random random, double kept) {
     Map<String, File> survivors = new TreeMap<>(durableNames);
     survivors.keySet().removeIf(name -> !names.containsKey(name) && random.nextDouble() < kept);
     names.forEach(

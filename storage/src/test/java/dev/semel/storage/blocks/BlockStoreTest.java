@@ -1,0 +1,263 @@
+package dev.semel.storage.blocks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.base.ByteReader;
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.BlockWriter;
+import dev.semel.rows.GroupChanges;
+import dev.semel.rows.RowHash;
+import dev.semel.rows.Rows;
+import dev.semel.storage.CorruptStore;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.MemoryOrderedStore;
+import dev.semel.storage.Model;
+import dev.semel.storage.StateStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BlockStoreTest {
+  private static final long BUCKET = 1_000_000;
+  private static final int ROWS_A_BLOCK = 20;
+  private static final int FILE_BYTES = 50_000;
+  private static final long PLENTY = 1 << 20;
+
+  @Test
+  void aShortAbsenceCostsTheSameHoweverMuchIsRetained() throws Exception {
+    long[] bytes = new long[2];
+    for (int i = 0; i < 2; i++) {
+      int retained = i == 0 ? 100 : 2_000;
+      StoreRig source = new StoreRig(FILE_BYTES, PLENTY);
+      StoreRig behind = new StoreRig(FILE_BYTES, PLENTY);
+      write(source, 0, 0, retained + 30);
+      // Checkpoints fall at other ops on each replica.
+      write(behind, 0, 0, retained / 3);
+      write(behind, 0, retained / 3, retained);
+
+      bytes[i] = Model.copy(source.store, behind.store, 0);
+      assertThat(behind.store.allRows(0)).hasSize((retained + 30) * ROWS_A_BLOCK);
+    }
+    long whole = Model.copy(filled(30).store, new StoreRig(FILE_BYTES, PLENTY).store, 0);
+    assertThat(bytes[0]).isBetween(whole * 9 / 10, whole * 11 / 10);
+    assertThat(bytes[1]).isBetween(whole * 9 / 10, whole * 11 / 10);
+  }
+
+  @Test
+  void filesOfTheSameLengthAndOtherContentsAreNotKept() throws Exception {
+    StoreRig source = filled(150);
+    StoreRig other = new StoreRig(FILE_BYTES, PLENTY);
+    List<Block> blocks = new ArrayList<>(blocks(0, 150));
+    for (int i = 0; i < blocks.size(); i += 10) {
+      Collections.swap(blocks, i, i + 1);
+    }
+    other.store.write(0, Model.checkpoint(150), new GroupChanges(List.of(), blocks, 0));
+    assertThat(other.store.bytesOnDisk()).isEqualTo(source.store.bytesOnDisk());
+
+    assertThat(Model.copy(source.store, other.store, 0))
+        .isEqualTo(Model.copy(source.store, new StoreRig(FILE_BYTES, PLENTY).store, 0));
+  }
+
+  @Test
+  void anAbsentKeyIsAnsweredFromMemoryOnceTheMapsAreBuilt() throws Exception {
+    StoreRig rig = filled(1_000);
+    assertThat(coldPeeks(rig, 0)).isLessThan(10);
+
+    rig.store.flush();
+    rig.reopen();
+    assertThat(coldPeeks(rig, 0)).isEqualTo(5_000);
+    assertThat(rig.store.rows(0).get(key(777))).isNotNull();
+    assertThat(rig.store.rows(0).get(key(-1))).isNull();
+
+    rig.maintain();
+    assertThat(coldPeeks(rig, 0)).isLessThan(10);
+    assertThat(IntStream.range(0, 1_000 * ROWS_A_BLOCK))
+        .allMatch(number -> rig.store.rows(0).get(key(number)) != null);
+  }
+
+  @Test
+  void aGroupThatThisNodeLeadsTakesTheMapsOfOneThatItDoesNot() throws Exception {
+    StoreRig rig = new StoreRig(FILE_BYTES, KeyMap.bytesFor(1_500 * ROWS_A_BLOCK));
+    write(rig, 0, 0, 1_000);
+    write(rig, 1, 0, 1_000);
+    rig.maintain();
+    assertThat(coldPeeks(rig, 1)).isEqualTo(5_000);
+
+    rig.maintain();
+    assertThat(coldPeeks(rig, 1)).isLessThan(10);
+    assertThat(coldPeeks(rig, 0)).isEqualTo(5_000);
+
+    // Both are led now, and they do not take turns.
+    rig.maintain();
+    assertThat(coldPeeks(rig, 1)).isLessThan(10);
+  }
+
+  @Test
+  void expiredFilesLeaveTheDiskOnlyAfterTheNextFlush() throws Exception {
+    StoreRig rig = filled(200);
+    rig.store.write(0, Model.checkpoint(201), new GroupChanges(List.of(), List.of(), BUCKET));
+    assertThat(rig.store.rows(0).get(key(1))).isNull();
+    rig.maintain();
+    assertThat(rig.blockFiles()).isNotEmpty();
+
+    rig.store.flush();
+    rig.maintain();
+    assertThat(rig.blockFiles()).isEmpty();
+  }
+
+  @Test
+  void theLastOfMoreVersionsThanAFileHasFramesIsFound() throws Exception {
+    StoreRig rig = new StoreRig(FileAppender.MOST_FILE_BYTES, PLENTY);
+    List<Block> blocks = new ArrayList<>();
+    try (BlockCompressor compressor = new BlockCompressor()) {
+      BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
+      for (int version = 1; version <= OpenIndex.MOST_FRAMES + 5; version++) {
+        writer.add(key(version <= OpenIndex.MOST_FRAMES ? 0 : 1), key(version));
+        blocks.add(writer.seal(version, BUCKET, compressor));
+      }
+    }
+    rig.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), blocks, 0));
+
+    assertThat(rig.blockFiles()).hasSize(2);
+    assertThat(rig.store.rows(0).get(key(0)).value()).isEqualTo(key(OpenIndex.MOST_FRAMES));
+    assertThat(rig.store.rows(0).get(key(1)).value()).isEqualTo(key(OpenIndex.MOST_FRAMES + 5));
+  }
+
+  @Test
+  void everyFlippedByteIsFoundWithoutAReadAndChangesNoAnswer() throws Exception {
+    Model model = Model.at(4, 4);
+    StoreRig sound = modelled();
+    List<String> names = new ArrayList<>(sound.blockFiles());
+    names.add(FlushRecord.NAME);
+    for (String name : names) {
+      for (int at = 0; at < sound.disk.size(name); at++) {
+        StoreRig rig = modelled();
+        rig.disk.contents(name)[at] ^= (byte) (1 << at % 8);
+        try {
+          model.check(rig.store, 0);
+        } catch (CorruptStore reported) {
+          // Anything but a wrong answer will do.
+        }
+        assertThatThrownBy(
+                () -> {
+                  rig.reopen();
+                  rig.maintain();
+                  rig.store.flush();
+                },
+                "%s at %d",
+                name,
+                at)
+            .isInstanceOfAny(DamagedDisk.class, CorruptStore.class);
+      }
+    }
+  }
+
+  @Test
+  void aMissingOrShortenedFileIsDamage() throws Exception {
+    for (String name : modelled().disk.list()) {
+      StoreRig rig = modelled();
+      if (rig.disk.size(name) > 0) {
+        rig.disk.truncate(name, (int) rig.disk.size(name) - 1);
+        assertThatThrownBy(rig::reopen, name).isInstanceOf(DamagedDisk.class);
+        rig.disk.delete(name);
+        assertThatThrownBy(rig::reopen, name).isInstanceOf(DamagedDisk.class);
+      }
+    }
+  }
+
+  @Test
+  void anOrderedStoreThatHasLostAFlushedBatchIsDamage() throws Exception {
+    StoreRig rig = modelled();
+    MemoryOrderedStore earlier = new MemoryOrderedStore();
+    earlier.copySynced(rig.ordered);
+    Model.at(4, 4).write(rig.store, 0, 1);
+    rig.store.flush();
+
+    rig.ordered.copySynced(earlier);
+
+    assertThatThrownBy(rig::reopen).isInstanceOf(DamagedDisk.class).hasMessageContaining("op 5");
+  }
+
+  @Test
+  void aGarbledChunkOfASnapshotIsTakenOrRefusedAsMalformed() throws Exception {
+    StoreRig source = modelled();
+    Model.at(4, 4).write(source.store, 0, 2);
+    StoreRig target = modelled();
+    byte[] valid =
+        source.store.openSnapshot(0, target.store.beginInstall(0).inventory()).next(1 << 20);
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 3_000; i++) {
+      byte[] chunk = Arrays.copyOf(valid, valid.length - random.nextInt(2));
+      chunk[random.nextInt(chunk.length)] = (byte) random.nextInt();
+      StateStore.Install install = target.store.beginInstall(0);
+      try {
+        install.add(chunk);
+      } catch (ByteReader.Malformed expected) {
+        refused++;
+      }
+      install.abort();
+      target.store.flush();
+      target.maintain();
+    }
+    assertThat(refused).isGreaterThan(1_500);
+    Model.at(4, 4).check(target.store, 0);
+  }
+
+  private static StoreRig modelled() throws Exception {
+    StoreRig rig = new StoreRig(300, PLENTY);
+    new Model(4).write(rig.store, 0, 4);
+    rig.store.flush();
+    return rig;
+  }
+
+  private static StoreRig filled(int blocks) throws Exception {
+    StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);
+    write(rig, 0, 0, blocks);
+    return rig;
+  }
+
+  /** How many of 5,000 absent keys would have to be looked for on the disk. */
+  @SuppressWarnings("ReferenceEquality")
+  private static long coldPeeks(StoreRig rig, int group) {
+    Rows rows = rig.store.rows(group);
+    return IntStream.range(0, 5_000)
+        .filter(number -> rows.peek(key(-1 - number)) == Rows.NOT_IN_MEMORY)
+        .count();
+  }
+
+  private static void write(StoreRig rig, int group, int from, int until) {
+    GroupChanges changes = new GroupChanges(List.of(), blocks(from, until), 0);
+    rig.store.write(group, Model.checkpoint(until), changes);
+  }
+
+  private static List<Block> blocks(int from, int until) {
+    List<Block> blocks = new ArrayList<>();
+    try (BlockCompressor compressor = new BlockCompressor()) {
+      BlockWriter writer = new BlockWriter(new RowHash(9, -1));
+      for (int op = from; op < until; op++) {
+        Random random = new Random(op);
+        for (int i = 0; i < ROWS_A_BLOCK; i++) {
+          byte[] value = new byte[30];
+          random.nextBytes(value);
+          writer.add(key(op * ROWS_A_BLOCK + i), value);
+        }
+        blocks.add(writer.seal(op, BUCKET, compressor));
+      }
+    }
+    return blocks;
+  }
+
+  /** Half of the keys are of one family. */
+  private static byte[] key(int number) {
+    char family = number % 2 == 0 ? 'a' : (char) ('b' + Math.abs(number) % 20);
+    return ("\2\1a\1" + family + "r" + number).getBytes(UTF_8);
+  }
+}

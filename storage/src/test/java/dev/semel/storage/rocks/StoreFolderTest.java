@@ -1,0 +1,139 @@
+package dev.semel.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.rows.Rows;
+import dev.semel.storage.Model;
+import dev.semel.storage.PooledFileDisk;
+import dev.semel.storage.StateStore;
+import dev.semel.storage.blocks.BlockStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class StoreFolderTest {
+  private static final BlockStore.Settings SMALL = new BlockStore.Settings(500, 1 << 20, 0, 0);
+
+  @TempDir Path folder;
+
+  @Test
+  void aReaderSeesEachRowAsSomeCheckpointDuringItsCallHadIt() throws Exception {
+    int ops = 300;
+    List<List<String>> history = new ArrayList<>();
+    for (Model model = new Model(3); model.op() <= ops; model.advance(1)) {
+      history.add(IntStream.range(0, Model.KEYS).mapToObj(model::expected).toList());
+    }
+    AtomicInteger written = new AtomicInteger();
+    try (StoreFolder opened = StoreFolder.open(folder.resolve("read"), SMALL);
+        StoreFolder source = StoreFolder.open(folder.resolve("source"), SMALL)) {
+      StateStore store = opened.store();
+      CompletableFuture<Void> reader =
+          CompletableFuture.runAsync(
+              () -> readUntil(ops, store.rows(0), written, history),
+              task -> new Thread(task).start());
+      try {
+        Model model = new Model(3);
+        for (int op = 1; op <= ops; op++) {
+          var changes = model.advance(1);
+          source.store().write(0, Model.checkpoint(op), changes);
+          if (op % 10 == 0) {
+            Model.copy(source.store(), store, 0);
+          } else {
+            store.write(0, Model.checkpoint(op), changes);
+          }
+          written.set(op);
+        }
+      } finally {
+        written.set(ops);
+        reader.join();
+      }
+    }
+  }
+
+  private static void readUntil(
+      int ops, Rows rows, AtomicInteger written, List<List<String>> history) {
+    Random random = new Random(1);
+    for (int first; (first = written.get()) < ops; ) {
+      int number = random.nextInt(Model.KEYS);
+      boolean peeks = random.nextBoolean();
+      String seen = Model.show(peeks ? rows.peek(Model.key(number)) : rows.get(Model.key(number)));
+      List<List<String>> possible = history.subList(first, Math.min(ops, written.get() + 1) + 1);
+      if (!peeks || !seen.equals("not in memory")) {
+        assertThat(possible.stream().map(each -> each.get(number))).contains(seen);
+      }
+    }
+  }
+
+  @Test
+  void aClosedStoreThrowsAndDoesNotCrashTheProcess() throws Exception {
+    StoreFolder opened = StoreFolder.open(folder, SMALL);
+    new Model(2).write(opened.store(), 0, 3);
+    Rows rows = opened.store().rows(0);
+    StateStore.Snapshot snapshot = opened.store().openSnapshot(0, new byte[1]);
+
+    opened.close();
+
+    assertThatThrownBy(() -> rows.get(new byte[1])).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(() -> snapshot.next(1 << 20)).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(opened.store()::flush).isInstanceOf(IllegalStateException.class);
+    snapshot.close();
+  }
+
+  @Test
+  void aMigratedStoreGoesOnAndCatchesUpFromOneThatMigratedAtAnotherOp() throws Exception {
+    Model ahead = Model.at(6, 9);
+    OldLayout.write(folder.resolve("ahead"), List.of(ahead));
+    OldLayout.write(folder.resolve("behind"), List.of(Model.at(6, 7)));
+    assertThat(StoreFolder.checkpointsIn(folder.resolve("ahead")).get(0).op()).isEqualTo(9);
+
+    try (StoreFolder source = StoreFolder.open(folder.resolve("ahead"), SMALL);
+        StoreFolder behind = StoreFolder.open(folder.resolve("behind"), SMALL)) {
+      ahead.write(source.store(), 0, 3);
+      ahead.check(source.store(), 0);
+      Model.at(6, 7).write(behind.store(), 0, 3);
+      Model.at(6, 10).check(behind.store(), 0);
+
+      Model.copy(source.store(), behind.store(), 0);
+      ahead.check(behind.store(), 0);
+    }
+  }
+
+  @Test
+  void aMigrationThatWouldFillTheDiskDoesNotBegin() throws Exception {
+    OldLayout.write(folder, List.of(Model.at(6, 9)));
+
+    assertThatThrownBy(() -> Migration.checkSpace(folder, 1_000))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("needs 1 MB of free disk space, and there are 0 MB");
+  }
+
+  @Test
+  void manyThreadsReadMoreFilesThanMayBeOpen() throws Exception {
+    try (PooledFileDisk disk = new PooledFileDisk(folder, 2)) {
+      for (byte i = 0; i < 8; i++) {
+        disk.create("" + i, 0);
+        disk.write("" + i, 0, new byte[] {i}, 1);
+      }
+      assertThat(IntStream.range(0, 20_000).parallel().filter(i -> firstByte(disk, i % 8) != i % 8))
+          .isEmpty();
+    }
+  }
+
+  private static int firstByte(PooledFileDisk disk, int file) {
+    try {
+      return disk.read("" + file, 0, 1)[0];
+    } catch (IOException failure) {
+      throw new AssertionError(failure);
+    }
+  }
+}
