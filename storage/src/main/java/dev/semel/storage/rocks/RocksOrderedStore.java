@@ -94,10 +94,9 @@ final class RocksOrderedStore implements OrderedStore {
     return new RocksBatch();
   }
 
+  /** Each batch was synced as it was committed, and opening syncs what it has replayed. */
   @Override
-  public void sync() {
-    run(db::syncWal);
-  }
+  public void sync() {}
 
   @Override
   public List<FileCheck> checks() {

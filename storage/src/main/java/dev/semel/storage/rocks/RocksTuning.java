@@ -44,7 +44,6 @@ final class RocksTuning implements AutoCloseable {
           .setMaxOpenFiles(-1)
           .setRateLimiter(own(new RateLimiter(WRITTEN_BYTES_PER_SECOND, REFILL_MICROS)))
           .setBytesPerSync(MIB / 2)
-          .setWalBytesPerSync(MIB / 2)
           .setCompactionReadaheadSize(MIB / 4)
           .setSstFileManager(own(slowDeleter()))
           .setAllowFAllocate(false)
@@ -67,7 +66,12 @@ final class RocksTuning implements AutoCloseable {
                   .setCacheIndexAndFilterBlocks(true)
                   .setPinL0FilterAndIndexBlocksInCache(true));
 
-  final WriteOptions writes = own(new WriteOptions()).setMemtableInsertHintPerBatch(true);
+  /**
+   * Every batch is synced. Otherwise a power cut just after RocksDB began a new log file could take
+   * whole batches off the end of the old file, and keep later ones in the new.
+   */
+  final WriteOptions writes =
+      own(new WriteOptions()).setSync(true).setMemtableInsertHintPerBatch(true);
 
   @Override
   public void close() {
