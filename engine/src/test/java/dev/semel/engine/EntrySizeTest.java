@@ -192,7 +192,7 @@ class EntrySizeTest {
           .forEach(
               (key, value) ->
                   plainBytes[(int) block.op()] +=
-                      Long.BYTES + 2 + key.length + (value == null ? 0 : value.length));
+                      RowHash.BYTES + 2 + key.length + (value == null ? 0 : value.length));
     }
     int largest = group.log.stream().mapToInt(entry -> entry.body().length).max().orElseThrow();
     return Math.max(largest, Arrays.stream(plainBytes).max().orElseThrow());

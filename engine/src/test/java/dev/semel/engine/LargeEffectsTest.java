@@ -38,7 +38,8 @@ class LargeEffectsTest {
             usual.window(),
             0,
             0,
-            2L * IN_BUDGET * BODY_BYTES);
+            2L * IN_BUDGET * BODY_BYTES,
+            usual.hashMask());
     group.shop.chargeBytes = BODY_BYTES;
     group.destinations = List.of(destination, Destination.fenced("ship"));
     group.newView();

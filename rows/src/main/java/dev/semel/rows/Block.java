@@ -30,21 +30,25 @@ public record Block(
     int keyCount,
     int payloadOffset,
     int payloadLength) {
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle SHORT =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   /** Reads what {@link BlockWriter#seal} wrote. The reader must be over {@code bytes}. */
   public static Block readFrom(
       ByteReader in, byte[] bytes, long op, RowHash rowHash, byte[] dictionary) {
     long bucket = in.varint();
     int keyCount = in.varint32();
-    int hashesOffset = in.skip((int) Math.min(Integer.MAX_VALUE, (long) keyCount * Long.BYTES));
+    int hashesOffset = in.skip((int) Math.min(Integer.MAX_VALUE, (long) keyCount * RowHash.BYTES));
     int length = in.varint32();
     return new Block(
         op, bucket, rowHash, dictionary, bytes, hashesOffset, keyCount, in.skip(length), length);
   }
 
   public long hash(int index) {
-    return (long) LONG.get(bytes, hashesOffset + index * Long.BYTES);
+    int at = hashesOffset + index * RowHash.BYTES;
+    return (long) (short) SHORT.get(bytes, at) << 48
+        | Integer.toUnsignedLong((int) INT.get(bytes, at + Short.BYTES));
   }
 }

@@ -56,14 +56,15 @@ public final class BlockWriter {
    *     See {@link BlockReader#tail}.
    */
   public void seal(long bucket, ByteWriter tail, BlockCompressor compressor, ByteWriter out) {
-    out.varint(bucket).varint(hashes.size() / Long.BYTES).raw(hashes.array(), 0, hashes.size());
+    out.varint(bucket).varint(hashes.size() / RowHash.BYTES).raw(hashes.array(), 0, hashes.size());
     compressor.compress(changes, tail, out);
     hashes.truncate(0);
     changes.truncate(0);
   }
 
   private ByteWriter addKey(byte[] keys, int offset, int length) {
-    hashes.int64(rowHash.of(keys, offset, length));
+    long hash = rowHash.of(keys, offset, length);
+    hashes.int8((int) (hash >>> 56)).int8((int) (hash >>> 48)).int32((int) hash);
     return changes.varint(length).raw(keys, offset, length);
   }
 }

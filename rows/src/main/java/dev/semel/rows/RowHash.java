@@ -8,14 +8,18 @@ import java.nio.ByteOrder;
  * The stored hash of a row's key: SipHash-1-3 under a group's secret, so that clients cannot choose
  * keys that collide. Two keys may still share a hash, so every look-up compares the key itself.
  *
- * <p>The high 24 bits depend only on the key's <i>family</i>, which is one kind of row of one app
- * key. An index that is sorted by hash therefore lists an app key's records in one range.
+ * <p>A hash has 48 bits: the highest 16 of a long and the lowest 32. The high ones depend only on
+ * the key's <i>family</i>, which is one kind of row of one app key. An index that is sorted by hash
+ * therefore lists an app key's records in one range.
  *
  * @param mask the bits that are kept. Tests clear most of them, to make keys collide.
  */
 public record RowHash(long secret, long mask) {
   /** The bits of a hash that depend only on the key's family. */
-  public static final long FAMILY_BITS = -1L << 40;
+  public static final long FAMILY_BITS = -1L << 48;
+
+  /** How many bytes a hash takes beside a block. */
+  public static final int BYTES = 6;
 
   /** For the rows that release 1.0.0 wrote, which every replica must hash alike with no secret. */
   public static final RowHash UNKEYED = new RowHash(0, -1);
@@ -31,7 +35,7 @@ public record RowHash(long secret, long mask) {
     int shared = familyLength(array, offset, length);
     long family = sipHash(secret, 0, array, offset, shared);
     long member = sipHash(secret, family, array, offset + shared, length - shared);
-    return (family & FAMILY_BITS | member & ~FAMILY_BITS) & mask;
+    return (family & FAMILY_BITS | member >>> Integer.SIZE) & mask;
   }
 
   /**

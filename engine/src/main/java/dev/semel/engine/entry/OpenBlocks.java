@@ -59,7 +59,7 @@ final class OpenBlocks {
     }
     int before = block.size();
     block.writer.add(key, value);
-    plainBytes += block.size() - before + Long.BYTES;
+    plainBytes += block.size() - before + RowHash.BYTES;
   }
 
   void add(EffectRow effect) {

@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param cachedBytes the memory for stored rows that were used lately
  * @param rowCacheBytes the memory for small permanent rows; unlike the rest, for the whole node
  * @param effectBytes the memory for open effects, also for the whole node
+ * @param hashMask the bits that a new group keeps of its keys' hashes; fewer than all only in tests
  */
 public record Limits(
     Duration idempotencyRetention,
@@ -27,7 +28,8 @@ public record Limits(
     int window,
     long cachedBytes,
     long rowCacheBytes,
-    long effectBytes) {
+    long effectBytes,
+    long hashMask) {
   public static final Limits DEFAULT =
       new Limits(
           Duration.ofDays(7),
@@ -39,7 +41,8 @@ public record Limits(
           16_384,
           4 << 20,
           384 << 20,
-          512 << 20);
+          512 << 20,
+          -1);
 
   public Limits withIdempotencyRetention(Duration retention) {
     return new Limits(
@@ -52,7 +55,8 @@ public record Limits(
         window,
         cachedBytes,
         rowCacheBytes,
-        effectBytes);
+        effectBytes,
+        hashMask);
   }
 
   /** With these sizes in bytes, which a node derives from its heap. */
@@ -67,7 +71,8 @@ public record Limits(
         window,
         cached,
         rowCache,
-        effects);
+        effects,
+        hashMask);
   }
 
   /** With this window and no caches, so that a small run already leans on the store. */
@@ -82,6 +87,7 @@ public record Limits(
         newWindow,
         0,
         0,
-        effectBytes);
+        effectBytes,
+        hashMask);
   }
 }

@@ -65,7 +65,7 @@ public final class DecisionLog {
   /** A group's first primary draws the secret, and all later ones keep it. */
   private static RowHash rowHash(ViewContext context, GroupMetadata metadata) {
     return metadata.rowHash().equals(RowHash.UNKEYED)
-        ? new RowHash(context.ports().random().nextLong(), -1)
+        ? new RowHash(context.ports().random().nextLong(), context.limits().hashMask())
         : metadata.rowHash();
   }
 

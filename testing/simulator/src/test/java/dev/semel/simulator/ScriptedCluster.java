@@ -23,6 +23,7 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.World;
+import dev.semel.storage.blocks.BlockStore;
 import dev.semel.vsr.message.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -111,6 +112,7 @@ final class ScriptedCluster {
             World.MILLI,
             missChance,
             settings,
+            BlockStore.Settings.DEFAULT,
             Limits.DEFAULT,
             List.of());
     cluster =

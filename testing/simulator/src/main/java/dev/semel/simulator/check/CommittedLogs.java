@@ -3,8 +3,8 @@ package dev.semel.simulator.check;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.StoreChanges;
 import dev.semel.rows.Change;
+import dev.semel.rows.GroupChanges;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
@@ -93,13 +93,13 @@ public final class CommittedLogs implements Checker {
           "an entry is committed by the members of its epoch",
           "group " + group + " op " + entry.op() + " under " + last.members());
     }
-    StoreChanges changes = Engine.apply(last.image(), List.of(entry));
-    GroupImage image = last.image().with(changes.changes(), changes.watermarkSeconds());
+    GroupChanges changes = Engine.apply(last.image(), List.of(entry)).changes();
+    GroupImage image = last.image().with(changes);
     Members members = last.members().after(entry);
     entries.get(group).add(entry);
     of(group).add(new Point(entry.op(), entry.view(), members, image, world.now()));
     count(entry, last.members(), members);
-    for (Change change : changes.changes()) {
+    for (Change change : changes.permanent()) {
       byte[] value = change.value();
       if (value != null && new String(change.key(), ISO_8859_1).endsWith(ChainApp.HEAD)) {
         announce(catalogues.decisions().named(value));

@@ -4,10 +4,10 @@ import dev.semel.rows.Row;
 import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.GroupImage;
 import dev.semel.simulator.world.Violation;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 
 /** Every checkpoint and snapshot is exactly the committed log, applied up to its op. */
@@ -29,9 +29,8 @@ public final class StoredState implements Checker {
     if (!checkpoint.equals(new Checkpoint(point.op(), point.entryView(), point.members()))) {
       throw new Violation("a checkpoint lies on the committed log", stored.toString());
     }
-    long watermarkSeconds = point.image().watermarkSeconds();
-    List<Row> wanted = point.image().liveAt(watermarkSeconds);
-    List<Row> found = stored.image().liveAt(watermarkSeconds);
+    List<Row> wanted = point.image().rows();
+    List<Row> found = stored.image().rows();
     for (int i = 0; i < Math.max(wanted.size(), found.size()); i++) {
       if (i == wanted.size() || i == found.size() || !isSame(wanted.get(i), found.get(i))) {
         throw new Violation(
@@ -48,11 +47,6 @@ public final class StoredState implements Checker {
   }
 
   private static String describe(List<Row> rows, int index) {
-    if (index == rows.size()) {
-      return "nothing";
-    }
-    Row row = rows.get(index);
-    HexFormat hex = HexFormat.of();
-    return hex.formatHex(row.key()) + "=" + hex.formatHex(row.value()) + "@" + row.bucket();
+    return GroupImage.describe(index == rows.size() ? null : rows.get(index));
   }
 }

@@ -8,6 +8,7 @@ import dev.semel.host.port.HostSettings;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.Prng;
+import dev.semel.storage.blocks.BlockStore;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public record ClusterShape(
     long syncNanos,
     double missChance,
     HostSettings host,
+    BlockStore.Settings store,
     Limits limits,
     List<Destination> destinations) {
 
@@ -44,6 +46,7 @@ public record ClusterShape(
         prng.millis(0.2, 30),
         prng.oneOf(0.0, 0.05, 0.5, 1.0),
         drawHost(prng),
+        drawStore(prng),
         drawLimits(prng),
         Stream.of(Provider.values())
             .filter(provider -> provider == Provider.PAYMENT || prng.chance(0.6))
@@ -73,6 +76,14 @@ public record ClusterShape(
         prng.scaled(200_000, 100_000_000));
   }
 
+  private static BlockStore.Settings drawStore(Prng prng) {
+    return new BlockStore.Settings(
+        (int) prng.scaled(300, 30_000),
+        prng.oneOf(0L, 2_000L, 1_000_000L),
+        prng.oneOf(0L, 1_000_000L),
+        prng.millis(1_000, 20_000));
+  }
+
   private static Limits drawLimits(Prng prng) {
     Limits usual = Limits.DEFAULT;
     Duration retention = Duration.ofSeconds(prng.oneOf(1, 2, 4, 3600));
@@ -92,7 +103,9 @@ public record ClusterShape(
         window,
         cachedBytes,
         96 * cachedBytes,
-        effectBytes);
+        effectBytes,
+        // In half of the runs there are only 16 or 512 hashes, so that many keys share one.
+        prng.oneOf(-1L, -1L, 3L << 62 | 3, 7L << 61 | 63));
   }
 
   private static Destination drawDestination(Provider provider, Prng prng) {

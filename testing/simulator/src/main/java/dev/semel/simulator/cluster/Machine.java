@@ -111,6 +111,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
     world.reached(Rare.POWER_CUT);
     world.trace(() -> "node " + node + " loses power");
     data.log().losePower();
+    data.store().losePower();
   }
 
   /** It never runs again. */

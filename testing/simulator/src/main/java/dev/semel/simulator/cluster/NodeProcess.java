@@ -199,7 +199,7 @@ public final class NodeProcess implements HostListener {
         });
   }
 
-  private HostPorts ports() {
+  private HostPorts ports() throws DamagedDisk, IOException {
     int node = machine.node();
     List<Sender> senders = loops.stream().map(loop -> cluster.services.sender(node, loop)).toList();
     return new HostPorts(
@@ -218,6 +218,7 @@ public final class NodeProcess implements HostListener {
             .store()
             .open(
                 fakeProcess,
+                cluster.shape.store(),
                 (group, checkpoint, image, snapshot) ->
                     cluster.history.record(
                         new Event.Stored(node, group, checkpoint, image, snapshot))),

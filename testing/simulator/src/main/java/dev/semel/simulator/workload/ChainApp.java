@@ -143,7 +143,9 @@ public final class ChainApp implements Application {
   }
 
   private Note rewriteNote(Transaction transaction, int writer) {
-    byte[] value = json(catalogues.decisions().tag(writer));
+    // Some notes are larger than a block, and compress to almost nothing.
+    String padding = " ".repeat(prng.chance(0.05) ? prng.between(5_000, 40_000) : 0);
+    byte[] value = json(catalogues.decisions().tag(writer) + padding);
     int roll = prng.nextInt(6);
     if (roll == 0) {
       transaction.delete(NOTE);

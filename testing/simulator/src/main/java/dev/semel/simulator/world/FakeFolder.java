@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The log's folder. It outlives the processes that {@link #open} it. */
+/** The folder of a log or of a store. It outlives the processes that {@link #open} it. */
 public final class FakeFolder {
   /** One atomic change to the list of names: a create, a rename or a delete. */
   private record Relink(long number, @Nullable String from, @Nullable String to, FakeFile file) {
@@ -40,7 +40,12 @@ public final class FakeFolder {
   }
 
   public Disk open(FakeProcess fakeProcess) {
-    return new Handle(fakeProcess);
+    return new Handle(fakeProcess, false);
+  }
+
+  /** The store waits for its syncs, so these are done when they return. */
+  Disk openForStore(FakeProcess fakeProcess) {
+    return new Handle(fakeProcess, true);
   }
 
   /** A backup of the folder as processes see it now. */
@@ -107,8 +112,10 @@ public final class FakeFolder {
 
   private final class Handle implements Disk {
     private final FakeProcess fakeProcess;
+    private final boolean ofStore;
 
-    Handle(FakeProcess fakeProcess) {
+    Handle(FakeProcess fakeProcess, boolean ofStore) {
+      this.ofStore = ofStore;
       this.fakeProcess = fakeProcess;
     }
 
@@ -158,7 +165,7 @@ public final class FakeFolder {
     public void delete(String name) throws IOException {
       drive.beginChange(fakeProcess);
       relink(name, null, file(name));
-      world.reached(Rare.SEGMENT_FREED);
+      world.reached(ofStore ? Rare.STORE_FILE_DELETED : Rare.SEGMENT_FREED);
     }
 
     @Override
@@ -181,6 +188,11 @@ public final class FakeFolder {
 
     private void afterSync(Runnable makeDurable, Runnable whenDurable) throws IOException {
       drive.beginChange(fakeProcess);
+      if (ofStore) {
+        makeDurable.run();
+        whenDurable.run();
+        return;
+      }
       world.after(
           drive.syncNanos(),
           () -> {

@@ -1,6 +1,10 @@
 package dev.semel.simulator.world;
 
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
+import dev.semel.rows.GroupChanges;
+import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.ArrayList;
@@ -39,40 +43,44 @@ public final class GroupImage implements Rows {
   }
 
   /** Applies changes, and checks that they follow the rules that the real store relies on. */
-  public GroupImage with(List<Change> changes, long newWatermarkSeconds) {
-    if (newWatermarkSeconds < watermarkSeconds) {
-      throw new Violation(
-          "the expiry watermark only rises", watermarkSeconds + " to " + newWatermarkSeconds);
+  public GroupImage with(GroupChanges changes) {
+    long seconds = changes.watermarkSeconds();
+    if (seconds < watermarkSeconds) {
+      throw new Violation("the expiry watermark only rises", watermarkSeconds + " to " + seconds);
     }
-    List<Row> next = new ArrayList<>(rows.size() + changes.size());
-    int copied = 0;
-    byte[] previous = null;
-    for (Change change : changes) {
-      if (previous != null && Arrays.compareUnsigned(previous, change.key()) >= 0) {
+    List<Row> next = new ArrayList<>(rows);
+    byte[] previous = new byte[0];
+    for (Change change : changes.permanent()) {
+      if (Arrays.compareUnsigned(previous, change.key()) >= 0) {
         throw new Violation("changes are sorted", HexFormat.of().formatHex(change.key()));
       }
       previous = change.key();
-      int index = indexOf(change.key());
-      next.addAll(rows.subList(copied, index < 0 ? -index - 1 : index));
-      copied = index < 0 ? -index - 1 : index + 1;
-      if (index >= 0) {
-        checkReplaces(change, rows.get(index), newWatermarkSeconds);
-      }
-      if (change.value() != null) {
-        next.add(new Row(change.key(), change.value(), change.bucket()));
+      set(next, change.key(), change.value(), Row.PERMANENT);
+    }
+    for (Block block : changes.blocks()) {
+      BlockReader reader = BlockReader.ofThread().open(block);
+      reader.forEach((key, value) -> set(next, key, value, block.bucket()));
+    }
+    next.removeIf(row -> !isLive(row, seconds));
+    for (int i = 1; i < next.size(); i++) {
+      if (Arrays.equals(next.get(i - 1).key(), next.get(i).key())) {
+        throw new Violation("a key has a value in one bucket at most", describe(next.get(i)));
       }
     }
-    next.addAll(rows.subList(copied, rows.size()));
-    return new GroupImage(next, newWatermarkSeconds);
+    return new GroupImage(next, seconds);
+  }
+
+  /** Two rows are the same if they have the same description. */
+  public static String describe(@Nullable Row row) {
+    HexFormat hex = HexFormat.of();
+    return row == null
+        ? "nothing"
+        : hex.formatHex(row.key()) + "=" + hex.formatHex(row.value()) + "@" + row.bucket();
   }
 
   /** The rows that have not expired at this expiry watermark. */
   public List<Row> liveAt(long seconds) {
     return rows.stream().filter(row -> isLive(row, seconds)).toList();
-  }
-
-  public GroupImage withoutExpired() {
-    return new GroupImage(liveAt(watermarkSeconds), watermarkSeconds);
   }
 
   @Override
@@ -92,12 +100,9 @@ public final class GroupImage implements Rows {
   }
 
   @Override
-  public List<byte[]> expiringKeys(byte[] from, byte[] until, long throughSeconds, int limit) {
-    return between(from, until)
-        .filter(row -> !isLive(row, throughSeconds))
-        .limit(limit)
-        .map(Row::key)
-        .toList();
+  public KeyPage expiringKeys(
+      byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
+    throw new UnsupportedOperationException("no primary runs over an image");
   }
 
   private Stream<Row> between(byte[] from, byte[] until) {
@@ -114,12 +119,15 @@ public final class GroupImage implements Rows {
     return row.bucket() == Row.PERMANENT || row.bucket() > watermarkSeconds;
   }
 
-  private static void checkReplaces(Change change, Row old, long watermarkSeconds) {
-    if (change.replaces() != old.bucket() && isLive(old, watermarkSeconds)) {
-      throw new Violation(
-          "a change names the bucket of the row that it replaces",
-          "key %s is in %d, not %d"
-              .formatted(HexFormat.of().formatHex(old.key()), old.bucket(), change.replaces()));
+  /** Changes a key's row in one bucket, and leaves any in another bucket. */
+  private static void set(List<Row> rows, byte[] key, byte @Nullable [] value, long bucket) {
+    Row row = new Row(key, value == null ? key : value, bucket);
+    int index = Collections.binarySearch(rows, row, BY_KEY.thenComparingLong(Row::bucket));
+    if (index >= 0) {
+      rows.remove(index);
+    }
+    if (value != null) {
+      rows.add(index < 0 ? -index - 1 : index, row);
     }
   }
 }
