@@ -1,0 +1,193 @@
+#!/usr/bin/env python3
+"""Upgrades five nodes that an earlier release wrote, and that were killed under load.
+
+Usage: under_load.py OLD/bin/larkfield NEW/bin/larkfield
+
+The earlier release runs the nodes, the services, the load and the audit. Two nodes fall behind, all five are killed,
+and the new release starts on their folders while the load goes on. Beside Larkfield's fenced calls, third-party
+effects are open or unknown, both in the store and in the log. The exit code is 0 if nothing was lost or repeated.
+"""
+
+import collections
+import contextlib
+import http.server
+import json
+import os
+import pathlib
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from typing import Any
+
+NODES = range(1, 6)
+SERVICES = ["payment", "stock", "courier", "store", "notification"]
+# Offsets from the first port. The lab serves each service's records 100 above its calls.
+HTTP, PEER, LOAD_RECORDS, SERVICE_RECORDS = 10, 20, 30, 100
+SETTINGS = """
+groups = 16
+idempotency-retention = "10m"
+settings.larkfield.retention = "1h"
+destinations.cards = { kind = "idempotency-key", url = "URL", key-lifetime = "1d", timeout = "40s" }
+destinations.sms = { kind = "at-most-once", url = "URL", timeout = "40s" }
+settings.outbox.destinations = "cards, sms"
+"""
+# By path, the key that each call to the third party carried.
+calls: dict[str, list[str | None]] = collections.defaultdict(list)
+upgraded = threading.Event()
+
+
+class ThirdParty(http.server.BaseHTTPRequestHandler):
+    """Until the upgrade, it loses the answer to a path that ends in "lost", and holds every other call."""
+
+    def do_POST(self) -> None:
+        calls[self.path].append(self.headers["Idempotency-Key"])
+        self.rfile.read(int(self.headers["Content-Length"] or 0))
+        if not upgraded.is_set() and self.path.endswith("held"):
+            upgraded.wait()
+            return
+        self.send_response(200 if upgraded.is_set() else 500)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+    def log_message(self, *_: Any) -> None:
+        pass
+
+
+class Run:
+    """The processes of one run, with their files in one folder."""
+
+    def __init__(self, folder: pathlib.Path, stack: contextlib.ExitStack) -> None:
+        self.folder, self.stack, self.port = folder, stack, free_ports()
+
+    def address(self, offset: int) -> str:
+        return f"127.0.0.1:{self.port + offset}"
+
+    def configure(self, settings: str) -> None:
+        for index, name in enumerate(SERVICES):
+            settings += f'destinations.{name} = {{ kind = "fenced", url = "http://{self.address(index)}" }}\n'
+        for n in NODES:
+            settings += f'[[nodes]]\nid = {n}\nhttp = "{self.address(HTTP + n)}"\npeer = "{self.address(PEER + n)}"\n'
+        (self.folder / "cluster.toml").write_text(settings)
+
+    def start(self, name: str, program: str, arguments: str) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen(
+            [program, *arguments.split()],
+            cwd=self.folder,
+            env=os.environ | {"SEMEL_JAVA_OPTS": "-Xms256m -Xmx1g"},
+            stdout=self.stack.enter_context(open(self.folder / f"{name}.log", "ab")),
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+        )
+        self.stack.callback(kill, process)
+        return process
+
+    def start_nodes(self, program: str) -> list[subprocess.Popen[bytes]]:
+        return [self.start(f"node-{n}", program, f"node --config cluster.toml --id {n} --data {n}") for n in NODES]
+
+    def ask(self, path: str, body: Any = None) -> Any:
+        """Sends a query, or a command whose idempotency key is always the same, until a node answers it."""
+        data = None if body is None else json.dumps(body).encode()
+        url = f"http://{self.address(HTTP + 1)}{path}"
+        for _ in range(600):
+            try:
+                with urllib.request.urlopen(urllib.request.Request(url, data, {"Idempotency-Key": "k"}), None, 9) as r:
+                    return json.load(r)
+            except OSError as failure:
+                moved = isinstance(failure, urllib.error.HTTPError) and failure.headers["Location"]
+                url = moved or f"http://{self.address(HTTP + random.choice(NODES))}{path}"
+                time.sleep(0 if moved else 0.2)
+        raise TimeoutError(f"no node answered {path}")
+
+    def emit(self, key: str) -> dict[str, str]:
+        """Emits four third-party effects, and returns their IDs by path."""
+        names = [(to, f"{to}-{fate}") for to in ("cards", "sms") for fate in ("lost", "held")]
+        effects = [{"name": name, "destination": to, "path": f"/{key}/{name}"} for to, name in names]
+        ids = self.ask(f"/v1/apps/outbox/{key}/transact", {"effects": effects})["effects"]
+        return dict(zip((effect["path"] for effect in effects), ids, strict=True))
+
+
+def free_ports() -> int:
+    while True:
+        first = random.randrange(10_000, 15_000)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + SERVICE_RECORDS + len(SERVICES)):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+
+
+def kill(process: subprocess.Popen[bytes]) -> None:
+    if process.poll() is None:
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 180
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"three minutes passed before {what}")
+        time.sleep(0.1)
+
+
+def check_third_party(run: Run, ids: dict[str, str]) -> None:
+    for path, effect in ids.items():
+        _, key, name = path.split("/")
+        assert run.emit(key)[path] == effect, f"the command of {path} ran again"
+        if name.startswith("cards"):
+            outcome = f"/v1/apps/outbox/{key}/outcome?name={name}"
+            wait_until(f"{path} succeeded", lambda: run.ask(outcome)["result"]["state"] == "succeeded")
+            assert set(calls[path]) == {effect}, f"{path} was sent with the keys {calls[path]}"
+        else:
+            show = f"/v1/effects/{effect}"
+            wait_until(f"{path} was unknown", lambda: run.ask(show)["effects"][0]["state"] == "unknown")
+            assert len(calls[path]) == 1, f"{path} was sent {len(calls[path])} times"
+
+
+def upgrade(old: str, new: str, run: Run) -> int:
+    service = http.server.ThreadingHTTPServer(("127.0.0.1", 0), ThirdParty)
+    threading.Thread(target=service.serve_forever, daemon=True).start()
+    settings = SETTINGS.replace("URL", f"http://127.0.0.1:{service.server_port}")
+    run.configure(settings)
+    run.start("services", old, f"services --port {run.port} --data services")
+    nodes = run.start_nodes(old)
+    assert run.start("init", str(pathlib.Path(old).with_name("semel")), "init --config cluster.toml").wait() == 0
+
+    urls = ",".join(f"http://{run.address(HTTP + n)}" for n in NODES)
+    load = f"--nodes {urls} --records {run.address(LOAD_RECORDS)} --data load --groups 16 --customers 20000"
+    run.start("load", old, f"load {load} --rate 1000 --warm-up 10 --duration 70 --retention 10m --deadline 2m")
+    ids = {path: effect for n in range(8) for path, effect in run.emit(f"stored-{n}").items()}
+    time.sleep(25)
+    kill(nodes[4])
+    time.sleep(6)
+    ids |= {path: effect for n in range(8) for path, effect in run.emit(f"logged-{n}").items()}
+    wait_until("every third-party call was made", lambda: ids.keys() <= calls.keys())
+    for node in reversed(nodes):
+        kill(node)
+        time.sleep(0.3)
+
+    upgraded.set()
+    run.start_nodes(new)
+    check_third_party(run, ids)
+    print(f"{len(ids)} third-party effects kept their keys or stayed unknown, and no command ran again")
+    records = ",".join(run.address(SERVICE_RECORDS + index) for index in range(len(SERVICES)))
+    verdict = run.start("audit", old, f"audit --load {run.address(LOAD_RECORDS)} --services {records}").wait()
+    print(*(run.folder / "audit.log").read_text().splitlines()[-14:], sep="\n")
+    for n in NODES:
+        assert "new disk identity" not in (run.folder / f"node-{n}.log").read_text(), f"node {n} gave up its data"
+    return verdict
+
+
+if __name__ == "__main__":
+    programs = [str(pathlib.Path(argument).resolve()) for argument in sys.argv[1:3]]
+    kept = pathlib.Path(tempfile.mkdtemp(prefix="semel-upgrade-"))
+    print(f"data and logs are in {kept}", flush=True)
+    with contextlib.ExitStack() as processes:
+        sys.exit(upgrade(programs[0], programs[1], Run(kept, processes)))
