@@ -38,13 +38,10 @@ final class TtlExtender {
   private static final int APP_KEYS_PER_READ = 128;
   private static final int MOST_APP_KEYS_WAITING = 16_384;
 
-  /** The key of a record to extend. */
-  private record Place(AppKey appKey, byte[] key) {}
-
   /** Where the search of an app key's records resumes; the cursor is null at its start. */
   private record Search(AppKey appKey, byte @Nullable [] cursor) {}
 
-  private record Found(List<Place> records, List<Search> unfinished) {}
+  private record Found(List<byte[]> records, List<Search> unfinished) {}
 
   private final ViewContext view;
   private final DecisionLog log;
@@ -59,7 +56,7 @@ final class TtlExtender {
   /** The app keys whose records must still be searched, by their prefixes. */
   private final LinkedHashMap<ByteBuffer, Search> toSearch = new LinkedHashMap<>();
 
-  private final ArrayDeque<Place> toWrite = new ArrayDeque<>();
+  private final ArrayDeque<byte[]> toWrite = new ArrayDeque<>();
   private int readsUnderWay;
   private long dueNanos;
 
@@ -156,7 +153,7 @@ final class TtlExtender {
       KeyPage page =
           view.rows()
               .expiringKeys(appKey.firstRecordKey(), throughSeconds, start.cursor(), ROWS_PER_READ);
-      page.keys().forEach(key -> found.records().add(new Place(appKey, key)));
+      found.records().addAll(page.keys());
       if (page.next() != null) {
         found.unfinished().add(new Search(appKey, page.next()));
       }
@@ -168,10 +165,10 @@ final class TtlExtender {
   private void write() {
     int count = Math.min(toWrite.size(), ROWS_PER_READ);
     for (int i = 0; i < count && log.uncommittedBytes() < view.limits().uncommittedBytes(); i++) {
-      Place record = toWrite.remove();
-      RowRef ref = pending.find(record.key());
+      byte[] record = toWrite.remove();
+      RowRef ref = pending.find(record);
       if (ref.isLoaded()) {
-        extend(record.appKey(), ref);
+        extend(ref);
       } else {
         readsUnderWay++;
         pending.whenLoaded(
@@ -184,7 +181,7 @@ final class TtlExtender {
     }
   }
 
-  private void extend(AppKey appKey, RowRef ref) {
+  private void extend(RowRef ref) {
     byte[] value = pending.read(ref);
     if (value != null && Row.expiresBy(ref.bucket(), throughSeconds)) {
       pending.write(ref, value, clock.bucketFor(Duration.ZERO));
