@@ -76,7 +76,7 @@ class ApplierTest {
     for (int round = 0; round < bytes.length; round++) {
       int before = group.log.size();
       for (int i = 0; i < 1000; i++) {
-        group.order(round + "-" + i);
+        group.order("from-the-spring-catalogue-" + round + "-" + i);
         if (i == 10) {
           bytes[round] =
               group.log.subList(before, group.commit).stream()
@@ -85,7 +85,8 @@ class ApplierTest {
         }
       }
       group.checkpoint(group.commit - 100 * round);
-      assertThat(group.newView().read(round + "-999")).isEqualTo("\"paid\"");
+      assertThat(group.newView().read("from-the-spring-catalogue-" + round + "-999"))
+          .isEqualTo("\"paid\"");
     }
     // Later orders have longer numbers, so with no dictionary they would take more.
     assertThat(bytes[1]).isLessThan(bytes[0]);

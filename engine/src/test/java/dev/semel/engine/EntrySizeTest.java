@@ -156,14 +156,14 @@ class EntrySizeTest {
 
   @Test
   void openEffectsThatUnpackToMuchAreStoredInParts() {
-    group.services.get("ship").down = true;
+    group.services.get("pay").instead = _ -> FakeServices.REFUSED;
     group.newView();
     String page = "x".repeat(PAGE_BYTES);
     for (int i = 0; i < 50; i++) {
       group.ask(
           app.command(
               tx -> {
-                tx.emit(Effect.call("ship", "", page));
+                tx.emit(Effect.call("pay", "", page));
                 return 0;
               }));
     }

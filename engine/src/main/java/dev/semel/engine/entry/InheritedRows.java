@@ -56,6 +56,8 @@ public final class InheritedRows {
   }
 
   void index() {
+    int added = blocks.subList(indexed, blocks.size()).stream().mapToInt(Block::keyCount).sum();
+    newestLink.ensureCapacity(newestLink.size() + added);
     for (; indexed < blocks.size(); indexed++) {
       Block block = blocks.get(indexed);
       if (rowHashes.isEmpty() || !rowHashes.getFirst().equals(block.rowHash())) {
