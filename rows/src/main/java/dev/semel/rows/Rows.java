@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one group's stored rows, from any thread. A checkpoint becomes visible all at once. A row
+ * Reads one group's stored rows, from any thread. While a checkpoint is being written, each row
+ * reads as it was before or after it, and the permanent rows change last and all at once. A row
  * whose bucket is at or below that checkpoint's expiry watermark is never returned.
  */
 public interface Rows {

@@ -11,13 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyMap covers every sealed file; null while the group is not mapped
  */
 record Bucket(long seconds, List<IndexedFile> files, @Nullable KeyMap keyMap) {
-  /** Whether a mapped bucket may name a hash. It reads nothing, and takes no lock. */
-  boolean mayName(long hash) {
-    return keyMap == null
-        || keyMap.mayBeInAny(hash)
-        || (files.getLast().index() instanceof OpenIndex open && open.contains(hash));
-  }
-
+  /** Whether the file at a position may name a hash, as far as memory shows. */
   boolean mayName(int position, long hash) {
     return keyMap == null
         || !files.get(position).file().isSealed()

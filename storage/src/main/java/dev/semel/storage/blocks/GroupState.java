@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one group's rows are at one checkpoint. It is immutable, and stored as the group's record.
@@ -16,7 +17,7 @@ import java.util.function.UnaryOperator;
  * @param generation starts the keys of the group's permanent rows; an install takes a new one
  * @param buckets those that have not expired, latest first
  * @param rowHashes those of its files: one, or two while rows of release 1.0.0 remain
- * @param mapped whether its buckets have {@link KeyMap}s
+ * @param blockFilter null unless the group is <i>mapped</i>: its buckets have {@link KeyMap}s
  */
 record GroupState(
     int generation,
@@ -24,7 +25,7 @@ record GroupState(
     long watermarkSeconds,
     List<Bucket> buckets,
     List<RowHash> rowHashes,
-    boolean mapped) {
+    @Nullable BlockFilter blockFilter) {
 
   static GroupState of(
       int generation,
@@ -32,13 +33,11 @@ record GroupState(
       long watermarkSeconds,
       List<Bucket> buckets,
       boolean mapped) {
-    return new GroupState(
-        generation,
-        checkpoint,
-        watermarkSeconds,
-        buckets.stream().sorted(Comparator.comparingLong(Bucket::seconds).reversed()).toList(),
-        filesOf(buckets).stream().map(BlockFile::rowHash).distinct().toList(),
-        mapped);
+    List<Bucket> sorted =
+        buckets.stream().sorted(Comparator.comparingLong(Bucket::seconds).reversed()).toList();
+    List<RowHash> rowHashes = filesOf(sorted).stream().map(BlockFile::rowHash).distinct().toList();
+    BlockFilter filter = mapped ? new BlockFilter(sorted, rowHashes) : null;
+    return new GroupState(generation, checkpoint, watermarkSeconds, sorted, rowHashes, filter);
   }
 
   /** A state that is not mapped. Each bucket's files must be in order. */
@@ -78,6 +77,10 @@ record GroupState(
     return buckets.stream().flatMap(each -> each.files().stream()).map(IndexedFile::file).toList();
   }
 
+  boolean mapped() {
+    return blockFilter != null;
+  }
+
   List<BlockFile> files() {
     return filesOf(buckets);
   }
@@ -89,7 +92,7 @@ record GroupState(
   GroupState withMaps(boolean wanted) {
     UnaryOperator<Bucket> change = wanted ? Bucket::mapped : Bucket::unmapped;
     List<Bucket> changed = buckets.stream().map(change).toList();
-    return new GroupState(generation, checkpoint, watermarkSeconds, changed, rowHashes, wanted);
+    return of(generation, checkpoint, watermarkSeconds, changed, wanted);
   }
 
   /** What its key maps take, or would take if they were built now. */
@@ -100,18 +103,5 @@ record GroupState(
       bytes += map == null ? KeyMap.bytesFor(bucket.sealedKeys()) : map.bytes();
     }
     return bytes;
-  }
-
-  /** Whether a block may name a key. It reads nothing, takes no lock and allocates nothing. */
-  boolean mayName(byte[] key) {
-    for (int i = 0; i < rowHashes.size(); i++) {
-      long hash = ShortHash.of(rowHashes.get(i).of(key));
-      for (int j = 0; j < buckets.size(); j++) {
-        if (buckets.get(j).mayName(hash)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 }

@@ -6,7 +6,7 @@ package dev.semel.storage.blocks;
  * hash, and of the file's position modulo 256. An absent hash matches about once in 10,000 times.
  *
  * <p>It cannot grow, since it keeps too little of each hash; a full one is built again from the
- * files' indexes. One thread writes and any may read, as for {@link OpenIndex#contains}.
+ * files' indexes. One thread writes and any may read, as for {@link OpenIndex#cells}.
  */
 final class KeyMap {
   private static final int CELL_BYTES = Character.BYTES + Byte.BYTES;
@@ -41,16 +41,21 @@ final class KeyMap {
   void add(long hash, int position) {
     int at = ShortHash.slot(hash, marks.length);
     while (marks[at] != 0) {
-      at = next(at);
+      at = next(at, marks);
     }
     files[at] = (byte) position;
     marks[at] = markOf(hash);
     keys++;
   }
 
-  boolean mayBeInAny(long hash) {
+  /** The table, for {@link #mayBeInAny}. */
+  char[] marks() {
+    return marks;
+  }
+
+  static boolean mayBeInAny(char[] marks, long hash) {
     char mark = markOf(hash);
-    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at)) {
+    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at, marks)) {
       if (marks[at] == mark) {
         return true;
       }
@@ -60,7 +65,7 @@ final class KeyMap {
 
   boolean mayBeIn(int position, long hash) {
     char mark = markOf(hash);
-    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at)) {
+    for (int at = ShortHash.slot(hash, marks.length); marks[at] != 0; at = next(at, marks)) {
       if (marks[at] == mark && files[at] == (byte) position) {
         return true;
       }
@@ -68,7 +73,7 @@ final class KeyMap {
     return false;
   }
 
-  private int next(int at) {
+  private static int next(int at, char[] marks) {
     return at + 1 == marks.length ? 0 : at + 1;
   }
 

@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Chooses the groups that have key maps. While there is room all do, so that a new primary finds
- * its maps ready. When there is not, the groups that this node leads take the room of the others.
+ * Chooses the groups that have key maps and a key filter. While there is room all do, so that a new
+ * primary finds its maps ready. When there is not, the groups that this node leads take the room of
+ * the others.
  */
 final class KeyMapBudget {
   /** A group counts as led for this long after a peek. */
@@ -38,17 +39,17 @@ final class KeyMapBudget {
     for (Claim claim : claims) {
       if (claim.bytes > room) {
         if (claim.mapped) {
-          claim.group.setMapped(false);
+          claim.group.unmap();
         }
         continue;
       }
       room -= claim.bytes;
-      if (!claim.mapped && next == null) {
+      if (next == null && claim.group.needsMapping()) {
         next = claim.group;
       }
     }
     if (next != null) {
-      next.setMapped(true);
+      next.map();
     }
     return next != null;
   }
@@ -59,9 +60,6 @@ final class KeyMapBudget {
     }
     Long peeked = peekedNanos.get(group);
     boolean led = peeked != null && nowNanos - peeked < LED_NANOS;
-    GroupState state = group.committed();
-    return state == null
-        ? new Claim(group, led, true, 0)
-        : new Claim(group, led, state.mapped(), state.mapBytes());
+    return new Claim(group, led, group.isMapped(), group.mapBytes());
   }
 }

@@ -77,16 +77,16 @@ final class OpenIndex implements FileIndex {
   }
 
   /**
-   * Takes no lock, so an event loop may call it. It is sure to see a hash only if the caller has
-   * read a volatile value, such as the group's state, that was written after the hash was added.
+   * The table as it is now, for {@link #lastEntry} without a lock. A reader is sure to see a hash
+   * only if it has read a volatile value, such as the group's state, that was written after it.
    */
-  boolean contains(long hash) {
-    return lastEntry(hash) != 0;
+  long[] cells() {
+    return cells;
   }
 
   @Override
   public int lastBefore(long hash, int limit) {
-    long last = lastEntry(hash);
+    long last = lastEntry(cells, hash);
     if (last == 0) {
       return ABSENT;
     }
@@ -141,8 +141,8 @@ final class OpenIndex implements FileIndex {
     return entries;
   }
 
-  private long lastEntry(long hash) {
-    long[] table = cells;
+  /** Zero if the table does not hold the hash. */
+  static long lastEntry(long[] table, long hash) {
     for (int at = ShortHash.slot(hash, table.length); ; at = next(at, table)) {
       long cell = (long) CELLS.getOpaque(table, at);
       if (cell == 0 || hashOf(cell) == hash) {

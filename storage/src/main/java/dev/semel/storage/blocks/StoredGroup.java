@@ -7,6 +7,7 @@ import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import dev.semel.storage.CorruptStore;
 import dev.semel.vsr.log.Checkpoint;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,15 @@ final class StoredGroup implements Rows {
 
   /** The same as {@link #state}, once the batch that goes with it is in the ordered store. */
   private volatile @Nullable GroupState committed;
+
+  /** Has every permanent key of the state's generation, if it is not null. Read it after that. */
+  private volatile @Nullable KeyFilter keyFilter;
+
+  /** The hashes of the keys that have been written since a filter began to be built. */
+  private @Nullable LongArrayList keysSinceScan;
+
+  /** The size of the last filter, which is the best guess at that of the next. */
+  private volatile long keyFilterBytes;
 
   /** Only a primary peeks, so this shows which groups need their key maps. */
   private volatile boolean peeked;
@@ -68,6 +78,7 @@ final class StoredGroup implements Rows {
     long watermark = Math.max(before.watermarkSeconds(), changes.watermarkSeconds());
     BucketWriter writer = new BucketWriter(folder, fileBytes, before);
     List<Bucket> buckets = writer.write(changes.blocks(), watermark);
+    noteKeys(changes.permanent());
     commit(
         GroupState.of(before.generation(), checkpoint, watermark, buckets, before.mapped()),
         changes.permanent());
@@ -77,18 +88,41 @@ final class StoredGroup implements Rows {
   /** Takes over the caller's hold on the new state's files. Null drops the group. */
   synchronized void replace(@Nullable GroupState next) {
     GroupState before = state;
+    keyFilter = null;
     commit(next, List.of());
     if (before != null) {
       folder.release(before.files());
     }
   }
 
-  synchronized void setMapped(boolean wanted) {
-    GroupState before = state;
-    if (before != null && before.mapped() != wanted) {
-      state = before.withMaps(wanted);
-      committed = state;
+  /** The heap that its maps and its filter take, or would take. */
+  long mapBytes() {
+    GroupState seen = committed;
+    return seen == null ? 0 : seen.mapBytes() + keyFilterBytes;
+  }
+
+  boolean isMapped() {
+    GroupState seen = committed;
+    return seen == null || seen.mapped();
+  }
+
+  boolean needsMapping() {
+    KeyFilter filter = keyFilter;
+    return committed != null && (!isMapped() || filter == null || filter.isFull());
+  }
+
+  /** Builds what answers "absent" from memory. One thread at a time maps and unmaps groups. */
+  void map() {
+    setMapped(true);
+    KeyFilter filter = keyFilter;
+    if (filter == null || filter.isFull()) {
+      buildKeyFilter();
     }
+  }
+
+  void unmap() {
+    keyFilter = null;
+    setMapped(false);
   }
 
   /** Runs an action while nothing changes the group. Its argument is null for an unknown group. */
@@ -105,12 +139,15 @@ final class StoredGroup implements Rows {
     if (seen == null) {
       return null;
     }
-    if (seen.mapped() && seen.mayName(key)) {
-      return NOT_IN_MEMORY;
+    if (mayBePermanent(key)) {
+      Row row = permanent.peek(seen.generation(), key);
+      if (row != null) {
+        return row;
+      }
     }
-    Row row = permanent.peek(seen.generation(), key);
-    boolean mayBeInBlock = !seen.mapped() && !seen.buckets().isEmpty();
-    return row == null && (mayBeInBlock || state != seen) ? NOT_IN_MEMORY : row;
+    BlockFilter blocks = seen.blockFilter();
+    boolean mayBeInBlock = blocks == null ? !seen.buckets().isEmpty() : blocks.mayName(key);
+    return mayBeInBlock || state != seen ? NOT_IN_MEMORY : null;
   }
 
   /** A row that moves between a block and the permanent rows may be in neither for a moment. */
@@ -160,12 +197,60 @@ final class StoredGroup implements Rows {
   }
 
   private @Nullable Row find(GroupState seen, byte[] key) {
-    // Without key maps, a search of the blocks reads every file's index, so it comes last.
-    Row row = seen.mapped() ? null : permanent.get(seen.generation(), key);
-    if (row == null) {
-      row = searches.use(search -> search.find(seen, key));
+    Row row = mayBePermanent(key) ? permanent.get(seen.generation(), key) : null;
+    return row != null ? row : searches.use(search -> search.find(seen, key));
+  }
+
+  private boolean mayBePermanent(byte[] key) {
+    KeyFilter filter = keyFilter;
+    return filter == null || filter.mayContain(KeyFilter.hash(key));
+  }
+
+  private synchronized void setMapped(boolean wanted) {
+    GroupState before = state;
+    if (before != null && before.mapped() != wanted) {
+      state = before.withMaps(wanted);
+      committed = state;
     }
-    return row == null && seen.mapped() ? permanent.get(seen.generation(), key) : row;
+  }
+
+  private void noteKeys(List<Change> changes) {
+    long[] hashes =
+        changes.stream()
+            .filter(change -> change.value() != null)
+            .mapToLong(change -> KeyFilter.hash(change.key()))
+            .toArray();
+    KeyFilter filter = keyFilter;
+    if (filter != null) {
+      filter.add(hashes, hashes.length);
+    }
+    if (keysSinceScan != null) {
+      keysSinceScan.addElements(keysSinceScan.size(), hashes);
+    }
+  }
+
+  /** Scans without the monitor, so that a large group's checkpoints do not wait. */
+  private void buildKeyFilter() {
+    LongArrayList since = new LongArrayList();
+    GroupState begun =
+        whileStill(
+            present -> {
+              keysSinceScan = since;
+              return present;
+            });
+    KeyFilter filter = begun == null ? null : permanent.filterOf(begun.generation());
+    synchronized (this) {
+      keysSinceScan = null;
+      GroupState now = state;
+      if (filter != null
+          && begun != null
+          && now != null
+          && now.generation() == begun.generation()) {
+        filter.add(since.elements(), since.size());
+        keyFilter = filter;
+        keyFilterBytes = filter.bytes();
+      }
+    }
   }
 
   /**

@@ -8,7 +8,9 @@ import dev.semel.base.ByteReader;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockWriter;
+import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
+import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.storage.CorruptStore;
@@ -80,6 +82,24 @@ class BlockStoreTest {
     assertThat(coldPeeks(rig, 0)).isLessThan(10);
     assertThat(IntStream.range(0, 1_000 * ROWS_A_BLOCK))
         .allMatch(number -> rig.store.rows(0).get(key(number)) != null);
+  }
+
+  @Test
+  void absentKeysStayAwayFromTheOrderedStoreAsPermanentRowsGrow() throws Exception {
+    StoreRig rig = filled(1);
+    for (int op = 2; op < 30; op++) {
+      List<Change> rows =
+          IntStream.range(op * 100, op * 100 + 100)
+              .mapToObj(i -> new Change(key(i), key(i), Row.PERMANENT, Change.NOTHING))
+              .toList();
+      rig.store.write(0, Model.checkpoint(op), new GroupChanges(rows, List.of(), 0));
+      assertThat(rows).allMatch(row -> rig.store.rows(0).peek(row.key()) != null);
+      rig.maintain();
+    }
+
+    rig.peeks = 0;
+    assertThat(coldPeeks(rig, 0)).isZero();
+    assertThat(rig.peeks).isLessThan(100);
   }
 
   @Test

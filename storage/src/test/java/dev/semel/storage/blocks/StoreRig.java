@@ -14,6 +14,12 @@ final class StoreRig {
   final MemoryOrderedStore ordered =
       new MemoryOrderedStore() {
         @Override
+        public synchronized byte[] peek(byte[] key) {
+          peeks++;
+          return super.peek(key);
+        }
+
+        @Override
         protected void beforeChange() {
           try {
             disk.write(COUNTER, 0, new byte[0], 0);
@@ -29,6 +35,9 @@ final class StoreRig {
   private final BlockStore.Settings settings;
   private long nowNanos;
   BlockStore store;
+
+  /** How many peeks have reached the ordered store. */
+  int peeks;
 
   StoreRig(int fileBytes, long keyMapBytes) throws Exception {
     settings = new BlockStore.Settings(fileBytes, keyMapBytes, 0, 0);
