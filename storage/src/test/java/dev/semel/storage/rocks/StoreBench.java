@@ -1,0 +1,138 @@
+package dev.semel.storage.rocks;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.semel.rows.Block;
+import dev.semel.rows.Change;
+import dev.semel.rows.GroupChanges;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import dev.semel.storage.Folders;
+import dev.semel.storage.Model;
+import dev.semel.storage.StateStore;
+import dev.semel.storage.blocks.BlockStore;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Prices one replica's store, with rows of Larkfield's number and size: {@code StoreBench PART
+ * ROUNDS ORDERS}. Each round writes that many orders to each of 16 groups, which hold a quarter of
+ * the 9 million customers. The part is {@code blocks}, {@code permanent} or {@code both}.
+ */
+final class StoreBench {
+  private static final int GROUPS = 16;
+  private static final int CUSTOMERS = 140_000;
+  private static final int ORDERS_A_BLOCK = 6;
+  private static final int ORDER_BYTES = 420;
+  private static final long BUCKET = 1_000_000;
+  private static final RowHash HASH = new RowHash(1, -1);
+  private static final byte[] NO_DICTIONARY = new byte[0];
+
+  private static final SplittableRandom RANDOM = new SplittableRandom(1);
+
+  private StoreBench() {}
+
+  static void main(String[] args) throws Exception {
+    int rounds = Integer.parseInt(args[1]);
+    int orders = Integer.parseInt(args[2]);
+    Path folder = Files.createTempDirectory("store-bench");
+    try (StoreFolder opened = StoreFolder.open(folder.resolve("a"), BlockStore.Settings.DEFAULT);
+        StoreFolder empty = StoreFolder.open(folder.resolve("b"), BlockStore.Settings.DEFAULT)) {
+      StateStore store = opened.store();
+      for (int group = 0; group < GROUPS; group++) {
+        List<Change> all = customers(IntStream.range(0, CUSTOMERS));
+        store.write(group, Model.checkpoint(0), new GroupChanges(all, List.of(), 0));
+      }
+      write(store, args[0], 1, rounds / 4, orders);
+      double nanos = write(store, args[0], rounds / 4 + 1, rounds, orders);
+      System.out.printf("%s: %.2f us an order%n", args[0], nanos / 1e3 / rounds / GROUPS / orders);
+      copy(store, empty.store());
+    } finally {
+      Folders.delete(folder);
+    }
+  }
+
+  /** Returns the CPU time of the whole process, less that of making the rows. */
+  private static long write(StateStore store, String part, int firstOp, int rounds, int orders) {
+    long nanos = -processNanos();
+    for (int op = firstOp; op < firstOp + rounds; op++) {
+      for (int group = 0; group < GROUPS; group++) {
+        nanos += threadNanos();
+        // Zipf 0.9, scattered over the keys.
+        IntStream buyers =
+            IntStream.generate(() -> (int) Math.pow(1 + 2.27 * RANDOM.nextDouble(), 10))
+                .map(rank -> (int) (rank * 7_919L % CUSTOMERS))
+                .limit(part.equals("blocks") ? 0 : orders);
+        GroupChanges changes =
+            new GroupChanges(customers(buyers), blocks(part.equals("permanent") ? 0 : orders), 0);
+        nanos -= threadNanos();
+        store.write(group, Model.checkpoint(op), changes);
+      }
+      store.flush();
+    }
+    return nanos + processNanos();
+  }
+
+  private static void copy(StateStore from, StateStore to) {
+    long cpu = processNanos();
+    long wall = System.nanoTime();
+    long bytes = 0;
+    for (int group = 0; group < GROUPS; group++) {
+      StateStore.Install install = to.beginInstall(group);
+      try (StateStore.Snapshot snapshot = from.openSnapshot(group, install.inventory())) {
+        for (byte[] chunk; (chunk = snapshot.next(1 << 20)).length > 0; bytes += chunk.length) {
+          install.add(chunk);
+        }
+        install.commit(snapshot.checkpoint());
+      }
+    }
+    System.out.printf(
+        "copy, both ends on one thread: %d MB in %.1f s, with %.1f s of CPU%n",
+        bytes / 1_000_000, (System.nanoTime() - wall) / 1e9, (processNanos() - cpu) / 1e9);
+  }
+
+  private static List<Change> customers(IntStream numbers) {
+    return numbers
+        .sorted()
+        .distinct()
+        .mapToObj(number -> ByteBuffer.allocate(24).putInt(18, number).array())
+        .map(key -> new Change(key, randomBytes(17), Row.PERMANENT, Change.NOTHING))
+        .toList();
+  }
+
+  /** The store never opens these, so their payloads are noise. Half of the hashes come twice. */
+  private static List<Block> blocks(int orders) {
+    List<Block> blocks = new ArrayList<>();
+    for (int first = 0; first < orders; first += ORDERS_A_BLOCK) {
+      int keys = 6 * ORDERS_A_BLOCK;
+      int payload = ORDER_BYTES * ORDERS_A_BLOCK;
+      byte[] bytes = randomBytes(keys * Long.BYTES + payload);
+      if (!blocks.isEmpty()) {
+        int half = keys * Long.BYTES / 2;
+        System.arraycopy(blocks.getLast().bytes(), half, bytes, 0, half);
+      }
+      blocks.add(
+          new Block(0, BUCKET, HASH, NO_DICTIONARY, bytes, 0, keys, keys * Long.BYTES, payload));
+    }
+    return blocks;
+  }
+
+  private static byte[] randomBytes(int length) {
+    byte[] bytes = new byte[length];
+    RANDOM.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static long processNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+
+  private static long threadNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+}
