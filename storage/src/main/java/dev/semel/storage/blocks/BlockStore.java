@@ -297,7 +297,7 @@ public final class BlockStore implements StateStore {
         frames.next();
       }
       if (file.isSealed()) {
-        new SortedIndex(folder, file).forEachHash(_ -> {});
+        new SortedIndex(folder, file).forEachPage(_ -> {});
       }
     } finally {
       folder.release(List.of(file));

@@ -56,7 +56,7 @@ record Bucket(long seconds, List<IndexedFile> files, @Nullable KeyMap keyMap) {
     for (int i = first; i < files.size(); i++) {
       int position = i;
       if (files.get(i).index() instanceof SortedIndex index) {
-        index.forEachHash(hash -> map.add(hash, position));
+        index.forEachPage(hashes -> map.add(hashes, position));
       }
     }
     return new Bucket(seconds, files, map);

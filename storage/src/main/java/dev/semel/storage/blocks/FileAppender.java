@@ -8,7 +8,7 @@ import java.util.Arrays;
 /** Adds frames to an open file, for one checkpoint or one install. For one thread at a time. */
 final class FileAppender {
   /** Each piece is synced as it is written, so that a sync of the log never waits behind more. */
-  private static final int PIECE_BYTES = 384 << 10;
+  private static final int PIECE_BYTES = 896 << 10;
 
   /** With the limit on bytes, these bound an open file's index at about 2 MB. */
   private static final int MOST_KEYS = 96_000;

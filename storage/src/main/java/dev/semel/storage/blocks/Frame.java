@@ -66,8 +66,12 @@ record Frame(byte[] array, int start, int end, int keyCount, int payloadOffset, 
     return keyCount == 0;
   }
 
-  long hash(int index) {
-    return ShortHash.read(array, payloadOffset - (keyCount - index) * ShortHash.BYTES);
+  long[] hashes() {
+    long[] hashes = new long[keyCount];
+    for (int i = 0; i < keyCount; i++) {
+      hashes[i] = ShortHash.read(array, payloadOffset - (keyCount - i) * ShortHash.BYTES);
+    }
+    return hashes;
   }
 
   byte[] payload() {

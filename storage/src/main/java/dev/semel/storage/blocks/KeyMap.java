@@ -19,6 +19,10 @@ final class KeyMap {
   private final byte[] files;
   private long keys;
 
+  /** A sum of cells. Loading them in a loop with no branches lets their cache misses overlap. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetched;
+
   /** Has room for a third more than this many keys. */
   KeyMap(long expectedKeys) {
     marks = new char[Math.toIntExact(bytesFor(expectedKeys) / CELL_BYTES)];
@@ -37,15 +41,21 @@ final class KeyMap {
     return keys + moreKeys <= marks.length * MOST_LOAD;
   }
 
-  /** Adds a hash of the file at this position among the bucket's files. */
-  void add(long hash, int position) {
-    int at = ShortHash.slot(hash, marks.length);
-    while (marks[at] != 0) {
-      at = next(at, marks);
+  /** Adds hashes of the file at this position among the bucket's files. */
+  void add(long[] hashes, int position) {
+    for (long hash : hashes) {
+      int at = ShortHash.slot(hash, marks.length);
+      prefetched += marks[at] + files[at];
     }
-    files[at] = (byte) position;
-    marks[at] = markOf(hash);
-    keys++;
+    for (long hash : hashes) {
+      int at = ShortHash.slot(hash, marks.length);
+      while (marks[at] != 0) {
+        at = next(at, marks);
+      }
+      files[at] = (byte) position;
+      marks[at] = markOf(hash);
+    }
+    keys += hashes.length;
   }
 
   /** The table, for {@link #mayBeInAny}. */

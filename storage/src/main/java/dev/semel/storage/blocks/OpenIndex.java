@@ -2,7 +2,6 @@ package dev.semel.storage.blocks;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -28,6 +27,10 @@ final class OpenIndex implements FileIndex {
   private byte[] dictionary = new byte[0];
   private int keys;
 
+  /** A sum of cells. Loading them in a loop with no branches lets their cache misses overlap. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetched;
+
   /** Reads an open file's frames again, as after a restart. */
   static OpenIndex of(BlockFolder folder, BlockFile file) {
     OpenIndex index = new OpenIndex();
@@ -46,8 +49,11 @@ final class OpenIndex implements FileIndex {
     }
     frameOffsets.add(offset);
     long[] table = tableFor(keys + frame.keyCount());
-    for (int i = 0; i < frame.keyCount(); i++) {
-      long hash = frame.hash(i);
+    long[] hashes = frame.hashes();
+    for (long hash : hashes) {
+      prefetched += table[ShortHash.slot(hash, table.length)];
+    }
+    for (long hash : hashes) {
       long entry = hash << Character.SIZE | frameOffsets.size();
       int at = slotOf(hash, table);
       if (table[at] == 0) {
@@ -121,7 +127,7 @@ final class OpenIndex implements FileIndex {
   /** The bytes of the file's {@link SortedIndex}. */
   synchronized byte[] sorted() {
     long[] entries = allEntries();
-    LongArrays.radixSort(entries);
+    Arrays.sort(entries);
     int[] offsets = new int[entries.length];
     for (int i = 0; i < entries.length; i++) {
       offsets[i] = offsetOf(entries[i]);

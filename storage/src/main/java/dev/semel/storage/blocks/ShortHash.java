@@ -1,6 +1,9 @@
 package dev.semel.storage.blocks;
 
 import dev.semel.rows.RowHash;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * The 48 bits of a {@link RowHash} that the store keeps: 16 that depend only on the key's family,
@@ -11,6 +14,11 @@ final class ShortHash {
 
   private static final long MEMBER_BITS = 0xFFFF_FFFFL;
   private static final long ODD = 0x9E3779B97F4A7C15L;
+
+  private static final VarHandle SHORT =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private ShortHash() {}
 
@@ -32,16 +40,12 @@ final class ShortHash {
   }
 
   static long read(byte[] array, int offset) {
-    long hash = array[offset];
-    for (int i = 1; i < BYTES; i++) {
-      hash = hash << Byte.SIZE | (array[offset + i] & 0xFF);
-    }
-    return hash;
+    return (long) (short) SHORT.get(array, offset) << Integer.SIZE
+        | Integer.toUnsignedLong((int) INT.get(array, offset + Short.BYTES));
   }
 
   static void write(long hash, byte[] array, int offset) {
-    for (int i = 0; i < BYTES; i++) {
-      array[offset + i] = (byte) (hash >> (BYTES - 1 - i) * Byte.SIZE);
-    }
+    SHORT.set(array, offset, (short) (hash >> Integer.SIZE));
+    INT.set(array, offset + Short.BYTES, (int) hash);
   }
 }

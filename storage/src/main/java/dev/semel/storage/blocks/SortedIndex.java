@@ -3,9 +3,9 @@ package dev.semel.storage.blocks;
 import dev.semel.base.ByteReader;
 import dev.semel.storage.ChecksummedFile;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,8 +120,11 @@ final class SortedIndex implements FileIndex {
     return summary().dictionaries;
   }
 
-  /** Gives each different hash once. It reads the whole index from the disk, and so checks it. */
-  void forEachHash(LongConsumer action) {
+  /**
+   * Gives the different hashes of each page. It reads the whole index from the disk, and so checks
+   * it.
+   */
+  void forEachPage(Consumer<long[]> action) {
     Summary summary = readSummary();
     long[] previous = {Long.MIN_VALUE};
     scan(
@@ -129,13 +132,15 @@ final class SortedIndex implements FileIndex {
         0,
         summary.firsts.count,
         page -> {
+          long[] hashes = new long[page.count];
+          int count = 0;
           for (int i = 0; i < page.count; i++) {
             long hash = page.hash(i);
-            if (hash != previous[0]) {
-              previous[0] = hash;
-              action.accept(hash);
-            }
+            hashes[count] = hash;
+            count += hash == previous[0] ? 0 : 1;
+            previous[0] = hash;
           }
+          action.accept(Arrays.copyOf(hashes, count));
         });
   }
 
