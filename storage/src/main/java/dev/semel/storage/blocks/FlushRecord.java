@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How far each group had come at the last flush. RocksDB takes a damaged end of its log or manifest
- * for a crash, and opens in an earlier state without a word, so a boot checks it against this file.
+ * How far each group had come at the last flush. RocksDB takes a damaged end of its manifest for a
+ * crash, and opens in an earlier state without a word, so a boot checks it against this file.
  */
 public record FlushRecord(List<Flushed> groups) {
   public static final String NAME = "checkpoints";

@@ -1,6 +1,5 @@
 package dev.semel.storage.rocks;
 
-import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.FileCheck;
 import dev.semel.storage.OrderedStore;
 import java.nio.file.Path;
@@ -20,7 +19,11 @@ import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
-/** RocksDB, with one column family and its own write-ahead log. No key may start with 0xFF. */
+/**
+ * RocksDB, with one column family and no write-ahead log of its own, since the node's log has every
+ * change until the next sync. Its log would also be replayed where it does not belong: after a
+ * manifest that has lost its end, or over a backup that was copied into the folder.
+ */
 final class RocksOrderedStore implements OrderedStore {
   private interface Call<T extends @Nullable Object> {
     T run() throws RocksDBException;
@@ -36,7 +39,6 @@ final class RocksOrderedStore implements OrderedStore {
 
   private final RocksDB db;
   private final RocksTuning tuning;
-  private final BatchChain chain;
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
 
   /**
@@ -47,22 +49,17 @@ final class RocksOrderedStore implements OrderedStore {
 
   private volatile boolean closed;
 
-  private RocksOrderedStore(RocksDB db, RocksTuning tuning) throws DamagedDisk, RocksDBException {
+  private RocksOrderedStore(RocksDB db, RocksTuning tuning) {
     this.db = db;
     this.tuning = tuning;
-    chain = new BatchChain(db);
   }
 
-  static RocksOrderedStore open(Path folder, boolean isNew) throws DamagedDisk, RocksDBException {
+  static RocksOrderedStore open(Path folder, boolean isNew) throws RocksDBException {
     RocksTuning tuning = new RocksTuning();
-    RocksDB db = null;
     try {
-      db = RocksDB.open(tuning.options.setCreateIfMissing(isNew), folder.toString());
-      return new RocksOrderedStore(db, tuning);
-    } catch (DamagedDisk | RocksDBException failure) {
-      if (db != null) {
-        db.close();
-      }
+      tuning.options.setCreateIfMissing(isNew);
+      return new RocksOrderedStore(RocksDB.open(tuning.options, folder.toString()), tuning);
+    } catch (RocksDBException failure) {
       tuning.close();
       throw failure;
     }
@@ -94,9 +91,10 @@ final class RocksOrderedStore implements OrderedStore {
     return new RocksBatch();
   }
 
-  /** Each batch was synced as it was committed, and opening syncs what it has replayed. */
   @Override
-  public void sync() {}
+  public void sync() {
+    run(() -> db.flush(tuning.flushes));
+  }
 
   @Override
   public List<FileCheck> checks() {
@@ -105,13 +103,9 @@ final class RocksOrderedStore implements OrderedStore {
         .toList();
   }
 
-  /** The memtables stand for RocksDB's log, which holds the same rows. */
   @Override
   public long bytesOnDisk() {
-    return call(
-        () ->
-            db.getLongProperty("rocksdb.total-sst-files-size")
-                + db.getLongProperty("rocksdb.cur-size-all-mem-tables"));
+    return call(() -> db.getLongProperty("rocksdb.total-sst-files-size"));
   }
 
   @Override
@@ -237,7 +231,7 @@ final class RocksOrderedStore implements OrderedStore {
 
     @Override
     public void commit() {
-      run(() -> chain.write(batch, tuning.writes));
+      run(() -> db.write(tuning.writes, batch));
     }
 
     @Override

@@ -5,15 +5,17 @@ import java.util.List;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -29,16 +31,16 @@ final class RocksTuning implements AutoCloseable {
   private static final long DELETED_BYTES_PER_SECOND = 256 * MIB;
 
   /** Flushes and compactions write evenly, so that the log's syncs never queue behind a burst. */
-  private static final long WRITTEN_BYTES_PER_SECOND = 64 * MIB;
+  private static final long WRITTEN_BYTES_PER_SECOND = 96 * MIB;
 
   private static final long REFILL_MICROS = 10_000;
+  private static final int SORTED_RUNS = 8;
+  private static final int NEVER = 1 << 20;
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
 
   final Options options =
       own(new Options())
-          // The batches that survive a crash are a prefix of those that were written.
-          .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
           .setMaxBackgroundJobs(3)
           // Keep every file open, because a peek must not block to open one.
           .setMaxOpenFiles(-1)
@@ -55,8 +57,15 @@ final class RocksTuning implements AutoCloseable {
           .setMaxLogFileSize(MIB)
           .setKeepLogFileNum(3)
           .setWriteBufferSize(MEMTABLE_BYTES)
-          .setMemtableWholeKeyFiltering(true)
-          .setMemtablePrefixBloomSizeRatio(0.03)
+          // Each round adds a file that spans all keys, which levels would rewrite a level for.
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setCompactionOptionsUniversal(own(new CompactionOptionsUniversal()).setSizeRatio(20))
+          .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
+          // A stalled checkpoint would refuse commands, where more files only slow some reads.
+          .setLevel0SlowdownWritesTrigger(NEVER)
+          .setLevel0StopWritesTrigger(NEVER)
+          .setSoftPendingCompactionBytesLimit(0)
+          .setHardPendingCompactionBytesLimit(0)
           // The rows are small, and are rewritten and read all the time.
           .setCompressionType(CompressionType.NO_COMPRESSION)
           .setTableFormatConfig(
@@ -66,12 +75,10 @@ final class RocksTuning implements AutoCloseable {
                   .setCacheIndexAndFilterBlocks(true)
                   .setPinL0FilterAndIndexBlocksInCache(true));
 
-  /**
-   * Every batch is synced. Otherwise a power cut just after RocksDB began a new log file could take
-   * whole batches off the end of the old file, and keep later ones in the new.
-   */
   final WriteOptions writes =
-      own(new WriteOptions()).setSync(true).setMemtableInsertHintPerBatch(true);
+      own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+  final FlushOptions flushes =
+      own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
 
   @Override
   public void close() {

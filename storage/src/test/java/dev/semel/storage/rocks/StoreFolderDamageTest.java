@@ -38,8 +38,7 @@ class StoreFolderDamageTest {
   /** Checks nothing at boot, and then all the time. */
   private static final BlockStore.Settings RESTLESS = new BlockStore.Settings(500, 1 << 20, 0, 0);
 
-  private static final String VITAL =
-      ".*(catalog|checkpoints|\\.blocks|\\.log|CURRENT|MANIFEST-\\d+)";
+  private static final String VITAL = ".*(catalog|checkpoints|\\.blocks|CURRENT|MANIFEST-\\d+)";
 
   @TempDir Path folder;
   private final Model model = new Model(5);
@@ -49,7 +48,6 @@ class StoreFolderDamageTest {
   @BeforeEach
   void fill() throws Exception {
     intact = folder.resolve("intact");
-    // A boot moves RocksDB's log into a table, so this leaves two tables and one log.
     for (int i = 0; i < 3; i++) {
       try (StoreFolder opened = open(intact)) {
         model.write(opened.store(), 0, 1);
@@ -92,7 +90,7 @@ class StoreFolderDamageTest {
     }
   }
 
-  /** A manifest without its end forgets a table, while the log after that table is still there. */
+  /** RocksDB takes a manifest without its end for a crash, and forgets its last tables. */
   @Test
   void aManifestThatIsCutAnywhereIsDamageOrChangesNoAnswer() throws Exception {
     Path manifest = vitalFiles().stream().filter(this::isManifest).findFirst().orElseThrow();
@@ -105,6 +103,27 @@ class StoreFolderDamageTest {
       }
     }
     assertThat(reported).isPositive();
+  }
+
+  @Test
+  void aBackupThatIsCopiedOverALaterStoreOpensAsItWas() throws Exception {
+    Path backup = copy();
+    for (int boot = 0; boot < 2; boot++) {
+      try (StoreFolder opened = open(intact)) {
+        Model.asIn(opened.store(), 0, 5).write(opened.store(), 0, 20);
+        opened.store().flush();
+      }
+    }
+
+    try (Stream<Path> files = Files.walk(backup)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.write(intact.resolve(backup.relativize(file)), Files.readAllBytes(file));
+      }
+    }
+
+    try (StoreFolder opened = open(intact)) {
+      model.check(opened.store(), 0);
+    }
   }
 
   @Test
@@ -205,7 +224,6 @@ class StoreFolderDamageTest {
         opened.store().flush();
       }
     }
-    open(data).close();
     return data;
   }
 
