@@ -13,6 +13,7 @@ import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.RunClock;
+import dev.semel.host.runtime.Ticker;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.wire.Envelope;
@@ -36,12 +37,12 @@ final class ControlLoop {
   private final CapacityMeter capacity;
   private final TransferQueue transfers;
   private final Checkpointer checkpointer;
-  private final Interval heartbeats = new Interval(FailureDetector.HEARTBEAT_NANOS);
+  private final Ticker ticker;
   private final Interval statusReads = new Interval(GroupStatus.PERIOD_NANOS);
 
   private List<GroupStatus> groups = List.of();
   private List<Balancer.Led> led = List.of();
-  private long tickDueNanos;
+  private long heartbeatDueNanos;
 
   ControlLoop(
       HostContext context,
@@ -53,6 +54,7 @@ final class ControlLoop {
     this.groupLoops = groupLoops;
     loop = context.lifecycle.bindLoop(context.ports.control());
     clock = new RunClock(context::nanoTime);
+    ticker = new Ticker(loop, context::nanoTime, clock, this::tick);
     failureDetector = new FailureDetector(context, rollbackDetector, clock);
     healthMonitor = new HealthMonitor(context, clock, founding);
     capacity = new CapacityMeter(context.nanoTime(), groupLoops.meanBusyNanos());
@@ -61,12 +63,18 @@ final class ControlLoop {
   }
 
   void start() {
-    tickDueNanos = context.nanoTime();
-    loop.execute(this::tick);
+    ticker.start();
   }
 
   void onHeartbeat(Envelope envelope, Heartbeat heartbeat) {
-    loop.execute(() -> failureDetector.onHeartbeat(envelope, heartbeat));
+    loop.execute(
+        () -> {
+          ticker.advanceClock();
+          failureDetector.onHeartbeat(envelope, heartbeat);
+          if (failureDetector.hasNewsSince(context.clusterHealth)) {
+            ticker.wake();
+          }
+        });
   }
 
   void onDisconnected(int node) {
@@ -85,30 +93,33 @@ final class ControlLoop {
     healthMonitor.stop();
   }
 
-  private void tick() {
+  /** Returns how long the loop may rest, which is until the next heartbeat while all is well. */
+  private long tick() {
     long nowNanos = context.nanoTime();
-    long lateNanos = nowNanos - tickDueNanos;
-    tickDueNanos = nowNanos + RunClock.TICK_NANOS;
-    loop.schedule(RunClock.TICK_NANOS, this::tick);
-    clock.tick();
     if (statusReads.take(clock.nanos())) {
       groups = groupLoops.status();
       groupLoops.reviewPlacement();
       failureDetector.want(nodesSharingAGroup());
       measureLoad(nowNanos);
     }
-    healthMonitor.tick(lateNanos);
-    boolean heartbeatDue = heartbeats.take(clock.nanos());
+    healthMonitor.tick(ticker.lateNanos());
+    boolean heartbeatDue = clock.nanos() >= heartbeatDueNanos;
     if (heartbeatDue
         || healthMonitor.readsAreStuck()
         || failureDetector.hasNewsSince(context.clusterHealth)) {
       publishHealth();
     }
     if (heartbeatDue) {
+      heartbeatDueNanos = clock.nanos() + FailureDetector.HEARTBEAT_NANOS;
       failureDetector.sendHeartbeats();
     }
     checkpointer.tick(clock.nanos());
     steer(context.clusterHealth);
+    if (healthMonitor.needsPromptTicks() || !transfers.transferTargets().isEmpty()) {
+      return 0;
+    }
+    long dueNanos = Math.min(heartbeatDueNanos, failureDetector.firstTimeoutNanos());
+    return Math.max(0, dueNanos - clock.nanos() - RunClock.TICK_NANOS);
   }
 
   private void measureLoad(long nowNanos) {

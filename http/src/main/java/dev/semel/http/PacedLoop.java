@@ -16,6 +16,9 @@ import java.util.concurrent.locks.LockSupport;
  * not wake the thread. In light traffic it reacts at once.
  */
 public final class PacedLoop extends SingleThreadIoEventLoop {
+  /** A loop that works for less than this share of its time would save little by waiting. */
+  private static final double PROMPT_SHARE = 0.25;
+
   /** The share of its time that a loop must be working to reach its longest interval. */
   private static final double FULL_PACE_SHARE = 0.5;
 
@@ -102,10 +105,10 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     return handled;
   }
 
-  /** The square keeps a lightly used loop prompt, where a wait would save little. */
   private long intervalFor(double busyShare) {
-    double pace = Math.min(1, busyShare / FULL_PACE_SHARE);
-    return (long) (longestIntervalNanos * pace * pace);
+    double pace =
+        Math.max(0, Math.min(1, (busyShare - PROMPT_SHARE) / (FULL_PACE_SHARE - PROMPT_SHARE)));
+    return (long) (longestIntervalNanos * pace);
   }
 
   private void beginTurn() {

@@ -164,6 +164,15 @@ public final class FailureDetector {
     return up != judged.up().size();
   }
 
+  /** When the first of the peers that are up will count as down, unless it is heard again. */
+  public long firstTimeoutNanos() {
+    long first = Long.MAX_VALUE;
+    for (Peer peer : peers.values()) {
+      first = isUp(peer) ? Math.min(first, peer.silentAfterNanos) : first;
+    }
+    return first;
+  }
+
   private boolean isUp(Peer peer) {
     return isHeard(peer) && peer.hearsUs;
   }

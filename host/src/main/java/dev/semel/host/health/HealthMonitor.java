@@ -93,6 +93,11 @@ public final class HealthMonitor {
     stableFromNanos = clock.nanos() + COOL_DOWN_NANOS;
   }
 
+  /** Whether a sync or a tick is late enough that the next samples must be close together. */
+  public boolean needsPromptTicks() {
+    return syncNanos > RunClock.TICK_NANOS || lag.isLong();
+  }
+
   public boolean readsAreStuck() {
     return readsAreStuck;
   }

@@ -8,6 +8,7 @@ import dev.semel.host.port.Loop;
 import dev.semel.host.port.WorkerLoop;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.RunClock;
+import dev.semel.host.runtime.Ticker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -24,17 +24,12 @@ public final class RunClock {
     tickedNanos = nanoTime.getAsLong();
   }
 
-  public void tick() {
+  /** Counts the time since the last call, of which the loop may have chosen to rest for some. */
+  void tick(long restNanos) {
     long nanos = nanoTime.getAsLong();
-    long stepNanos = Math.min(nanos - tickedNanos, LONGEST_STEP_NANOS);
+    long stepNanos = Math.min(nanos - tickedNanos, LONGEST_STEP_NANOS + restNanos);
     nowNanos += stepNanos;
     tickedNanos = nanos;
-  }
-
-  /** Counts time by which the loop chose to put off its tick. It is not a pause. */
-  public void rest(long restNanos) {
-    nowNanos += restNanos;
-    tickedNanos += restNanos;
   }
 
   /** The time of the last tick, counted from 0. */

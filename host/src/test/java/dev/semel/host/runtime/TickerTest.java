@@ -1,4 +1,4 @@
-package dev.semel.host.loop;
+package dev.semel.host.runtime;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.host.port.Loop;
-import dev.semel.host.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -62,6 +61,19 @@ class TickerTest implements Loop {
     runUntil(5_000);
 
     assertThat(clock.nanos()).isEqualTo(MILLISECONDS.toNanos(80));
+  }
+
+  @Test
+  void aTickIsLateOnlyByWhatFollowsItsTime() {
+    ticker.start();
+    runUntil(35);
+    ticker.wake();
+    runUntil(35);
+    assertThat(ticker.lateNanos()).isZero();
+
+    nanos = MILLISECONDS.toNanos(92);
+    runUntil(92);
+    assertThat(ticker.lateNanos()).isEqualTo(MILLISECONDS.toNanos(7));
   }
 
   @Override

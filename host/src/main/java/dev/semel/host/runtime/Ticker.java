@@ -1,14 +1,13 @@
-package dev.semel.host.loop;
+package dev.semel.host.runtime;
 
 import dev.semel.host.port.Loop;
-import dev.semel.host.runtime.RunClock;
 import java.util.function.LongSupplier;
 
 /**
  * Runs a loop's ticks and keeps its clock. After a tick that finds nothing urgent the loop rests,
  * and the next tick comes later, because waking a thread costs more than an idle tick's work.
  */
-final class Ticker {
+public final class Ticker {
   private final Loop loop;
   private final LongSupplier nanoTime;
   private final RunClock clock;
@@ -18,6 +17,8 @@ final class Ticker {
   private long timers;
 
   private long tickedNanos;
+  private long dueNanos;
+  private long lateNanos;
 
   /** What the present rest adds to the time between two ticks, or 0. */
   private long restNanos;
@@ -25,14 +26,15 @@ final class Ticker {
   /**
    * @param tick does a tick's work, and returns how long the loop may rest
    */
-  Ticker(Loop loop, LongSupplier nanoTime, RunClock clock, LongSupplier tick) {
+  public Ticker(Loop loop, LongSupplier nanoTime, RunClock clock, LongSupplier tick) {
     this.loop = loop;
     this.nanoTime = nanoTime;
     this.clock = clock;
     this.tick = tick;
   }
 
-  void start() {
+  public void start() {
+    dueNanos = nanoTime.getAsLong();
     loop.execute(this::run);
   }
 
@@ -40,34 +42,40 @@ final class Ticker {
    * Ends any rest. The clock is then as fresh, and the next tick as near, as if there had been
    * none.
    */
-  void wake() {
+  public void wake() {
     if (restNanos > 0) {
-      endRest();
+      advanceClock();
+      restNanos = 0;
       setTimer(RunClock.TICK_NANOS);
     }
   }
 
+  /** Brings the clock up to date between two ticks. */
+  public void advanceClock() {
+    clock.tick(restNanos);
+  }
+
+  /** How long after its time the latest tick began. */
+  public long lateNanos() {
+    return lateNanos;
+  }
+
   private void run() {
-    if (restNanos > 0) {
-      endRest();
-    }
+    advanceClock();
+    restNanos = 0;
     tickedNanos = nanoTime.getAsLong();
-    clock.tick();
+    lateNanos = tickedNanos - dueNanos;
     restNanos = tick.getAsLong();
     setTimer(RunClock.TICK_NANOS + restNanos);
   }
 
-  private void endRest() {
-    long restedNanos =
-        Math.clamp(nanoTime.getAsLong() - tickedNanos - RunClock.TICK_NANOS, 0, restNanos);
-    restNanos = 0;
-    clock.rest(restedNanos);
-  }
-
   private void setTimer(long afterLastTickNanos) {
     long timer = ++timers;
+    long nowNanos = nanoTime.getAsLong();
+    long delayNanos = Math.max(0, tickedNanos + afterLastTickNanos - nowNanos);
+    dueNanos = nowNanos + delayNanos;
     loop.schedule(
-        Math.max(0, tickedNanos + afterLastTickNanos - nanoTime.getAsLong()),
+        delayNanos,
         () -> {
           if (timer == timers) {
             run();
