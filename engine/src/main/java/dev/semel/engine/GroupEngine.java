@@ -35,6 +35,13 @@ public interface GroupEngine {
   void onCheckpoint(long op);
 
   /**
+   * Tells the engine the highest feature level that all members and the learner support, or 0 if
+   * one of them is down. Returns the level that a new member needs, which is the group's, or more
+   * than any while the primary has not loaded that.
+   */
+  int offerFeatureLevel(int supported);
+
+  /**
    * Starts no at-most-once call for the next half second, and returns whether none is open. A call
    * that is open at a hand-over leaves its effect unknown, so ask until this returns true.
    */

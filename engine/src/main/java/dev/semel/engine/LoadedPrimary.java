@@ -111,6 +111,11 @@ final class LoadedPrimary {
     outbox.onCheckpoint(op);
   }
 
+  int offerFeatureLevel(int supported) {
+    log.raiseFeatureLevel(supported);
+    return log.featureLevel();
+  }
+
   boolean finishCalls() {
     return outbox.finishCalls();
   }

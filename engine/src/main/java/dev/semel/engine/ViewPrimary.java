@@ -137,6 +137,11 @@ final class ViewPrimary implements GroupEngine {
   }
 
   @Override
+  public int offerFeatureLevel(int supported) {
+    return loaded == null ? Integer.MAX_VALUE : loaded.offerFeatureLevel(supported);
+  }
+
+  @Override
   public boolean finishCalls() {
     return loaded == null || stopped || loaded.finishCalls();
   }

@@ -117,6 +117,7 @@ class DecoderFuzzTest {
             true,
             false,
             true,
+            2,
             new NodeLoad(13, 5000, 7500, 900_000),
             List.of(new TransferTarget(7, 2, 900)),
             List.of("payment", "café"),

@@ -149,6 +149,7 @@ public final class Applier {
         case AMEND -> destination(number).amend(sequence(number, in), effects.claim());
         case CLOSE -> destination(number).close(sequence(number, in));
         case DESTINATION -> declare(number, DestinationRecord.readFrom(in, EntryFormat.VERSION));
+        case FEATURE_LEVEL -> metadata.featureLevel = number;
         case DICTIONARY -> metadata.dictionary = in.bytes();
         case ROW_HASH -> metadata.rowHash = new RowHash(in.int64(), in.int64());
       }

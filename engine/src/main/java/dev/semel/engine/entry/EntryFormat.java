@@ -31,7 +31,9 @@ final class EntryFormat {
     /** For the entries after this one. */
     DICTIONARY,
     /** For this entry's blocks, and later ones. */
-    ROW_HASH
+    ROW_HASH,
+    /** The number is the group's feature level from here on. */
+    FEATURE_LEVEL
   }
 
   private EntryFormat() {}

@@ -115,6 +115,10 @@ public final class EntryWriter implements AutoCloseable {
     nextDictionary = dictionary;
   }
 
+  public void featureLevel(int level) {
+    begin(Step.FEATURE_LEVEL, level);
+  }
+
   /** Ends a block that is full. Between two decisions, that keeps effects with their own rows. */
   public void endDecision() {
     blocks.cutIfFull();

@@ -14,6 +14,9 @@ import java.util.List;
  * Applier} derives its counters from the steps, so entries need not carry them.
  */
 public final class GroupMetadata {
+  /** The feature level of a new group, and of one that release 1.0.0 wrote. */
+  public static final int FIRST_FEATURE_LEVEL = 2;
+
   long op;
   long clockMillis;
   long watermarkSeconds;
@@ -21,6 +24,7 @@ public final class GroupMetadata {
   long restoredCommandId;
   byte[] dictionary = new byte[0];
   RowHash rowHash = RowHash.UNKEYED;
+  int featureLevel = FIRST_FEATURE_LEVEL;
 
   /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
   final List<AppliedDestination> destinations = new ArrayList<>();
@@ -45,6 +49,7 @@ public final class GroupMetadata {
       if (version > 1) {
         metadata.restoredCommandId = in.varint();
         metadata.rowHash = new RowHash(in.int64(), in.int64());
+        metadata.featureLevel = in.varint32();
       }
     }
     return metadata;
@@ -58,7 +63,7 @@ public final class GroupMetadata {
         .varint(lastCommandId)
         .bytes(dictionary);
     out.list(destinations, AppliedDestination::writeTo).varint(restoredCommandId);
-    out.int64(rowHash.secret()).int64(rowHash.mask());
+    out.int64(rowHash.secret()).int64(rowHash.mask()).varint(featureLevel);
     return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT, storedIn);
   }
 
@@ -96,6 +101,14 @@ public final class GroupMetadata {
   /** How blocks hash their keys; {@link RowHash#UNKEYED} until a primary has drawn a secret. */
   public RowHash rowHash() {
     return rowHash;
+  }
+
+  /**
+   * What every member has said that it supports. A primary may use a format or a message that came
+   * with a later release only once this has reached that release's level.
+   */
+  public int featureLevel() {
+    return featureLevel;
   }
 
   /** In order of number, from 1. */

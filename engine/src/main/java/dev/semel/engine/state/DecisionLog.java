@@ -44,12 +44,14 @@ public final class DecisionLog {
   private boolean outcomesAwaited;
   private boolean stopped;
   private long lastEntryMillis;
+  private int featureLevel;
 
   public DecisionLog(ViewContext context, GroupClock clock, GroupMetadata metadata) {
     this.context = context;
     this.primaryLog = context.primaryLog();
     this.clock = clock;
     this.lastEntryMillis = clock.millis();
+    this.featureLevel = metadata.featureLevel();
     this.writer = new EntryWriter(metadata, rowHash(context, metadata));
     this.dictionaries =
         new Dictionaries(
@@ -75,6 +77,19 @@ public final class DecisionLog {
     entryOpen = true;
     request(outcomesAwaited || writer.size() >= PROMPT_ENTRY_BYTES ? Urgency.PROMPT : Urgency.LAZY);
     return writer;
+  }
+
+  /** As of the last decision. See {@link GroupMetadata#featureLevel}. */
+  public int featureLevel() {
+    return featureLevel;
+  }
+
+  /** Logs a higher feature level. A lower one changes nothing, since the log may need this one. */
+  public void raiseFeatureLevel(int level) {
+    if (level > featureLevel && !stopped) {
+      featureLevel = level;
+      entry().featureLevel(level);
+    }
   }
 
   /** The op that covers everything decided so far. */

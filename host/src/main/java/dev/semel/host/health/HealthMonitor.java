@@ -161,6 +161,7 @@ public final class HealthMonitor {
             now >= stableFromNanos,
             isWarm(load, up.values()),
             backlogBytes > 3 * settings.checkpointBytes() || freeBytes < settings.reserveBytes(),
+            settings.featureLevel(),
             load,
             transferTargets,
             unreachable,

@@ -363,7 +363,8 @@ public final class HostedReplica {
     ReconfigurationPlanner planner =
         new ReconfigurationPlanner(
             group, primaryRole, replica.members(), assigned, context.clusterHealth);
-    ReconfigurationPlanner.Reconfiguration change = planner.nextReconfiguration();
+    ReconfigurationPlanner.Reconfiguration change =
+        planner.nextReconfiguration(engine.offerFeatureLevel(planner.supportedFeatureLevel()));
     if (change == null) {
       cooldown.whileInPlace();
     } else if (primaryRole.isCaughtUp(change.leaver())

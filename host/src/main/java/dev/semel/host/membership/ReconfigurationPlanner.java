@@ -6,6 +6,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,26 @@ public record ReconfigurationPlanner(
     ClusterHealth clusterHealth) {
   public record Reconfiguration(Member leaver, Member learner) {}
 
-  /** The next step toward the assignment, among nodes that are up. */
-  public @Nullable Reconfiguration nextReconfiguration() {
+  /** The highest feature level that all who are sent the log support; 0 if one is down. */
+  public int supportedFeatureLevel() {
+    return Stream.concat(members.slots().stream(), Stream.ofNullable(primaryRole.learner()))
+        .mapToInt(clusterHealth::featureLevelOf)
+        .min()
+        .orElse(0);
+  }
+
+  /**
+   * The next step toward the assignment, among nodes that are up. It waits while the learner's
+   * release is too old for the group's feature level.
+   */
+  public @Nullable Reconfiguration nextReconfiguration(int featureLevel) {
+    Reconfiguration next = nextStep();
+    return next == null || clusterHealth.featureLevelOf(next.learner()) < featureLevel
+        ? null
+        : next;
+  }
+
+  private @Nullable Reconfiguration nextStep() {
     for (Member member : members.slots()) {
       ClusterHealth.Node node = clusterHealth.up().get(member.node());
       if (node != null && !node.member().equals(member) && assigned.contains(member.node())) {

@@ -3,11 +3,12 @@ package dev.semel.host.port;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.engine.Engine;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.port.ReplicaSettings;
 
 /**
- * A host's sizes and intervals. None bears on safety.
+ * A host's sizes and intervals, none of which bears on safety, and its feature level.
  *
  * @param silenceNanos how long a node may miss heartbeats before it counts as down
  * @param checkpointBytes a checkpoint is due after this much log, or after {@code checkpointNanos}.
@@ -17,6 +18,8 @@ import dev.semel.vsr.port.ReplicaSettings;
  * @param reserveBytes with less disk free than this, commands are refused
  * @param snapshotBytesPerSecond what a node may take in to repair groups. By default the network or
  *     the disk is the limit, since only a few chunks are in flight. Moves get less.
+ * @param featureLevel the highest that the node offers. Only the simulator offers another than its
+ *     release's.
  */
 public record HostSettings(
     ReplicaSettings replica,
@@ -27,7 +30,8 @@ public record HostSettings(
     long spareBytes,
     long reserveBytes,
     int snapshotChunkBytes,
-    long snapshotBytesPerSecond) {
+    long snapshotBytesPerSecond,
+    int featureLevel) {
   public static final HostSettings DEFAULTS =
       new HostSettings(
           ReplicaSettings.DEFAULTS,
@@ -38,7 +42,8 @@ public record HostSettings(
           640 << 20,
           512 << 20,
           1 << 20,
-          1_000_000_000);
+          1_000_000_000,
+          Engine.FEATURE_LEVEL);
 
   /** With these sizes in bytes, which a node derives from its heap. */
   public HostSettings withMemory(long checkpoint, long spare) {
@@ -51,7 +56,22 @@ public record HostSettings(
         spare,
         reserveBytes,
         snapshotChunkBytes,
-        snapshotBytesPerSecond);
+        snapshotBytesPerSecond,
+        featureLevel);
+  }
+
+  public HostSettings withFeatureLevel(int level) {
+    return new HostSettings(
+        replica,
+        logSizes,
+        silenceNanos,
+        checkpointNanos,
+        checkpointBytes,
+        spareBytes,
+        reserveBytes,
+        snapshotChunkBytes,
+        snapshotBytesPerSecond,
+        level);
   }
 
   public HostSettings with(ReplicaSettings other) {
@@ -64,6 +84,7 @@ public record HostSettings(
         spareBytes,
         reserveBytes,
         snapshotChunkBytes,
-        snapshotBytesPerSecond);
+        snapshotBytesPerSecond,
+        featureLevel);
   }
 }

@@ -88,6 +88,12 @@ public record ClusterHealth(
     return own().shortOfRoom() || (tight > 0 && nodes.size() - tight < members.majority());
   }
 
+  /** The highest feature level that a member supports; 0 if it is down. */
+  public int featureLevelOf(Member member) {
+    Node node = of(member);
+    return node == null ? 0 : node.nodeHealth().featureLevel();
+  }
+
   /** Null if the member's node is down, or is back with another disk. */
   public @Nullable Node of(Member member) {
     Node node = up.get(member.node());

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
  *     that are moved only to spread load
  * @param warm whether it has served enough since its start to take a node's usual load
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
+ * @param featureLevel the highest that its release supports
  * @param transferTargets the hand-overs that it is about to make, or has just made
  * @param unreachable the destinations to which it has no connection
  * @param rates one for each destination that has a rate limit
@@ -30,6 +31,7 @@ public record NodeHealth(
     boolean stable,
     boolean warm,
     boolean shortOfRoom,
+    int featureLevel,
     NodeLoad load,
     List<TransferTarget> transferTargets,
     List<String> unreachable,
@@ -39,7 +41,18 @@ public record NodeHealth(
 
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
-          0, 0, false, false, false, false, false, NodeLoad.NONE, List.of(), List.of(), List.of());
+          0,
+          0,
+          false,
+          false,
+          false,
+          false,
+          false,
+          0,
+          NodeLoad.NONE,
+          List.of(),
+          List.of(),
+          List.of());
 
   public boolean hasSlowDisk() {
     return syncNanos > SLOW_SYNC_NANOS;
@@ -54,7 +67,7 @@ public record NodeHealth(
 
   void writeTo(ByteWriter out) {
     out.varint(syncNanos).varint(lagNanos).bool(syncIsLate);
-    out.bool(canLead).bool(stable).bool(warm).bool(shortOfRoom);
+    out.bool(canLead).bool(stable).bool(warm).bool(shortOfRoom).varint(featureLevel);
     load.writeTo(out);
     out.list(transferTargets, TransferTarget::writeTo);
     out.list(unreachable, (name, item) -> item.text(name));
@@ -70,6 +83,7 @@ public record NodeHealth(
         in.bool(),
         in.bool(),
         in.bool(),
+        in.varint32(),
         NodeLoad.readFrom(in),
         in.list(TransferTarget::readFrom),
         in.list(ByteReader::text),

@@ -129,7 +129,7 @@ class BalancerTest {
     NodeLoad load = new NodeLoad(groups, groups * RATE, capacity, warmFor);
     NodeHealth health =
         new NodeHealth(
-            0, 0, false, true, stable, true, false, load, List.of(), List.of(), List.of());
+            0, 0, false, true, stable, true, false, 2, load, List.of(), List.of(), List.of());
     nodes.put(id, new ClusterHealth.Node(new Member(id, id), health));
   }
 

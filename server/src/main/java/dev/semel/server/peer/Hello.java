@@ -10,7 +10,10 @@ import dev.semel.base.ByteWriter;
  * @param channelId which of the sender's channels the connection carries
  */
 record Hello(String cluster, int from, int to, int channelId) {
-  /** Covers this handshake, the framing, and the host's messages within the frames. */
+  /**
+   * Covers this handshake, the framing, and the host's messages within the frames. A caller offers
+   * a range, its oldest version first and its newest last, so that releases can share a cluster.
+   */
   static final int PROTOCOL = 2;
 
   /** No frame of the handshake is longer, so an unknown caller cannot make a node buffer more. */
@@ -26,6 +29,7 @@ record Hello(String cluster, int from, int to, int channelId) {
         .varint(from)
         .varint(to)
         .int32(channelId)
+        .varint(PROTOCOL)
         .toArray();
   }
 
@@ -34,11 +38,20 @@ record Hello(String cluster, int from, int to, int channelId) {
     if (in.int32() != MAGIC) {
       throw new ByteReader.Malformed("the caller is not a Semel node");
     }
-    int protocol = in.varint32();
-    if (protocol != PROTOCOL) {
-      throw new ByteReader.Malformed(
-          "the caller speaks protocol " + protocol + ", and this node speaks " + PROTOCOL);
+    int oldest = in.varint32();
+    if (oldest > PROTOCOL) {
+      throw unspoken(oldest);
     }
-    return new Hello(in.text(), in.varint32(), in.varint32(), in.int32());
+    Hello hello = new Hello(in.text(), in.varint32(), in.varint32(), in.int32());
+    int newest = in.hasMore() ? in.varint32() : oldest;
+    if (newest < PROTOCOL) {
+      throw unspoken(newest);
+    }
+    return hello;
+  }
+
+  private static ByteReader.Malformed unspoken(int nearest) {
+    return new ByteReader.Malformed(
+        "the caller speaks protocol " + nearest + ", and this node speaks " + PROTOCOL);
   }
 }

@@ -165,6 +165,18 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aCallerIsHeardIfItsRangeOfVersionsHoldsThisOne() {
+    Hello hello = new Hello(map.cluster(), 1, 2, 0);
+    byte[] later = hello.encode();
+    later[later.length - 1]++;
+    assertThat(Hello.decode(later)).isEqualTo(hello);
+
+    byte[] firstRelease = Arrays.copyOf(later, later.length - 1);
+    firstRelease[4] = 1;
+    assertThatThrownBy(() -> Hello.decode(firstRelease)).hasMessageContaining("speaks protocol 1");
+  }
+
+  @Test
   void silentCallersMakeWayForANode() throws Exception {
     End two = new End(2, null);
     List<Socket> silent = new ArrayList<>();

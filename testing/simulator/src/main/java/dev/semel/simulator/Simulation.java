@@ -10,6 +10,7 @@ import dev.semel.simulator.check.CommittedLogs;
 import dev.semel.simulator.check.Durability;
 import dev.semel.simulator.check.ExactlyOnce;
 import dev.semel.simulator.check.Expiry;
+import dev.semel.simulator.check.FeatureLevels;
 import dev.semel.simulator.check.Idempotency;
 import dev.semel.simulator.check.Linearizability;
 import dev.semel.simulator.check.LogBeforeStore;
@@ -82,6 +83,7 @@ public final class Simulation {
     List.of(
             logs,
             new StoredState(logs),
+            new FeatureLevels(world, cluster, logs),
             new LogBeforeStore(world, cluster),
             new AcknowledgementsKept(logs),
             new Durability(),

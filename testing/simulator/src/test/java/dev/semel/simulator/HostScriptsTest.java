@@ -7,6 +7,7 @@ import static dev.semel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.Engine;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Network;
@@ -45,7 +46,8 @@ class HostScriptsTest {
         spareBytes,
         1 << 20,
         4_000,
-        snapshotBytesPerSecond);
+        snapshotBytesPerSecond,
+        Engine.FEATURE_LEVEL);
   }
 
   @Test

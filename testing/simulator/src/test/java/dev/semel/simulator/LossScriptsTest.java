@@ -5,6 +5,7 @@ import static dev.semel.simulator.world.World.MILLI;
 import static dev.semel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.Engine;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.GroupStatus.State;
@@ -33,7 +34,8 @@ class LossScriptsTest {
           0,
           1 << 20,
           4_000,
-          1_000_000);
+          1_000_000,
+          Engine.FEATURE_LEVEL);
 
   private final ScriptedCluster semel = new ScriptedCluster(5, 1, SETTINGS).allowingLoss();
   private final List<Machine> all = semel.cluster.machines();

@@ -2,6 +2,7 @@ package dev.semel.simulator.cluster;
 
 import static dev.semel.simulator.world.World.MILLI;
 
+import dev.semel.engine.Engine;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Limits;
 import dev.semel.host.port.HostSettings;
@@ -73,7 +74,8 @@ public record ClusterShape(
         prng.oneOf(0L, 0L, 10_000L, 1_000_000L),
         1 << 20,
         (int) prng.scaled(500, 20_000),
-        prng.scaled(200_000, 100_000_000));
+        prng.scaled(200_000, 100_000_000),
+        Engine.FEATURE_LEVEL);
   }
 
   private static BlockStore.Settings drawStore(Prng prng) {

@@ -1,5 +1,6 @@
 package dev.semel.simulator.cluster;
 
+import dev.semel.engine.Engine;
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.port.Assignment;
@@ -43,6 +44,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
   private boolean copied;
 
   private boolean destroyed;
+  private int featureLevel = Engine.FEATURE_LEVEL;
 
   Machine(Cluster cluster, Member founder, List<Members> founders, Assignment assignment) {
     this.cluster = cluster;
@@ -88,6 +90,16 @@ public final class Machine implements FakeClient.NodeEndpoint {
 
   public boolean isDestroyed() {
     return destroyed;
+  }
+
+  /** The highest feature level that its release supports. */
+  public int featureLevel() {
+    return featureLevel;
+  }
+
+  /** Has its next process be of a later release. */
+  public void upgrade() {
+    featureLevel = Engine.FEATURE_LEVEL + 1;
   }
 
   /** Starts a process, unless one is running. */

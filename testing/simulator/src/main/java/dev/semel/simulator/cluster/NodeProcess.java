@@ -153,7 +153,7 @@ public final class NodeProcess implements HostListener {
       return;
     }
     if ((cause instanceof IOException || cause instanceof UncheckedIOException)
-        && machine.drive().isFailing()) {
+        && machine.drive().hasFailed(fakeProcess)) {
       machine.restartLater();
     } else {
       cluster.history.fail(Violation.of(cause));
@@ -176,7 +176,7 @@ public final class NodeProcess implements HostListener {
               machine.origin(),
               assignment,
               cluster.engines.get(),
-              cluster.shape.host(),
+              cluster.shape.host().withFeatureLevel(machine.featureLevel()),
               ports());
       host.follow(machine.assignment());
       if (loops.size() > 1 && cluster.shape.moveGapNanos() > 0) {

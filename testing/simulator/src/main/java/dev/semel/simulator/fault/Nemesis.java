@@ -61,6 +61,7 @@ public final class Nemesis {
     BadDiskBudget budget = new BadDiskBudget(context, logs);
     badDisks = new BadDisks(context, budget);
     serviceFaults = new ServiceFaults(context, services, clients);
+    RollingUpgrade upgrade = new RollingUpgrade(context, badDisks::needsCalm);
     List<Fault> all =
         Stream.of(
                 new NetworkFaults(context).all(),
@@ -68,6 +69,7 @@ public final class Nemesis {
                 serviceFaults.all(),
                 badDisks.all(),
                 List.of(
+                    new Fault("upgrade every node", _ -> upgrade.begin()),
                     new Fault("lose view starts", _ -> LoseViewStarts.begin(context, clients)),
                     new Fault(
                         "restore every node", _ -> new Restore(context, budget, logs).begin())),

@@ -13,6 +13,7 @@ public final class Drive {
   private long stalledUntilNanos;
   private boolean nearlyFull;
   private boolean failing;
+  private @Nullable FakeProcess lastFailed;
   private int callsUntilTrap;
   private @Nullable Runnable trap;
 
@@ -48,6 +49,11 @@ public final class Drive {
     return failing;
   }
 
+  /** Whether a write of this process has failed. The store may report that only at its next. */
+  public boolean hasFailed(FakeProcess fakeProcess) {
+    return fakeProcess.equals(lastFailed);
+  }
+
   /** Runs {@code action} inside a later call that changes something, before that call acts. */
   public void setTrap(int calls, @Nullable Runnable action) {
     callsUntilTrap = calls;
@@ -69,6 +75,7 @@ public final class Drive {
       fakeProcess.checkAlive();
     }
     if (failing) {
+      lastFailed = fakeProcess;
       throw new IOException("no space left on device");
     }
   }

@@ -1,0 +1,44 @@
+package dev.semel.simulator.check;
+
+import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.simulator.check.CommittedLogs.Point;
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+
+/** No node is given a part of a log, or a snapshot, of a feature level that its release lacks. */
+public final class FeatureLevels implements Checker {
+  private final World world;
+  private final Cluster cluster;
+  private final CommittedLogs logs;
+
+  public FeatureLevels(World world, Cluster cluster, CommittedLogs logs) {
+    this.world = world;
+    this.cluster = cluster;
+    this.logs = logs;
+  }
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Learnt learnt) {
+      check(learnt.node(), learnt.group(), learnt.entry().op());
+    } else if (event instanceof Event.Stored stored) {
+      check(stored.node(), stored.group(), stored.checkpoint().op());
+    }
+  }
+
+  private void check(int node, int group, long op) {
+    Point point = logs.of(group).get((int) op);
+    int level = GroupMetadata.read(point.image()).featureLevel();
+    if (level > cluster.machine(node).featureLevel()) {
+      throw new Violation(
+          "a group uses only what all its members support",
+          "node %d has op %d of group %d, at level %d".formatted(node, op, group, level));
+    } else if (level > GroupMetadata.FIRST_FEATURE_LEVEL) {
+      world.reached(Rare.FEATURE_LEVEL_RAISED);
+    }
+  }
+}

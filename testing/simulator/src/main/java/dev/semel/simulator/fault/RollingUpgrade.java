@@ -1,0 +1,39 @@
+package dev.semel.simulator.fault;
+
+import dev.semel.simulator.cluster.Machine;
+import java.util.function.BooleanSupplier;
+
+/** Restarts each machine, at a time of its own, with a release of the next feature level. */
+final class RollingUpgrade {
+  private final FaultContext context;
+  private final BooleanSupplier needsCalm;
+  private boolean begun;
+
+  RollingUpgrade(FaultContext context, BooleanSupplier needsCalm) {
+    this.context = context;
+    this.needsCalm = needsCalm;
+  }
+
+  void begin() {
+    if (!begun) {
+      begun = true;
+      context.cluster.machines().forEach(this::upgradeLater);
+    }
+  }
+
+  private void upgradeLater(Machine machine) {
+    context.after(context.span(), () -> upgrade(machine));
+  }
+
+  private void upgrade(Machine machine) {
+    if (machine.process() == null) {
+      machine.upgrade();
+    } else if (context.mayHarm(machine) && !needsCalm.getAsBoolean()) {
+      machine.kill();
+      machine.upgrade();
+      context.after(context.prng.millis(1, 50), machine::start);
+    } else {
+      upgradeLater(machine);
+    }
+  }
+}
