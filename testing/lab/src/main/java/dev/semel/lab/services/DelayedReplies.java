@@ -1,5 +1,7 @@
 package dev.semel.lab.services;
 
+import static dev.semel.lab.services.Turns.TICK_MILLIS;
+
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * leave in one write.
  */
 final class DelayedReplies {
-  private static final int TICK_MILLIS = 5;
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
   private static final int SLOTS = 2 * Conditions.MAX_DELAY_MILLIS / TICK_MILLIS;
 
   /** Replies beyond this many are lost instead of held. */
@@ -25,7 +25,6 @@ final class DelayedReplies {
   private final BooleanSupplier onHold;
   private final List<@Nullable List<PendingReply>> wheel = new ArrayList<>();
   private final List<PendingReply> held = new ArrayList<>();
-  private final long startNanos = System.nanoTime();
 
   /** The first tick whose replies have not left. */
   private long nextTick;
@@ -47,10 +46,10 @@ final class DelayedReplies {
   void add(PendingReply reply, int delayMillis) {
     if (!ticking) {
       ticking = true;
-      nextTick = currentTick();
-      loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
+      nextTick = turns.tick();
+      scheduleTick();
     }
-    addAt(Math.max(nextTick, currentTick() + delayMillis / TICK_MILLIS), reply);
+    addAt(Math.max(nextTick, turns.tick() + delayMillis / TICK_MILLIS), reply);
   }
 
   int heldCount() {
@@ -63,7 +62,7 @@ final class DelayedReplies {
       held.forEach(reply -> addAt(nextTick, reply));
       held.clear();
     }
-    for (long end = currentTick(); nextTick < end; nextTick++) {
+    for (long end = turns.tick(); nextTick < end; nextTick++) {
       List<PendingReply> due = wheel.set((int) (nextTick % SLOTS), null);
       if (due != null) {
         waiting -= due.size();
@@ -73,9 +72,12 @@ final class DelayedReplies {
     heldCount = held.size();
     ticking = waiting > 0 || !held.isEmpty();
     if (ticking) {
-      long untilNextTick = TICK_NANOS - (System.nanoTime() - startNanos) % TICK_NANOS;
-      loop.schedule(this::tick, untilNextTick, TimeUnit.NANOSECONDS);
+      scheduleTick();
     }
+  }
+
+  private void scheduleTick() {
+    loop.schedule(this::tick, turns.nanosUntil(nextTick + 1), TimeUnit.NANOSECONDS);
   }
 
   private void send(PendingReply reply, boolean holding, long retryTick) {
@@ -99,9 +101,5 @@ final class DelayedReplies {
     }
     replies.add(reply);
     waiting++;
-  }
-
-  private long currentTick() {
-    return (System.nanoTime() - startNanos) / TICK_NANOS;
   }
 }

@@ -4,6 +4,7 @@ import dev.semel.base.TokenBucket;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import dev.semel.http.PacedLoop;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.Responder;
 import dev.semel.lab.record.LedgerRecord;
@@ -237,7 +238,7 @@ final class ServiceHandler implements HttpHandler {
   }
 
   private synchronized LoopState newLoopState(EventLoop loop) {
-    Turns turns = new Turns(loop, journal);
+    Turns turns = new Turns((PacedLoop) loop, journal);
     return new LoopState(
         seeds.split(), turns, new DelayedReplies(loop, turns, () -> conditions.holdReplies()));
   }

@@ -1,7 +1,7 @@
 package dev.semel.lab.services;
 
+import dev.semel.http.PacedLoop;
 import dev.semel.receiver.Journal;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -11,19 +11,23 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Turns {
   /**
-   * The least time from one turn to the next. Waking a loop costs as much as twenty calls, so calls
-   * wait in their sockets for company. That wait counts in their measured dispatch.
+   * Turns and replies keep to one tick. A loop that wakes finds the processor's caches cold, which
+   * costs as much as a hundred calls, so calls wait in their sockets for the next tick. That wait
+   * counts in their measured dispatch.
    */
-  private static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2400);
+  static final int TICK_MILLIS = 5;
 
-  private final Executor loop;
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
+
+  private final PacedLoop loop;
   private final Journal journal;
+  private final long startNanos = System.nanoTime();
   private long begun;
   private long ended;
-  private long endedNanos = System.nanoTime();
+  private long beganAtTick;
   private volatile long durable;
 
-  Turns(Executor loop, Journal journal) {
+  Turns(PacedLoop loop, Journal journal) {
     this.loop = loop;
     this.journal = journal;
   }
@@ -32,7 +36,8 @@ final class Turns {
   long current() {
     if (begun == ended) {
       begun++;
-      loop.execute(this::end);
+      beganAtTick = tick();
+      loop.atEndOfTurn(this::end);
     }
     return begun;
   }
@@ -42,11 +47,20 @@ final class Turns {
     return durable;
   }
 
+  /** The number of the present tick. */
+  long tick() {
+    return (System.nanoTime() - startNanos) / TICK_NANOS;
+  }
+
+  /** Negative once that tick has begun. */
+  long nanosUntil(long tick) {
+    return startNanos + tick * TICK_NANOS - System.nanoTime();
+  }
+
   private void end() {
     long turn = begun;
     ended = turn;
     journal.whenDurable(() -> durable = turn);
-    LockSupport.parkNanos(endedNanos + INTERVAL_NANOS - System.nanoTime());
-    endedNanos = System.nanoTime();
+    LockSupport.parkNanos(nanosUntil(beganAtTick + 1));
   }
 }

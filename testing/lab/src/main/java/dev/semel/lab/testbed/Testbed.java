@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Testbed implements AutoCloseable {
   /** The calls that one event loop of a service takes in a second with ease. */
-  private static final int CALLS_A_SERVICE_LOOP = 70_000;
+  private static final int CALLS_A_SERVICE_LOOP = 120_000;
 
   private static final double NOTIFICATIONS_AN_ORDER = 2.3;
   private static final String CERTS = "certs";
