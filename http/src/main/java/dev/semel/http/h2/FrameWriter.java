@@ -26,7 +26,8 @@ public final class FrameWriter {
   /** The size that every peer must accept. */
   private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
-  private static final int BUFFER_BYTES = 32 * 1024;
+  /** The largest size that Netty takes from a free list, which hands out the warmest buffer first. */
+  private static final int BUFFER_BYTES = 16 * 1024;
 
   /** Two frames of this size fill a buffer. With the largest size, half of each would be wasted. */
   private static final int MAX_DATA_BYTES = BUFFER_BYTES / 2 - Http2CodecUtil.FRAME_HEADER_LENGTH;
@@ -171,7 +172,7 @@ public final class FrameWriter {
   private ByteBuf room(int bytes) {
     if (buffer == null || buffer.writableBytes() < bytes) {
       writeBuffer();
-      buffer = context.alloc().ioBuffer(BUFFER_BYTES);
+      buffer = context.alloc().ioBuffer(Math.max(bytes, BUFFER_BYTES));
       scheduleFlush();
     }
     return buffer;
