@@ -26,7 +26,9 @@ public final class FrameWriter {
   /** The size that every peer must accept. */
   private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
-  /** The largest size that Netty takes from a free list, which hands out the warmest buffer first. */
+  /**
+   * The largest size that Netty takes from a free list, which hands out the warmest buffer first.
+   */
   private static final int BUFFER_BYTES = 16 * 1024;
 
   /** Two frames of this size fill a buffer. With the largest size, half of each would be wasted. */

@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * words, or have its health check answered. With all the spares taken, the listener pauses.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
-  private static final int MOST_SPARES = 128;
+  /** At the limit, a turn of the loops gets through about this many newcomers at most. */
+  private static final int MOST_SPARES = 512;
 
   private final int limit;
   private final int spares;

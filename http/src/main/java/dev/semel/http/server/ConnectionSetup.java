@@ -79,7 +79,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
     }
     Newcomer newcomer = new Newcomer(channel);
     channel.closeFuture().addListener(done -> newcomer.onClosed());
-    pipeline.addLast(newcomer.detector, newcomer.tail);
+    pipeline.addFirst(newcomer.gate).addLast(newcomer.detector, newcomer.tail);
     newcomer.joinLoop();
   }
 
@@ -87,6 +87,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
   private final class Newcomer implements ProtocolDetector.Listener {
     final ProtocolDetector detector = new ProtocolDetector(this);
     final Tail tail = new Tail();
+    final ReadGate gate;
     private final Channel channel;
 
     /** Null while the connection is between two loops. */
@@ -94,6 +95,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
 
     Newcomer(Channel channel) {
       this.channel = channel;
+      this.gate = new ReadGate(channel);
     }
 
     @Override
@@ -118,7 +120,6 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
       }
       // Nothing has been written or held yet, so the connection can start afresh on the other loop.
       channel.pipeline().remove(budget()).remove(IdleCloser.class);
-      channel.pipeline().remove(ReadGate.class);
       leaveLoop();
       channel.deregister().addListener(left -> loop.register(channel).addListener(this::onMoved));
     }
@@ -143,7 +144,8 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
 
     void joinLoop() {
       LoopConnections own = Objects.requireNonNull(byLoop.get(channel.eventLoop()));
-      ReadGate gate = new ReadGate(channel, own.turns());
+      gate.join(own.turns());
+      gate.setWanted(true);
       ConnectionBudget joined =
           new ConnectionBudget(channel, gate, own.budget(), limit, refusals, options.healthPaths);
       budget = joined;
@@ -151,7 +153,6 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
       String before = channel.pipeline().context(detector).name();
       channel
           .pipeline()
-          .addFirst(gate)
           .addBefore(before, null, joined)
           .addBefore(before, null, new IdleCloser(options.idleTimeout.toMillis()));
     }
@@ -160,6 +161,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
       if (budget != null) {
         Objects.requireNonNull(byLoop.get(channel.eventLoop())).remove(budget);
         budget = null;
+        gate.leave();
       }
     }
 

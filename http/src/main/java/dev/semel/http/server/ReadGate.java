@@ -4,72 +4,103 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether one connection is read from: its protocol must want input, and it must not be
- * waiting in its loop's {@link ReadTurns}. It comes first in the pipeline, so that the time of TLS
- * counts too.
+ * Decides whether one connection is read from, and how much: its protocol must want input, and it
+ * must not be waiting in its loop's {@link ReadTurns}. It comes first in the pipeline, so that the
+ * time of TLS counts too.
  */
 final class ReadGate extends ChannelDuplexHandler {
-  /** A connection that brings less than this in a turn never queues. */
-  private static final int LIGHT_BYTES = 4 << 10;
+  /** One read. It may hold hundreds of requests, and cannot be interrupted. */
+  private static final int READ_BYTES = 16 << 10;
+
+  private static final int MAX_READS_A_TURN = 64;
+
+  /** One read once the turn's time is over. A connection that brings less never queues. */
+  private static final int LIGHT_BYTES = 2 << 10;
 
   private final Channel channel;
-  private final ReadTurns turns;
-  private final Runnable resume = this::resume;
 
+  /** Null while the connection is between two loops. */
+  private @Nullable ReadTurns turns;
+
+  private ReadTurns.@Nullable Place place;
   private boolean wanted = true;
-  private boolean queued;
 
-  /** It has come from the queue, and so gets one read if others are waiting. */
+  /** It has come from the queue, and so gets one read at a time while others are waiting. */
   private boolean resumed;
 
-  private long turnBytes;
-
-  ReadGate(Channel channel, ReadTurns turns) {
+  /** Must be made before the channel's first read. */
+  ReadGate(Channel channel) {
     this.channel = channel;
+    channel.config().setRecvByteBufAllocator(new ReadSizes());
+  }
+
+  void join(ReadTurns turns) {
     this.turns = turns;
+  }
+
+  /** Gives up the loop, and any place in its queue. */
+  void leave() {
+    turns = null;
+    if (place != null) {
+      place.cancel();
+      place = null;
+    }
   }
 
   void setWanted(boolean wanted) {
     this.wanted = wanted;
-    channel.config().setAutoRead(wanted && !queued);
+    channel.config().setAutoRead(wanted && place == null);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    turnBytes += ((ByteBuf) message).readableBytes();
+    int bytes = ((ByteBuf) message).readableBytes();
     long startNanos = System.nanoTime();
     context.fireChannelRead(message);
+    if (turns == null) {
+      return;
+    }
     long nanos = System.nanoTime() - startNanos;
     turns.onRead(nanos);
-    if (!queued
-        && turnBytes >= LIGHT_BYTES
-        && (turns.isTurnOver() || (resumed && turns.hasQueue()))) {
-      queued = true;
-      setWanted(wanted);
-      turns.await(resume, nanos);
-    }
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    turnBytes = 0;
     resumed = resumed && turns.hasQueue();
-    context.fireChannelReadComplete();
+    if (place == null && bytes >= LIGHT_BYTES && (resumed || turns.isTurnOver())) {
+      // Its next read is taken to be a full one, at the same cost for each byte as this one.
+      place = turns.await(this::resume, nanos * READ_BYTES / bytes);
+      setWanted(wanted);
+    }
   }
 
   /** Netty's decoders ask for more input by themselves while a message is unfinished. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (!queued) {
+    if (place == null) {
       context.read();
     }
   }
 
   private void resume() {
-    queued = false;
+    place = null;
     resumed = true;
     setWanted(wanted);
+  }
+
+  private final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
+    ReadSizes() {
+      super(MAX_READS_A_TURN);
+    }
+
+    @Override
+    public ExtendedHandle newHandle() {
+      return new MaxMessageHandle() {
+        @Override
+        public int guess() {
+          return turns != null && turns.isTurnOver() ? LIGHT_BYTES : READ_BYTES;
+        }
+      };
+    }
   }
 }

@@ -23,8 +23,21 @@ final class ReadTurns {
   /** The least that a read is taken to cost, for its system calls. */
   private static final long READ_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
-  /** What a connection has to do when its place in the queue comes up. */
-  private record Place(Runnable resume, long costNanos) {}
+  /** A connection's place in the queue. */
+  static final class Place {
+    private final Runnable resume;
+    private final long costNanos;
+    private boolean cancelled;
+
+    private Place(Runnable resume, long costNanos) {
+      this.resume = resume;
+      this.costNanos = costNanos;
+    }
+
+    void cancel() {
+      cancelled = true;
+    }
+  }
 
   private final EventLoop loop;
   private final ArrayDeque<Place> queue = new ArrayDeque<>();
@@ -53,10 +66,12 @@ final class ReadTurns {
     return !queue.isEmpty();
   }
 
-  /** Queues a connection that has stopped reading. Its next read should cost as its last did. */
-  void await(Runnable resume, long lastReadNanos) {
-    queue.add(new Place(resume, READ_NANOS + lastReadNanos));
+  /** Queues a connection that has stopped reading, and whose next read should take this long. */
+  Place await(Runnable resume, long readNanos) {
+    Place place = new Place(resume, READ_NANOS + readNanos);
+    queue.add(place);
     scheduleResume();
+    return place;
   }
 
   private void endTurn() {
@@ -75,8 +90,10 @@ final class ReadTurns {
     resumeScheduled = false;
     for (long nanos = 0; nanos < QUEUE_NANOS && hasQueue(); ) {
       Place place = queue.remove();
-      nanos += place.costNanos;
-      place.resume.run();
+      if (!place.cancelled) {
+        nanos += place.costNanos;
+        place.resume.run();
+      }
     }
     scheduleResume();
   }

@@ -56,7 +56,7 @@ public final class ServerOptions {
 
   /**
    * Beyond this many, a new connection takes the place of an idle one, or else its requests get
-   * 429. Up to a third more, and 128 at most, are open for a moment. Default 10,000.
+   * 429. Up to a third more, and 512 at most, are open for a moment. Default 10,000.
    */
   public ServerOptions maxConnections(int maxConnections) {
     this.maxConnections = maxConnections;

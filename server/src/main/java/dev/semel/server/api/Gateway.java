@@ -208,7 +208,9 @@ final class Gateway {
 
     @Override
     protected void onGaveUp(@Nullable HttpResponse refusal, String trouble) {
-      responder.respond(Problem.NO_MAJORITY.response(trouble, changes && inDoubt()));
+      GroupReply.Problem problem = GroupReply.Problem.NO_MAJORITY;
+      responder.respond(
+          ReplyJson.response(new GroupReply.Failure(problem, trouble, changes && inDoubt())));
     }
   }
 }

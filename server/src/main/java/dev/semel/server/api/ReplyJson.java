@@ -26,8 +26,8 @@ final class ReplyJson {
       Headers.of(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON).shared();
 
   /**
-   * The latest refusals for overload, by their hashes. An overloaded node gives the same few to
-   * most of its requests, and must not spend its time on wording them.
+   * The latest refusals, by their hashes. A node in trouble gives the same few to most of its
+   * requests, and must not spend its time on wording them.
    */
   private static final AtomicReferenceArray<Refusal> REFUSALS = new AtomicReferenceArray<>(16);
 
@@ -39,8 +39,7 @@ final class ReplyJson {
     return switch (reply) {
       case GroupReply.Done done -> done(done);
       case GroupReply.Effects effects -> ok(effects(effects));
-      case GroupReply.Failure failure ->
-          failure.problem() == GroupReply.Problem.OVERLOADED ? prepared(failure) : problem(failure);
+      case GroupReply.Failure failure -> prepared(failure);
       case GroupReply.NotPrimary _ ->
           Problem.NOT_PRIMARY.response("the request asked not to be forwarded");
     };
@@ -72,15 +71,12 @@ final class ReplyJson {
     return done.repeated() ? response.with(ApiNames.REPEATED, ApiNames.TRUE) : response;
   }
 
-  private static HttpResponse problem(GroupReply.Failure failure) {
-    return Problem.of(failure.problem()).response(failure.detail(), failure.maybeApplied());
-  }
-
   private static HttpResponse prepared(GroupReply.Failure failure) {
     int slot = Math.floorMod(failure.detail().hashCode(), REFUSALS.length());
     Refusal known = REFUSALS.get(slot);
     if (known == null || !known.failure.equals(failure)) {
-      known = new Refusal(failure, problem(failure));
+      Problem problem = Problem.of(failure.problem());
+      known = new Refusal(failure, problem.response(failure.detail(), failure.maybeApplied()));
       known.response.headers().shared();
       REFUSALS.set(slot, known);
     }
