@@ -32,6 +32,12 @@ final class ReadGate extends ChannelDuplexHandler {
   /** It has come from the queue, and so gets one read at a time while others are waiting. */
   private boolean resumed;
 
+  /**
+   * What the next read may cost, judged by the dearest of the last few dozen. The last alone says
+   * little, because a large request is cheap until its final piece comes.
+   */
+  private long dearReadNanos;
+
   /** Must be made before the channel's first read. */
   ReadGate(Channel channel) {
     this.channel = channel;
@@ -66,10 +72,10 @@ final class ReadGate extends ChannelDuplexHandler {
     }
     long nanos = System.nanoTime() - startNanos;
     turns.onRead(nanos);
+    dearReadNanos = Math.max(dearReadNanos - dearReadNanos / 16, nanos);
     resumed = resumed && turns.hasQueue();
     if (place == null && bytes >= LIGHT_BYTES && (resumed || turns.isTurnOver())) {
-      // Its next read is taken to be a full one, at the same cost for each byte as this one.
-      place = turns.await(this::resume, nanos * READ_BYTES / bytes);
+      place = turns.await(this::resume, dearReadNanos);
       setWanted(wanted);
     }
   }
