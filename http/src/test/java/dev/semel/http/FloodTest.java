@@ -40,7 +40,8 @@ class FloodTest extends Loopback {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aHealthCheckWaitsForFewOfTheFloodersAndEachOfThemIsServed(boolean http2) throws Exception {
+  void aHealthCheckBehindOtherNewcomersWaitsForFewFloodersAndEachOfThoseIsServed(boolean http2)
+      throws Exception {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     int port =
         HttpServer.start(serverLoop, anyPort, new ServerOptions(), this::handle)
@@ -54,6 +55,9 @@ class FloodTest extends Loopback {
     }
     everyoneServedThrice.await();
 
+    for (int i = 0; i < 100; i++) {
+      new Socket(InetAddress.getLoopbackAddress(), port).close();
+    }
     try (Socket check = new Socket(InetAddress.getLoopbackAddress(), port)) {
       check.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
       int before = served.get();

@@ -22,7 +22,10 @@ import java.util.stream.StreamSupport;
 
 /** Serves HTTP/1.1 and HTTP/2 on one port. */
 public final class HttpServer implements AutoCloseable {
-  /** With Netty's 16, a busy loop would leave a health check behind a long queue of newcomers. */
+  /**
+   * Left to guess whether more are waiting, Netty's epoll transport accepts one connection a turn.
+   * A busy loop would then leave a health check behind a long queue of newcomers.
+   */
   private static final int ACCEPTS_PER_TURN = 512;
 
   /** The unit in which connections count as idle, and messages as stalled. */
@@ -62,7 +65,9 @@ public final class HttpServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN))
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(ACCEPTS_PER_TURN))
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
             .handler(limit)
             .childHandler(new ConnectionSetup(connections, limit, byLoop, options, handler))
