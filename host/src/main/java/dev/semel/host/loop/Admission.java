@@ -33,6 +33,15 @@ final class Admission {
   private static final int IDLE_WORTH = 4;
 
   /**
+   * Once requests have waited this long with none answered, the loop is idle only because other
+   * nodes are behind, and that undoes no lateness.
+   */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(40);
+
+  /** A quiet group is refused at no more than ten times the delay of a typical one. */
+  private static final double LEAST_SHARE = 0.1;
+
+  /**
    * A loop with fewer requests in hand is not late because of them, and refusing would not help.
    */
   private static final int FEW_UNANSWERED = 32;
@@ -40,8 +49,10 @@ final class Admission {
   /** How many requests the typical group's rate is averaged over. */
   private static final int TYPICAL_OVER = 64;
 
-  // A group that has moved answers its earlier requests on its new loop, so two threads use these.
+  // A group that has moved answers its earlier requests on its new loop, so two threads use this.
   private final AtomicInteger unanswered = new AtomicInteger();
+
+  /** When the last answer left, or when the present requests began to wait if that was later. */
   private volatile long answeredNanos;
 
   /** The time for which requests have been late, less what idle time has undone. */
@@ -70,20 +81,20 @@ final class Admission {
    */
   boolean admits(
       double groupPerSecond, boolean prompt, long queueingNanos, long busyNanos, long nowNanos) {
-    observe(queueingNanos, busyNanos, nowNanos);
+    long silentNanos = unanswered.get() == 0 ? 0 : nowNanos - answeredNanos;
+    observe(queueingNanos, silentNanos > STALL_NANOS, busyNanos, nowNanos);
     typicalPerSecond += (groupPerSecond - typicalPerSecond) / TYPICAL_OVER;
     if (isOverloaded() && (unanswered.get() >= FEW_UNANSWERED || !prompt)) {
       // A loop is also punctual while its backups are behind and nothing commits. What it admitted
       // meanwhile would all come due at once, and put the other nodes further behind in turn.
-      long stalledNanos = unanswered.get() == 0 ? 0 : nowNanos - answeredNanos;
-      // A group with a tenth of the typical rate is refused only at ten times the delay.
+      long delayNanos = Math.max(queueingNanos, silentNanos);
       double share = groupPerSecond < typicalPerSecond ? groupPerSecond / typicalPerSecond : 1;
-      if (Math.max(queueingNanos, stalledNanos) * share > OVERLOAD_LATE_NANOS) {
+      if (delayNanos * Math.max(LEAST_SHARE, share) > OVERLOAD_LATE_NANOS) {
         return false;
       }
     }
-    if (prompt) {
-      unanswered.incrementAndGet();
+    if (prompt && unanswered.getAndIncrement() == 0) {
+      answeredNanos = nowNanos;
     }
     return true;
   }
@@ -94,12 +105,12 @@ final class Admission {
     answeredNanos = nowNanos;
   }
 
-  private void observe(long queueingNanos, long busyNanos, long nowNanos) {
+  private void observe(long queueingNanos, boolean stalled, long busyNanos, long nowNanos) {
     boolean late = queueingNanos > (isOverloaded() ? OVERLOAD_LATE_NANOS : LATE_NANOS);
     // The time before the first late request does not count, because it may have been a pause.
     long lateNanos = late && lastWasLate ? Math.min(nowNanos - lastRequestNanos, queueingNanos) : 0;
     long idleNanos = nowNanos - busyNanos;
-    long changeNanos = lateNanos - IDLE_WORTH * (idleNanos - lastIdleNanos);
+    long changeNanos = lateNanos - (stalled ? 0 : IDLE_WORTH * (idleNanos - lastIdleNanos));
     latenessNanos = Math.clamp(latenessNanos + changeNanos, 0, MOST_LATENESS_NANOS);
     lastRequestNanos = nowNanos;
     lastIdleNanos = idleNanos;

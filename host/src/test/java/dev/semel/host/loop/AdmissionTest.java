@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.host.loop.ModelCluster.Tally;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -41,6 +42,15 @@ class AdmissionTest {
     assertThat(tally.settled).isGreaterThan(10 * CAPACITY * 9 / 10);
     assertThat(tally.p99Millis()).isLessThan(100);
     assertThat(tally.quietRefused).isZero();
+  }
+
+  @Test
+  void anOverloadIsNotForgottenWhileTheBackupsStandStill() {
+    cluster.run(3, 3);
+    for (int second = 0; second < 5; second++) {
+      IntStream.range(1, 4).forEach(loop -> cluster.pause(loop, 300));
+      assertThat(cluster.run(3, 1).p99Millis()).isLessThan(560);
+    }
   }
 
   @Test
