@@ -19,28 +19,33 @@ public final class BlockCompressor implements AutoCloseable {
   private static final int LEVEL = 1;
   private static final int DICTIONARY_BYTES = 2 << 10;
 
+  private static final byte[] NO_DICTIONARY = new byte[0];
+
   /** Fewer bytes than this do not pay for a frame's header. */
   private static final int LEAST_BYTES = 48;
 
   /** Input and output pass through native buffers of this size, in pieces if they are larger. */
   private static final int BUFFER_BYTES = 32 << 10;
 
-  /** Shared by all of a thread's compressors, so that the buffers stay in the cache. */
-  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
+  /**
+   * Shared by all of a thread's compressors. A context for each group would have left the cache by
+   * that group's next entry.
+   */
+  private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(Workspace::new);
 
-  private static final class Buffers {
+  private static final class Workspace {
+    final ZstdCompressCtx context =
+        new ZstdCompressCtx()
+            .setLevel(LEVEL)
+            .setMagicless(true)
+            .setDictID(false)
+            .setContentSize(false);
     final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
     final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
     byte[] frame = new byte[BUFFER_BYTES];
   }
 
-  private final ZstdCompressCtx context =
-      new ZstdCompressCtx()
-          .setLevel(LEVEL)
-          .setMagicless(true)
-          .setDictID(false)
-          .setContentSize(false);
-  private byte[] dictionary = new byte[0];
+  private byte[] dictionary = NO_DICTIONARY;
   private @Nullable ZstdDictCompress digested;
 
   /** Makes a dictionary, in some tens of milliseconds. It is empty if the samples give none. */
@@ -55,7 +60,6 @@ public final class BlockCompressor implements AutoCloseable {
     ZstdDictCompress before = digested;
     dictionary = next;
     digested = new ZstdDictCompress(next, LEVEL);
-    context.loadDict(digested);
     if (before != null) {
       before.close();
     }
@@ -72,15 +76,19 @@ public final class BlockCompressor implements AutoCloseable {
   void compress(ByteWriter rows, ByteWriter tail, ByteWriter out) {
     int plainBytes = rows.size() + tail.size();
     if (plainBytes >= LEAST_BYTES) {
-      Buffers buffers = BUFFERS.get();
-      context.setPledgedSrcSize(plainBytes);
-      // The last block of a frame has a flag that a reader could not add to, so rows are always
-      // flushed, and the frame is ended afterwards.
-      int split = rows.size() == 0 ? 0 : feed(buffers, rows, EndDirective.FLUSH, 0);
-      int end = feed(buffers, tail, EndDirective.END, split);
+      Workspace space = WORKSPACE.get();
+      if (digested != null) {
+        space.context.loadDict(digested);
+      }
+      space.context.setPledgedSrcSize(plainBytes);
+      // Rows are only flushed even if no tail follows, so that every payload is read alike.
+      int split = rows.size() == 0 ? 0 : feed(space, rows, EndDirective.FLUSH, 0);
+      int end = feed(space, tail, EndDirective.END, split);
+      // A dictionary cannot be closed while a context refers to it.
+      space.context.loadDict(NO_DICTIONARY);
       if (end < plainBytes) {
-        part(rows.size(), true, buffers.frame, 0, split, out);
-        tail(tail.size(), true, buffers.frame, split, end - split, out);
+        part(rows.size(), true, space.frame, 0, split, out);
+        tail(tail.size(), true, space.frame, split, end - split, out);
         return;
       }
     }
@@ -89,26 +97,26 @@ public final class BlockCompressor implements AutoCloseable {
   }
 
   /** Compresses into the frame from {@code start} on, and returns where the frame now ends. */
-  private int feed(Buffers buffers, ByteWriter plain, EndDirective last, int start) {
+  private static int feed(Workspace space, ByteWriter plain, EndDirective last, int start) {
     int end = start;
     int fed = 0;
     do {
       int piece = Math.min(BUFFER_BYTES, plain.size() - fed);
-      buffers.input.clear().put(plain.array(), fed, piece).flip();
+      space.input.clear().put(plain.array(), fed, piece).flip();
       fed += piece;
       EndDirective directive = fed == plain.size() ? last : EndDirective.CONTINUE;
       boolean drained;
       do {
         drained =
-            context.compressDirectByteBufferStream(
-                buffers.output.clear(), buffers.input, directive);
-        int length = buffers.output.position();
-        if (end + length > buffers.frame.length) {
-          buffers.frame = Arrays.copyOf(buffers.frame, 2 * (end + length));
+            space.context.compressDirectByteBufferStream(
+                space.output.clear(), space.input, directive);
+        int length = space.output.position();
+        if (end + length > space.frame.length) {
+          space.frame = Arrays.copyOf(space.frame, 2 * (end + length));
         }
-        buffers.output.get(0, buffers.frame, end, length);
+        space.output.get(0, space.frame, end, length);
         end += length;
-      } while (buffers.input.hasRemaining() || (!drained && directive != EndDirective.CONTINUE));
+      } while (space.input.hasRemaining() || (!drained && directive != EndDirective.CONTINUE));
     } while (fed < plain.size());
     return end;
   }
@@ -131,7 +139,6 @@ public final class BlockCompressor implements AutoCloseable {
 
   @Override
   public void close() {
-    context.close();
     if (digested != null) {
       digested.close();
     }

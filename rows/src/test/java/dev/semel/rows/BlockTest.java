@@ -66,6 +66,17 @@ class BlockTest {
   }
 
   @Test
+  void compressorsOfOneThreadKeepTheirOwnDictionaries() {
+    byte[] value = bytes(500, false);
+    try (BlockCompressor other = new BlockCompressor()) {
+      other.use(value);
+      writer.add(text("key"), value);
+      assertTrue(writer.seal(1, 8, other).payloadLength() < 100);
+    }
+    assertTrue(roundTrip(value, new byte[100]) > 500);
+  }
+
+  @Test
   void aTailThatRepeatsARowCostsLittle() {
     byte[] value = bytes(2000, false);
     assertTrue(roundTrip(value, value) < 2100);
