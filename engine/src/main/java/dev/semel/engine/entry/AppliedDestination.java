@@ -24,6 +24,9 @@ public final class AppliedDestination {
   private static final int CLOSED = -1;
   private static final int UNPACKED = -2;
 
+  /** The packed row with this number is the latest of an effect that is still open. */
+  record Wanted(int number, AppliedDestination destination, long sequence) {}
+
   /** Receives effects in order of sequence. */
   public interface EffectConsumer {
     void accept(long sequence, EffectRow row);
@@ -35,7 +38,7 @@ public final class AppliedDestination {
 
   /**
    * For sequence {@code storedThrough + 1 + i}, at index i, the number of its latest row among the
-   * {@link PackedEffects}.
+   * rows in the entries' tails.
    */
   private final IntArrayList emitted = new IntArrayList();
 
@@ -129,17 +132,17 @@ public final class AppliedDestination {
   }
 
   /** Lists the open effects whose rows are packed. The caller must unpack them all. */
-  void takeWanted(List<PackedEffects.Wanted> wanted) {
+  void takeWanted(List<Wanted> wanted) {
     for (; firstPacked < emitted.size(); firstPacked++) {
       int number = emitted.getInt(firstPacked);
       if (number >= 0) {
-        wanted.add(new PackedEffects.Wanted(number, this, storedThrough + 1 + firstPacked));
+        wanted.add(new Wanted(number, this, storedThrough + 1 + firstPacked));
         emitted.set(firstPacked, UNPACKED);
       }
     }
     for (Long2IntMap.Entry effect : Long2IntMaps.fastIterable(amended)) {
       if (effect.getIntValue() >= 0) {
-        wanted.add(new PackedEffects.Wanted(effect.setValue(UNPACKED), this, effect.getLongKey()));
+        wanted.add(new Wanted(effect.setValue(UNPACKED), this, effect.getLongKey()));
       }
     }
   }

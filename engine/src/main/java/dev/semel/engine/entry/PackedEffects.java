@@ -1,6 +1,7 @@
 package dev.semel.engine.entry;
 
 import dev.semel.base.ByteReader;
+import dev.semel.engine.entry.AppliedDestination.Wanted;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import java.util.ArrayList;
@@ -12,9 +13,6 @@ import java.util.List;
  * all are closed within the run, and their tails are never opened.
  */
 final class PackedEffects {
-  /** The row with this number is the latest of an effect that is still open. */
-  record Wanted(int number, AppliedDestination destination, long sequence) {}
-
   private record Tail(Block block, int offset, int length, int firstNumber, int count) {}
 
   private final List<Tail> tails = new ArrayList<>();
@@ -55,13 +53,13 @@ final class PackedEffects {
     for (int i = 0; next < wanted.size() && bytes <= mostBytes; i++) {
       Tail tail = tails.get(i);
       int end = tail.firstNumber + tail.count;
-      if (wanted.get(next).number < end) {
+      if (wanted.get(next).number() < end) {
         EffectTail.Reader rows =
             new EffectTail.Reader(blocks.tail(tail.block, tail.offset, tail.length));
-        for (; next < wanted.size() && wanted.get(next).number < end; next++) {
+        for (; next < wanted.size() && wanted.get(next).number() < end; next++) {
           Wanted effect = wanted.get(next);
-          EffectRow row = rows.read(effect.number - tail.firstNumber);
-          effect.destination.onUnpacked(effect.sequence, row);
+          EffectRow row = rows.read(effect.number() - tail.firstNumber);
+          effect.destination().onUnpacked(effect.sequence(), row);
           bytes += bytesOf(row);
         }
       }
