@@ -135,7 +135,7 @@ class DecoderFuzzTest {
   void snapshotMessages() {
     fuzz(
         List.<SnapshotMessage>of(
-            new SnapshotMessage.GetChunk(-1, 3, true, new byte[] {4, 5}),
+            new SnapshotMessage.GetChunk(-1, 3, true, false, new byte[] {4, 5}),
             new SnapshotMessage.Refused(-1),
             new SnapshotMessage.Chunk(-1, 3, CHECKPOINT, new byte[] {1, 2, 3})),
         SnapshotMessage::writeTo,

@@ -33,8 +33,10 @@ public interface StateStore extends AutoCloseable {
    * The group as it is now, whatever is written later; null if it has no checkpoint.
    *
    * @param inventory the receiver's {@link Install#inventory}. The snapshot leaves that out.
+   * @param filesOnly to give only the files that never change. They cannot be committed, but
+   *     shorten the snapshot that follows, whichever member sends that.
    */
-  @Nullable Snapshot openSnapshot(int group, byte[] inventory);
+  @Nullable Snapshot openSnapshot(int group, byte[] inventory, boolean filesOnly);
 
   /** Starts to replace a group. It stays as it is, and may be written to, until the commit. */
   Install beginInstall(int group);
@@ -73,6 +75,7 @@ public interface StateStore extends AutoCloseable {
     /** Replaces all of the group's rows with the snapshot's, atomically and durably. */
     void commit(Checkpoint checkpoint);
 
+    /** Whole files are kept for a while, and are in the inventory of the group's next install. */
     void abort();
   }
 }

@@ -71,13 +71,26 @@ public final class Model {
 
   /** Sends a group from one store to another, and returns the bytes that this took. */
   public static long copy(StateStore from, StateStore to, int group) {
+    return send(from, to, group, false);
+  }
+
+  /** Sends only the sealed files, and returns the bytes that this took. */
+  public static long copyFiles(StateStore from, StateStore to, int group) {
+    return send(from, to, group, true);
+  }
+
+  private static long send(StateStore from, StateStore to, int group, boolean filesOnly) {
     StateStore.Install install = to.beginInstall(group);
-    try (StateStore.Snapshot snapshot = from.openSnapshot(group, install.inventory())) {
+    try (StateStore.Snapshot snapshot = from.openSnapshot(group, install.inventory(), filesOnly)) {
       long bytes = 0;
       for (byte[] chunk; (chunk = snapshot.next(700)).length > 0; bytes += chunk.length) {
         install.add(chunk);
       }
-      install.commit(snapshot.checkpoint());
+      if (filesOnly) {
+        install.abort();
+      } else {
+        install.commit(snapshot.checkpoint());
+      }
       return bytes;
     }
   }

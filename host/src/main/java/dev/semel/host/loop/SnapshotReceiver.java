@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.SnapshotMessage.Chunk;
 import dev.semel.host.wire.SnapshotMessage.GetChunk;
@@ -16,13 +17,17 @@ import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.port.ReplicaHost.Health;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pulls one snapshot into the store, beside the group's current rows. The source leaves out the
- * blocks that this store has already. The next chunk travels while the last ones are stored.
+ * Pulls one snapshot into the store, beside the group's current rows. It first takes the sealed
+ * files that it lacks from another member, the <i>helper</i>, and then the rest from the source. So
+ * the source, which is usually the primary, keeps its log for the receiver only briefly, however
+ * large the group is. The next chunk travels while the last ones are stored.
  */
 final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
@@ -63,11 +68,15 @@ final class SnapshotReceiver {
   private final GroupExecutor executor;
   private final HostContext context;
   private final boolean urgent;
-  private final long transfer;
   private final StoreQueue queue;
   private final long begunNanos;
 
-  /** Made by the queue's first task. */
+  /** The member that is being asked for files; null once it is the source's turn. */
+  private @Nullable Member helper;
+
+  private long transfer;
+
+  /** Made by a task of the queue, for each of the two members. */
   private StateStore.@Nullable Install install;
 
   /** The first chunk's checkpoint, which every other chunk must have too. */
@@ -77,6 +86,7 @@ final class SnapshotReceiver {
   private int index;
   private int unstoredChunks;
   private long bytes;
+  private long helperBytes;
 
   /** When the current chunk was first asked for. */
   private long askedNanos;
@@ -91,16 +101,10 @@ final class SnapshotReceiver {
     this.source = source;
     this.executor = executor;
     this.context = context;
-    transfer = executor.random.nextLong();
     queue = new StoreQueue(context.copiers(urgent), executor);
     begunNanos = now();
-    dueNanos = begunNanos;
-    queue.add(
-        () -> install = context.ports.store().beginInstall(executor.group),
-        () -> {
-          step = Step.PAUSING;
-          askIfDue();
-        });
+    helper = chooseHelper();
+    begin();
   }
 
   /**
@@ -126,12 +130,49 @@ final class SnapshotReceiver {
       if (checkpoint != null && !checkpoint.equals(chunk.checkpoint())) {
         // A late copy of the first request has reached a source that had forgotten the transfer.
         abort("the source began again at another checkpoint");
-      } else if (group.wants(chunk.checkpoint())) {
+      } else if (helper != null || group.wants(chunk.checkpoint())) {
         take(chunk);
       } else {
         abort("it is of no use any more");
       }
     }
+  }
+
+  /** A healthy node that should hold the group, at random; null if there is none. */
+  private @Nullable Member chooseHelper() {
+    List<Integer> nodes = context.assignment.groups().get(executor.group);
+    ClusterHealth health = context.clusterHealth;
+    List<Member> members =
+        nodes.stream()
+            .filter(node -> node != context.self.node() && node != source.node())
+            .map(health.up()::get)
+            .filter(Objects::nonNull)
+            .map(ClusterHealth.Node::member)
+            .filter(member -> health.healthOf(member) == Health.HEALTHY)
+            .toList();
+    return members.isEmpty() ? null : members.get(executor.random.nextInt(members.size()));
+  }
+
+  private void begin() {
+    step = Step.PREPARING;
+    transfer = executor.random.nextLong();
+    checkpoint = null;
+    index = 0;
+    queue.add(
+        () -> install = context.ports.store().beginInstall(executor.group),
+        () -> {
+          step = Step.PAUSING;
+          dueNanos = now();
+          askIfDue();
+        });
+  }
+
+  /** The store keeps whatever files the helper has given, and offers them to the source. */
+  private void turnToSource() {
+    helper = null;
+    helperBytes = bytes;
+    queue.add(() -> requireNonNull(install).abort(), () -> {});
+    begin();
   }
 
   private void take(Chunk chunk) {
@@ -156,7 +197,9 @@ final class SnapshotReceiver {
 
   private void onStored(Chunk chunk) {
     unstoredChunks--;
-    if (chunk.isLast()) {
+    if (chunk.isLast() && helper != null) {
+      turnToSource();
+    } else if (chunk.isLast()) {
       finish(chunk.checkpoint());
     } else {
       askIfDue();
@@ -169,17 +212,22 @@ final class SnapshotReceiver {
       return;
     }
     LOG.info(
-        "group {}: took a snapshot of {} KB from node {} in {} ms",
+        "group {}: took a snapshot of {} KB from node {} in {} ms, with {} KB of files from another",
         executor.group,
-        bytes / 1000,
+        (bytes - helperBytes) / 1000,
         source.node(),
-        NANOSECONDS.toMillis(now() - begunNanos));
+        NANOSECONDS.toMillis(now() - begunNanos),
+        helperBytes / 1000);
     group.install(requireNonNull(install), reached);
     step = Step.OVER;
     dueNanos = now();
   }
 
   private void abort(String reason) {
+    if (helper != null) {
+      turnToSource();
+      return;
+    }
     step = Step.OVER;
     dueNanos = now() + REST_NANOS;
     if (index > 0) {
@@ -199,7 +247,8 @@ final class SnapshotReceiver {
     if (step == Step.ASKING) {
       dueNanos = now() + RESEND_NANOS;
       byte[] inventory = index == 0 ? requireNonNull(install).inventory() : new byte[0];
-      group.send(source, new GetChunk(transfer, index, urgent, inventory));
+      GetChunk request = new GetChunk(transfer, index, urgent, helper != null, inventory);
+      group.send(helper == null ? source : helper, request);
     }
   }
 

@@ -51,7 +51,8 @@ final class SnapshotSource {
   void onRequest(Member from, GetChunk request) {
     Transfer transfer = transfers.get(from);
     boolean known = transfer != null && transfer.id == request.transfer();
-    if (!group.serves(from) || (!known && request.index() > 0)) {
+    boolean allowed = request.filesOnly() ? group.checkpointOp() > 0 : group.serves(from);
+    if (!allowed || (!known && request.index() > 0)) {
       group.send(from, new Refused(request.transfer()));
       return;
     }
@@ -72,6 +73,7 @@ final class SnapshotSource {
    */
   long oldestOp(long baseOp) {
     return transfers.values().stream()
+        .filter(transfer -> !transfer.first.filesOnly())
         .mapToLong(transfer -> transfer.op)
         .filter(op -> op >= baseOp)
         .min()
@@ -92,7 +94,7 @@ final class SnapshotSource {
   private final class Transfer {
     final long id;
     private final Member receiver;
-    private final byte[] inventory;
+    private final GetChunk first;
     private final StoreQueue queue;
 
     /** The snapshot's op; until it is open, a lower bound. */
@@ -113,7 +115,7 @@ final class SnapshotSource {
     Transfer(Member receiver, GetChunk first) {
       this.receiver = receiver;
       id = first.transfer();
-      inventory = first.inventory();
+      this.first = first;
       queue = new StoreQueue(context.copiers(first.urgent()), executor);
     }
 
@@ -143,7 +145,11 @@ final class SnapshotSource {
 
     private void readChunk(int index) {
       if (index == 0) {
-        snapshot = context.ports.store().openSnapshot(executor.group, inventory);
+        snapshot =
+            context
+                .ports
+                .store()
+                .openSnapshot(executor.group, first.inventory(), first.filesOnly());
       }
       // The group may have left since it was asked. It refuses the receiver's next request.
       if (snapshot != null) {

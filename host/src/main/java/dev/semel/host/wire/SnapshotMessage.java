@@ -12,9 +12,10 @@ public sealed interface SnapshotMessage {
    * Asks for a chunk. Index 0 opens the transfer, which the receiver names at random.
    *
    * @param urgent the group cannot commit without the receiver
+   * @param filesOnly for the group's sealed files alone, which any node that has them may give
    * @param inventory what the receiver has of the group already; empty unless the index is 0
    */
-  record GetChunk(long transfer, int index, boolean urgent, byte[] inventory)
+  record GetChunk(long transfer, int index, boolean urgent, boolean filesOnly, byte[] inventory)
       implements SnapshotMessage {}
 
   /** The source will not, or can no longer, serve this transfer. */
@@ -32,7 +33,12 @@ public sealed interface SnapshotMessage {
   default void writeTo(ByteWriter out) {
     switch (this) {
       case GetChunk m ->
-          out.int8(0).int64(m.transfer()).varint(m.index()).bool(m.urgent()).bytes(m.inventory());
+          out.int8(0)
+              .int64(m.transfer())
+              .varint(m.index())
+              .bool(m.urgent())
+              .bool(m.filesOnly())
+              .bytes(m.inventory());
       case Refused m -> out.int8(1).int64(m.transfer());
       case Chunk m -> {
         m.checkpoint().writeTo(out.int8(2).int64(m.transfer()).varint(m.index()));
@@ -44,7 +50,7 @@ public sealed interface SnapshotMessage {
   static SnapshotMessage readFrom(ByteReader in) {
     int tag = in.int8();
     return switch (tag) {
-      case 0 -> new GetChunk(in.int64(), in.varint32(), in.bool(), in.bytes());
+      case 0 -> new GetChunk(in.int64(), in.varint32(), in.bool(), in.bool(), in.bytes());
       case 1 -> new Refused(in.int64());
       case 2 -> new Chunk(in.int64(), in.varint32(), Checkpoint.readFrom(in), in.bytes());
       default -> throw new ByteReader.Malformed("unknown snapshot message " + tag);

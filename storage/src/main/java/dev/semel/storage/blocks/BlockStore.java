@@ -68,6 +68,7 @@ public final class BlockStore implements StateStore {
   private final BlockFolder folder;
   private final PermanentRows permanent;
   private final BlockSearches searches;
+  private final SpareFiles spares;
   private final KeyMapBudget keyMaps;
   private final Scrubber scrubber;
   private final Map<Integer, StoredGroup> groups = new ConcurrentSkipListMap<>();
@@ -89,6 +90,7 @@ public final class BlockStore implements StateStore {
     folder = new BlockFolder(disk);
     permanent = new PermanentRows(ordered);
     searches = new BlockSearches(folder);
+    spares = new SpareFiles(folder);
     keyMaps = new KeyMapBudget(settings.keyMapBytes());
     Map<Integer, GroupState> states = new TreeMap<>();
     permanent.readRecords().forEach((group, it) -> states.put(group, GroupState.load(it, folder)));
@@ -164,17 +166,23 @@ public final class BlockStore implements StateStore {
   }
 
   @Override
-  public @Nullable Snapshot openSnapshot(int group, byte[] inventory) {
+  public @Nullable Snapshot openSnapshot(int group, byte[] inventory, boolean filesOnly) {
     checkUsable();
     return group(group)
-        .whileStill(it -> it == null ? null : new SnapshotSender(folder, permanent, it, inventory));
+        .whileStill(
+            it ->
+                it == null
+                    ? null
+                    : new SnapshotSender(folder, permanent, it, inventory, filesOnly));
   }
 
   @Override
   public Install beginInstall(int group) {
     checkUsable();
     SnapshotInstaller installer =
-        group(group).whileStill(present -> new SnapshotInstaller(folder, permanent, present));
+        group(group)
+            .whileStill(
+                present -> new SnapshotInstaller(folder, permanent, present, spares.hold(group)));
     return new Install() {
       @Override
       public byte[] inventory() {
@@ -193,6 +201,7 @@ public final class BlockStore implements StateStore {
 
       @Override
       public void abort() {
+        spares.add(group, installer.sealedFiles());
         change(installer::abort);
       }
     };
@@ -218,6 +227,7 @@ public final class BlockStore implements StateStore {
     if (closed || failure != null) {
       return false;
     }
+    spares.tick(nowNanos);
     try {
       if (keyMaps.review(groups.values(), nowNanos)) {
         return true;

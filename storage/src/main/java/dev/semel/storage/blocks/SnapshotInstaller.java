@@ -32,7 +32,10 @@ final class SnapshotInstaller {
   private final PermanentRows permanent;
   private final int generation;
 
-  /** The group's files when the install began, by ID. They are held until it ends. */
+  /** The group's files when the install began, and its spare ones. They are held until it ends. */
+  private final List<IndexedFile> offered = new ArrayList<>();
+
+  /** The same, by ID. */
   private final Map<Long, IndexedFile> own = new LinkedHashMap<>();
 
   /** The new state's files, which are held too. The one that is arriving is not among them yet. */
@@ -40,21 +43,33 @@ final class SnapshotInstaller {
 
   private final List<BlockFile> held = new ArrayList<>();
   private @Nullable Arriving arriving;
+  private boolean hasRows;
   private long watermarkSeconds = UNKNOWN;
 
   /** Nothing may change the group during this call. */
-  SnapshotInstaller(BlockFolder folder, PermanentRows permanent, @Nullable GroupState present) {
+  SnapshotInstaller(
+      BlockFolder folder,
+      PermanentRows permanent,
+      @Nullable GroupState present,
+      List<IndexedFile> heldSpares) {
     this.folder = folder;
     this.permanent = permanent;
     generation = permanent.takeGeneration();
     if (present != null) {
-      present.indexedFiles().forEach(each -> own.put(each.file().id(), each));
+      folder.hold(present.files());
+      offered.addAll(present.indexedFiles());
     }
-    folder.hold(ownFiles());
+    offered.addAll(heldSpares);
+    offered.forEach(each -> own.put(each.file().id(), each));
   }
 
   byte[] inventory() {
-    return new ByteWriter().list(ownFiles(), BlockFile::writeTo).toArray();
+    return new ByteWriter().list(own.values(), (each, out) -> each.file().writeTo(out)).toArray();
+  }
+
+  /** The sealed files that are whole so far. */
+  List<IndexedFile> sealedFiles() {
+    return files.stream().filter(each -> each.file().isSealed()).toList();
   }
 
   void add(byte[] chunk) {
@@ -68,7 +83,10 @@ final class SnapshotInstaller {
           arriving().appender.add(frame);
         }
         case END_OF_FILE -> endFile(arriving());
-        case ROWS -> permanent.add(generation, readRows(in.varint32(), in.bytes()));
+        case ROWS -> {
+          hasRows = true;
+          permanent.add(generation, readRows(in.varint32(), in.bytes()));
+        }
         case END -> watermarkSeconds = in.varint();
       }
     }
@@ -78,14 +96,16 @@ final class SnapshotInstaller {
   GroupState finish(Checkpoint checkpoint) {
     expect(watermarkSeconds != UNKNOWN && arriving == null, "ends early");
     folder.syncNames();
-    folder.release(ownFiles());
+    folder.release(offeredFiles());
     return GroupState.of(generation, checkpoint, watermarkSeconds, files);
   }
 
   void abort() {
-    folder.release(ownFiles());
+    folder.release(offeredFiles());
     folder.release(held);
-    permanent.discard(generation);
+    if (hasRows) {
+      permanent.discard(generation);
+    }
   }
 
   private void keep(IndexedFile kept) {
@@ -144,8 +164,8 @@ final class SnapshotInstaller {
     return file;
   }
 
-  private List<BlockFile> ownFiles() {
-    return own.values().stream().map(IndexedFile::file).toList();
+  private List<BlockFile> offeredFiles() {
+    return offered.stream().map(IndexedFile::file).toList();
   }
 
   private static void expect(boolean holds, String otherwise) {

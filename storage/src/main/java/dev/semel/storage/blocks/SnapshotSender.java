@@ -18,7 +18,10 @@ final class SnapshotSender implements StateStore.Snapshot {
 
   private final BlockFolder folder;
   private final GroupState state;
-  private final OrderedStore.Cursor rows;
+
+  /** Null if only sealed files are sent. */
+  private final OrderedStore.@Nullable Cursor rows;
+
   private final ArrayDeque<BlockFile> unsent;
 
   /** The IDs of the receiver's sealed files, by their contents. */
@@ -34,7 +37,12 @@ final class SnapshotSender implements StateStore.Snapshot {
   private boolean closed;
 
   /** Nothing may change the group during this call. */
-  SnapshotSender(BlockFolder folder, PermanentRows permanent, GroupState state, byte[] inventory) {
+  SnapshotSender(
+      BlockFolder folder,
+      PermanentRows permanent,
+      GroupState state,
+      byte[] inventory,
+      boolean filesOnly) {
     this.folder = folder;
     this.state = state;
     List<BlockFile> theirs = new ByteReader(inventory).list(BlockFile::readFrom);
@@ -46,7 +54,8 @@ final class SnapshotSender implements StateStore.Snapshot {
       }
     }
     unsent = new ArrayDeque<>(state.files());
-    rows = permanent.openCursor(state.generation());
+    unsent.removeIf(file -> filesOnly && !file.isSealed());
+    rows = filesOnly ? null : permanent.openCursor(state.generation());
     folder.hold(state.files());
   }
 
@@ -72,8 +81,8 @@ final class SnapshotSender implements StateStore.Snapshot {
         frames = null;
       }
     }
-    if (out.size() < maxBytes && !ended) {
-      addRows(maxBytes - out.size(), out);
+    if (out.size() < maxBytes && !ended && rows != null) {
+      addRows(rows, maxBytes - out.size(), out);
     }
     return out.toArray();
   }
@@ -82,7 +91,9 @@ final class SnapshotSender implements StateStore.Snapshot {
   public void close() {
     if (!closed) {
       closed = true;
-      rows.close();
+      if (rows != null) {
+        rows.close();
+      }
       folder.release(state.files());
     }
   }
@@ -110,7 +121,7 @@ final class SnapshotSender implements StateStore.Snapshot {
     return cursor.offset() == start.length() && cursor.digest() == start.digest() ? cursor : null;
   }
 
-  private void addRows(int plainBytes, ByteWriter out) {
+  private void addRows(OrderedStore.Cursor rows, int plainBytes, ByteWriter out) {
     ByteWriter plain = new ByteWriter();
     while (plain.size() < plainBytes && !ended) {
       if (rows.next()) {

@@ -46,6 +46,9 @@ class BlockStoreModelTest {
         case 5 -> {
           StoreRig source = rigs.get(1 - side);
           if (source.store.checkpoints().containsKey(group)) {
+            if (random.nextBoolean()) {
+              Model.copyFiles(source.store, rig.store, group);
+            }
             flushed[side][group] = copyWhileBothGoOn(source, rig, group, seed + group, random);
           }
         }
@@ -63,8 +66,7 @@ class BlockStoreModelTest {
     }
     for (StoreRig rig : rigs) {
       rig.store.checkpoints().keySet().forEach(rig.store::drop);
-      rig.store.flush();
-      rig.maintain();
+      rig.letSparesGo();
       assertThat(rig.blockFiles()).as("no file is left behind").isEmpty();
       assertThat(rig.store.bytesOnDisk()).isZero();
       assertThat(rig.ordered.openCursor(new byte[0], new byte[] {-1}).next()).isFalse();
@@ -136,7 +138,8 @@ class BlockStoreModelTest {
   private static long copyWhileBothGoOn(
       StoreRig source, StoreRig target, int group, long seed, Random random) {
     StateStore.Install install = target.store.beginInstall(group);
-    try (StateStore.Snapshot snapshot = source.store.openSnapshot(group, install.inventory())) {
+    try (StateStore.Snapshot snapshot =
+        source.store.openSnapshot(group, install.inventory(), false)) {
       for (byte[] chunk; (chunk = snapshot.next(random.nextInt(1, 2000))).length > 0; ) {
         install.add(chunk);
         if (random.nextInt(4) == 0) {

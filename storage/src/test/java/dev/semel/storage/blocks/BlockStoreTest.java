@@ -53,6 +53,20 @@ class BlockStoreTest {
   }
 
   @Test
+  void theSealedFilesOfOneMemberShortenTheSnapshotOfAnother() throws Exception {
+    StoreRig source = filled(1_000);
+    StoreRig empty = new StoreRig(FILE_BYTES, PLENTY);
+
+    assertThat(Model.copyFiles(filled(990).store, empty.store, 0)).isGreaterThan(15L * FILE_BYTES);
+    assertThat(empty.store.checkpoints()).isEmpty();
+    assertThat(Model.copy(source.store, empty.store, 0)).isLessThan(2L * FILE_BYTES);
+
+    empty.letSparesGo();
+    assertThat(empty.store.allRows(0)).hasSize(1_000 * ROWS_A_BLOCK);
+    assertThat(empty.store.bytesOnDisk()).isEqualTo(source.store.bytesOnDisk());
+  }
+
+  @Test
   void filesOfTheSameLengthAndOtherContentsAreNotKept() throws Exception {
     StoreRig source = filled(150);
     StoreRig other = new StoreRig(FILE_BYTES, PLENTY);
@@ -211,7 +225,7 @@ class BlockStoreTest {
     Model.at(4, 4).write(source.store, 0, 2);
     StoreRig target = modelled();
     byte[] valid =
-        source.store.openSnapshot(0, target.store.beginInstall(0).inventory()).next(1 << 20);
+        source.store.openSnapshot(0, target.store.beginInstall(0).inventory(), false).next(1 << 20);
     Random random = new Random(1);
     int refused = 0;
     for (int i = 0; i < 3_000; i++) {
@@ -224,8 +238,7 @@ class BlockStoreTest {
         refused++;
       }
       install.abort();
-      target.store.flush();
-      target.maintain();
+      target.letSparesGo();
     }
     assertThat(refused).isGreaterThan(1_500);
     Model.at(4, 4).check(target.store, 0);

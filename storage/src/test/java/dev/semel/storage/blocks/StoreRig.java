@@ -67,6 +67,14 @@ final class StoreRig {
     }
   }
 
+  /** Lets a minute pass, and deletes every file that is no longer needed. */
+  void letSparesGo() {
+    nowNanos += 60_000_000_000L;
+    maintain();
+    store.flush();
+    maintain();
+  }
+
   List<String> blockFiles() {
     return disk.list().stream().filter(name -> BlockFile.idOf(name) >= 0).toList();
   }

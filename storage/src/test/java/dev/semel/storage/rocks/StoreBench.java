@@ -84,7 +84,7 @@ final class StoreBench {
     long bytes = 0;
     for (int group = 0; group < GROUPS; group++) {
       StateStore.Install install = to.beginInstall(group);
-      try (StateStore.Snapshot snapshot = from.openSnapshot(group, install.inventory())) {
+      try (StateStore.Snapshot snapshot = from.openSnapshot(group, install.inventory(), false)) {
         for (byte[] chunk; (chunk = snapshot.next(1 << 20)).length > 0; bytes += chunk.length) {
           install.add(chunk);
         }

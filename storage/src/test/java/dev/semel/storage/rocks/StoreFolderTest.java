@@ -79,7 +79,7 @@ class StoreFolderTest {
     StoreFolder opened = StoreFolder.open(folder, SMALL);
     new Model(2).write(opened.store(), 0, 3);
     Rows rows = opened.store().rows(0);
-    StateStore.Snapshot snapshot = opened.store().openSnapshot(0, new byte[1]);
+    StateStore.Snapshot snapshot = opened.store().openSnapshot(0, new byte[1], false);
 
     opened.close();
 

@@ -43,8 +43,8 @@ record FaultyStore(StateStore real, FaultInjector injector) implements StateStor
   }
 
   @Override
-  public @Nullable Snapshot openSnapshot(int group, byte[] inventory) {
-    return real.openSnapshot(group, inventory);
+  public @Nullable Snapshot openSnapshot(int group, byte[] inventory, boolean filesOnly) {
+    return real.openSnapshot(group, inventory, filesOnly);
   }
 
   @Override

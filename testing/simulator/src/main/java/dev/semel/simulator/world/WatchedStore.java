@@ -65,8 +65,8 @@ final class WatchedStore implements StateStore {
   }
 
   @Override
-  public @Nullable Snapshot openSnapshot(int group, byte[] inventory) {
-    return store.openSnapshot(group, inventory);
+  public @Nullable Snapshot openSnapshot(int group, byte[] inventory, boolean filesOnly) {
+    return store.openSnapshot(group, inventory, filesOnly);
   }
 
   @Override
