@@ -234,7 +234,7 @@ public final class BlockStore implements StateStore {
       }
       folder.deleteGarbage(DELETED_BYTES_A_STEP);
       scrubber.step(nowNanos, SCRUBBED_BYTES_A_STEP);
-    } catch (CorruptStore | UncheckedIOException cause) {
+    } catch (RuntimeException cause) {
       fail(cause);
     }
     return false;

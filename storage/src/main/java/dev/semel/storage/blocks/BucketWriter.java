@@ -47,7 +47,7 @@ final class BucketWriter {
         // the memory of the indexes, and lets a member that catches up keep them whole.
         buckets.headMap(block.bucket()).values().forEach(Growing::seal);
       }
-      bucket.add(block);
+      bucket.add(block, 1 + laterBuckets(block.bucket()));
     }
     List<Bucket> written = buckets.values().stream().map(Growing::finish).toList();
     if (createdFiles) {
@@ -59,6 +59,18 @@ final class BucketWriter {
   /** The files that the group no longer needs. */
   List<BlockFile> expired() {
     return expired;
+  }
+
+  /**
+   * An application with many lifetimes has many open files, so the earlier a bucket is, the smaller
+   * its index may grow. Earlier buckets are not counted, since replicas drop them at different ops.
+   */
+  private int laterBuckets(long bucket) {
+    int count = 0;
+    for (Growing later : buckets.tailMap(bucket, false).values()) {
+      count += later.isEmpty() ? 0 : 1;
+    }
+    return count;
   }
 
   private final class Growing {
@@ -81,7 +93,7 @@ final class BucketWriter {
       return files.isEmpty() && appender == null;
     }
 
-    void add(Block block) {
+    void add(Block block, int share) {
       FileAppender open = resume();
       if (open == null || !open.rowHash().equals(block.rowHash())) {
         seal();
@@ -91,7 +103,7 @@ final class BucketWriter {
         appender = open;
       }
       open.add(block);
-      if (open.isFull(fileBytes)) {
+      if (open.isFull(fileBytes, share)) {
         seal();
       }
     }

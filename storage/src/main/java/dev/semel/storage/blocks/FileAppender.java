@@ -58,11 +58,15 @@ final class FileAppender {
     note(offset, frame);
   }
 
-  /** Depends on the frames alone, so every replica ends its files at the same blocks. */
-  boolean isFull(int fileBytes) {
+  /**
+   * Depends on the frames alone, so every replica ends its files at the same blocks.
+   *
+   * @param share the index may take only this fraction of its usual memory: 2 for a half
+   */
+  boolean isFull(int fileBytes, int share) {
     return length() >= fileBytes
-        || index.keys() >= MOST_KEYS
-        || index.entries() >= MOST_ENTRIES
+        || index.keys() >= MOST_KEYS / share
+        || index.entries() >= MOST_ENTRIES / share
         || index.frames() >= OpenIndex.MOST_FRAMES;
   }
 

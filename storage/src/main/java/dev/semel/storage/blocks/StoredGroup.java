@@ -73,7 +73,7 @@ final class StoredGroup implements Rows {
   synchronized void write(Checkpoint checkpoint, GroupChanges changes, int fileBytes) {
     GroupState before = state;
     if (before == null) {
-      before = GroupState.of(permanent.takeGeneration(), checkpoint, 0, List.of(), true);
+      before = GroupState.of(permanent.takeGeneration(), checkpoint, 0, List.of());
     }
     long watermark = Math.max(before.watermarkSeconds(), changes.watermarkSeconds());
     BucketWriter writer = new BucketWriter(folder, fileBytes, before);

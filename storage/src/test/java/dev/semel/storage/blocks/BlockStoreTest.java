@@ -83,7 +83,9 @@ class BlockStoreTest {
 
   @Test
   void anAbsentKeyIsAnsweredFromMemoryOnceTheMapsAreBuilt() throws Exception {
-    StoreRig rig = filled(1_000);
+    StoreRig rig = filled(100);
+    rig.maintain();
+    write(rig, 0, 100, 1_000);
     assertThat(coldPeeks(rig, 0)).isLessThan(10);
 
     rig.store.flush();
@@ -162,6 +164,24 @@ class BlockStoreTest {
     assertThat(rig.blockFiles()).hasSize(2);
     assertThat(rig.store.rows(0).get(key(0)).value()).isEqualTo(key(OpenIndex.MOST_FRAMES));
     assertThat(rig.store.rows(0).get(key(1)).value()).isEqualTo(key(OpenIndex.MOST_FRAMES + 5));
+  }
+
+  @Test
+  void theOpenIndexesOfManyLifetimesShareTheirMemory() throws Exception {
+    StoreRig rig = new StoreRig(FileAppender.MOST_FILE_BYTES, PLENTY);
+    List<Block> blocks = new ArrayList<>();
+    try (BlockCompressor compressor = new BlockCompressor()) {
+      BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
+      for (int later = 19; later > 0; later--) {
+        writer.add(key(-later), key(0));
+        blocks.add(writer.seal(0, BUCKET + later, compressor));
+      }
+    }
+    // These 6,000 keys are over a twentieth of what the latest bucket's index could take.
+    blocks.addAll(blocks(0, 300));
+    rig.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), blocks, 0));
+
+    assertThat(rig.blockFiles()).hasSize(19 + 2);
   }
 
   @Test
