@@ -67,10 +67,9 @@ final class StoreBench {
         IntStream buyers =
             IntStream.generate(() -> (int) Math.pow(1 + 2.27 * RANDOM.nextDouble(), 10))
                 .map(rank -> (int) (rank * 7_919L % CUSTOMERS))
-                .limit(part.endsWith("blocks") ? 0 : orders);
-        int moreRows = part.equals("all-in-blocks") ? 1 : 0;
+                .limit(part.equals("blocks") ? 0 : orders);
         GroupChanges changes =
-            new GroupChanges(customers(buyers), blocks(part.equals("permanent") ? 0 : orders, moreRows), 0);
+            new GroupChanges(customers(buyers), blocks(part.equals("permanent") ? 0 : orders), 0);
         nanos -= threadNanos();
         store.write(group, Model.checkpoint(op), changes);
       }
@@ -107,11 +106,11 @@ final class StoreBench {
   }
 
   /** The store never opens these, so their payloads are noise. Half of the hashes come twice. */
-  private static List<Block> blocks(int orders, int moreRows) {
+  private static List<Block> blocks(int orders) {
     List<Block> blocks = new ArrayList<>();
     for (int first = 0; first < orders; first += ORDERS_A_BLOCK) {
-      int keys = (6 + moreRows) * ORDERS_A_BLOCK;
-      int payload = (ORDER_BYTES + 20 * moreRows) * ORDERS_A_BLOCK;
+      int keys = 6 * ORDERS_A_BLOCK;
+      int payload = ORDER_BYTES * ORDERS_A_BLOCK;
       byte[] bytes = randomBytes(keys * Long.BYTES + payload);
       if (!blocks.isEmpty()) {
         int half = keys * Long.BYTES / 2;
