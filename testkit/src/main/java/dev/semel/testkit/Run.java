@@ -1,5 +1,7 @@
 package dev.semel.testkit;
 
+import dev.semel.engine.command.TouchedRecords;
+import dev.semel.engine.command.TouchedRecords.Touched;
 import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.port.Limits;
@@ -18,7 +20,7 @@ final class Run extends WriteSet<Store.Name> {
       AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
-    super(Limits.DEFAULT, appKey, input, allowedDestinations);
+    super(new TouchedRecords<>(), Limits.DEFAULT, appKey, input, allowedDestinations);
     this.store = store;
     this.destinations = destinations;
   }
@@ -40,7 +42,8 @@ final class Run extends WriteSet<Store.Name> {
   }
 
   void commit() {
-    for (Touched<Store.Name> record : records()) {
+    for (int i = 0; i < records().size(); i++) {
+      Touched<Store.Name> record = records().get(i);
       if (record.isWritten()) {
         store.set(record.row(), record.value(), record.lifetime());
       }

@@ -2,6 +2,7 @@ package dev.semel.engine.command;
 
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.engine.command.TouchedRecords.Touched;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectProgress;
@@ -55,7 +56,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** A null {@code allowedDestinations} allows all. */
   HandlerRun(
       AppContext context, AppKey appKey, byte[] input, @Nullable List<String> allowedDestinations) {
-    super(context.view().limits(), appKey, input, allowedDestinations);
+    super(context.records(), context.view().limits(), appKey, input, allowedDestinations);
     this.context = context;
     this.appKey = appKey;
   }
@@ -72,7 +73,8 @@ final class HandlerRun extends WriteSet<RowRef> {
     if (storeFailure != null) {
       throw storeFailure;
     }
-    for (Touched<RowRef> record : records()) {
+    for (int i = 0; i < records().size(); i++) {
+      Touched<RowRef> record = records().get(i);
       if (!record.row().isLoaded()) {
         return new NeedsRow(record.row());
       }
@@ -83,7 +85,9 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** The rows that this run has touched, after some others. */
   List<RowRef> rowsWith(List<RowRef> others) {
     List<RowRef> rows = new ArrayList<>(others);
-    records().forEach(record -> rows.add(record.row()));
+    for (int i = 0; i < records().size(); i++) {
+      rows.add(records().get(i).row());
+    }
     return rows;
   }
 
@@ -96,6 +100,19 @@ final class HandlerRun extends WriteSet<RowRef> {
    * entry first, so nothing that must commit with them may have been added yet.
    */
   List<EffectId> commit(long commandId) {
+    List<EffectId> ids = hasEffects() ? commitEffects(commandId) : List.of();
+    for (int i = 0; i < records().size(); i++) {
+      Touched<RowRef> record = records().get(i);
+      if (record.isWritten()) {
+        Duration lifetime = record.lifetime();
+        long bucket = lifetime == null ? Row.PERMANENT : context.clock().bucketFor(lifetime);
+        context.pending().write(record.row(), record.value(), bucket);
+      }
+    }
+    return ids;
+  }
+
+  private List<EffectId> commitEffects(long commandId) {
     for (Emitted effect : emitted()) {
       if (effect.intent().hasHandler()) {
         extendOverdue(commandId);
@@ -106,13 +123,6 @@ final class HandlerRun extends WriteSet<RowRef> {
     for (Emitted effect : emitted()) {
       DestinationQueue queue = Objects.requireNonNull(context.outbox().queue(effect.destination()));
       ids.add(queue.emit(new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)));
-    }
-    for (Touched<RowRef> record : records()) {
-      if (record.isWritten()) {
-        Duration lifetime = record.lifetime();
-        long bucket = lifetime == null ? Row.PERMANENT : context.clock().bucketFor(lifetime);
-        context.pending().write(record.row(), record.value(), bucket);
-      }
     }
     return ids;
   }
@@ -129,7 +139,8 @@ final class HandlerRun extends WriteSet<RowRef> {
     // All are read before the first is written, since sealing an entry may move the expiry
     // watermark.
     List<Overdue> overdue = new ArrayList<>();
-    for (Touched<RowRef> record : records()) {
+    for (int i = 0; i < records().size(); i++) {
+      Touched<RowRef> record = records().get(i);
       RowRef ref = record.row();
       boolean due = Row.expiresBy(ref.bucket(), CommandId.seconds(commandId));
       byte[] value = due && !record.isWritten() ? context.pending().read(ref) : null;

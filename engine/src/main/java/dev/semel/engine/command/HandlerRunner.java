@@ -41,7 +41,7 @@ public final class HandlerRunner implements OutcomeListener {
       PendingState pending,
       Outbox outbox,
       Map<String, Handlers> apps) {
-    context = new AppContext(view, log, clock, pending, outbox, apps);
+    context = new AppContext(view, log, clock, pending, outbox, apps, new TouchedRecords<>());
     fetches = new PendingFetches(pending);
     settlements = new SettlementWaits(context);
     failures = new HandlerFailures(view);

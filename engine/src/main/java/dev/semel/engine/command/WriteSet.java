@@ -3,6 +3,8 @@ package dev.semel.engine.command;
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.base.Invariant;
+import dev.semel.engine.command.TouchedRecords.Touched;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.Intent;
 import dev.semel.engine.json.MalformedInput;
@@ -13,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,39 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param <R> how the owner finds a record again, when it applies the writes
  */
 public abstract class WriteSet<R> implements Transaction {
-  private static final int FEW_RECORDS = 4;
-
-  /** A record that the handler has read or written. */
-  public static final class Touched<R> {
-    private final String name;
-    private final R row;
-    private boolean written;
-    private byte @Nullable [] value;
-    private @Nullable Duration lifetime;
-
-    private Touched(String name, R row) {
-      this.name = name;
-      this.row = row;
-    }
-
-    public R row() {
-      return row;
-    }
-
-    public boolean isWritten() {
-      return written;
-    }
-
-    /** What was written; null for a delete. */
-    public byte @Nullable [] value() {
-      return value;
-    }
-
-    /** Null if what was written never expires. */
-    public @Nullable Duration lifetime() {
-      return lifetime;
-    }
-  }
+  private static final int USUAL_EFFECTS = 6;
 
   /** An effect that the handler has emitted. */
   public record Emitted(String destination, Intent intent) {}
@@ -70,24 +39,29 @@ public abstract class WriteSet<R> implements Transaction {
   private final byte[] input;
   private final @Nullable Collection<String> allowedDestinations;
 
-  private final List<Touched<R>> records = new ArrayList<>(FEW_RECORDS);
-
-  /** Made only for a handler that touches more than a few records. */
-  private @Nullable Map<String, Touched<R>> recordsByName;
-
-  private final List<Emitted> emitted = new ArrayList<>();
+  private final TouchedRecords<R> records;
+  private final int run;
+  private List<Emitted> emitted = List.of();
   private long decidedBytes;
   private volatile boolean ended;
 
   /** The handler's own copy of the input, which it may change. */
   private byte @Nullable [] rawInput;
 
-  /** A null {@code allowedDestinations} allows all. */
+  /**
+   * Begins a run. This object is never used for another, because a handler may keep it.
+   *
+   * @param records emptied now; the run that used them last must have ended
+   * @param allowedDestinations null allows all
+   */
   protected WriteSet(
+      TouchedRecords<R> records,
       Limits limits,
       AppKey appKey,
       byte[] input,
       @Nullable Collection<String> allowedDestinations) {
+    this.run = records.begin();
+    this.records = records;
     this.limits = limits;
     this.appKey = appKey;
     this.input = input;
@@ -125,7 +99,8 @@ public abstract class WriteSet<R> implements Transaction {
     return reply;
   }
 
-  public final List<Touched<R>> records() {
+  public final TouchedRecords<R> records() {
+    Invariant.check(records.run() == run, "no other handler runs until this run is applied");
     return records;
   }
 
@@ -141,11 +116,11 @@ public abstract class WriteSet<R> implements Transaction {
   @Override
   public final <T> Optional<T> get(String name, Class<T> type) {
     Touched<R> record = touch(name);
-    byte[] value = record.written ? record.value : read(record.row);
+    byte[] value = record.isWritten() ? record.value() : read(record.row());
     if (value == null) {
       return Optional.empty();
     }
-    boolean isOwnCopy = type == byte[].class && !record.written;
+    boolean isOwnCopy = type == byte[].class && !record.isWritten();
     return Optional.of(isOwnCopy ? type.cast(value) : ValueJson.read(value, type));
   }
 
@@ -189,6 +164,9 @@ public abstract class WriteSet<R> implements Transaction {
             + utf8Length("an effect's context", intent.context())
             + intent.path().length()
             + intent.body().length);
+    if (emitted.isEmpty()) {
+      emitted = new ArrayList<>(USUAL_EFFECTS);
+    }
     emitted.add(new Emitted(destination, intent));
   }
 
@@ -218,41 +196,17 @@ public abstract class WriteSet<R> implements Transaction {
 
   private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
     spend(value == null ? 0 : value.length);
-    Touched<R> record = touch(name);
-    record.written = true;
-    record.value = value;
-    record.lifetime = lifetime;
+    touch(name).write(value, lifetime);
   }
 
   private Touched<R> touch(String name) {
     checkRunning();
-    Touched<R> record = touched(name);
+    Touched<R> record = records.find(name);
     if (record == null) {
       spend(appKey.prefix().length + utf8Length("a record's name", name));
-      record = new Touched<>(name, find(name));
-      records.add(record);
-      if (recordsByName != null) {
-        recordsByName.put(name, record);
-      } else if (records.size() > FEW_RECORDS) {
-        recordsByName = new HashMap<>();
-        for (Touched<R> each : records) {
-          recordsByName.put(each.name, each);
-        }
-      }
+      record = records.add(name, find(name));
     }
     return record;
-  }
-
-  private @Nullable Touched<R> touched(String name) {
-    if (recordsByName != null) {
-      return recordsByName.get(name);
-    }
-    for (Touched<R> record : records) {
-      if (record.name.equals(name)) {
-        return record;
-      }
-    }
-    return null;
   }
 
   /** Refuses text that UTF-8 cannot hold. It would be stored with a '?', as some other text is. */
