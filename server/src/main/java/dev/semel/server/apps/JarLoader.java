@@ -33,6 +33,7 @@ final class JarLoader extends ClassLoader {
           "com.fasterxml.jackson.annotation.",
           "org.jspecify.",
           "org.slf4j.",
+          NativeWaits.class.getName(),
           StopPoints.class.getName(),
           StoppableRegex.class.getName());
 

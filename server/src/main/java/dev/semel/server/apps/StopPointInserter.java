@@ -27,6 +27,8 @@ import java.util.regex.Pattern;
 final class StopPointInserter {
   private static final ClassDesc STOP_POINTS = ClassDesc.of(StopPoints.class.getName());
 
+  private static final ClassDesc NATIVE_WAITS = ClassDesc.of(NativeWaits.class.getName());
+
   private static final ClassDesc STOPPABLE_REGEX = ClassDesc.of(StoppableRegex.class.getName());
 
   /** The instance methods that {@link StoppableRegex} replaces, in each of their overloads. */
@@ -85,7 +87,7 @@ final class StopPointInserter {
       }
       if (element instanceof InvokeInstruction call
           && WAITS_NATIVELY.matcher(call.owner().asInternalName()).matches()) {
-        code.invokestatic(STOP_POINTS, "beforeNativeWait", MTD_void);
+        code.invokestatic(NATIVE_WAITS, "expect", MTD_void);
       } else if (element instanceof LabelTarget target) {
         passed.add(target.label());
       } else if (element instanceof BranchInstruction jump && passed.contains(jump.target())) {

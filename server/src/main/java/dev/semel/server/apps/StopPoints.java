@@ -22,14 +22,6 @@ public final class StopPoints {
     }
   }
 
-  /**
-   * Comes before a call that may wait in native code, as for a file or a name server. No such wait
-   * can be stopped, so it must not hold a loop's thread.
-   */
-  public static void beforeNativeWait() {
-    Fiber.leaveLoop();
-  }
-
   static synchronized void cancel(Thread thread) {
     CANCELLED.add(thread);
     anyCancelled = true;
