@@ -43,6 +43,17 @@ public final class RowRef {
     return bucket;
   }
 
+  /** Whether both refer to the same row. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RowRef ref && Arrays.equals(key, ref.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
   boolean exists() {
     return source != null;
   }

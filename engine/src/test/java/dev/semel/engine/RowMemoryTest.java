@@ -1,0 +1,72 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.TestGroup.body;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node that has no memory to spare for rows. */
+class RowMemoryTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+
+  @BeforeEach
+  void start() {
+    group.limits = Limits.DEFAULT.withLittleMemory(2);
+    group.newView();
+  }
+
+  @Test
+  void commandsAreRefusedWhileTooManyRowsAwaitACheckpointAndReadsGoOn() {
+    put("small", 7);
+    int taken = 0;
+    while (taken < 100 && put("large " + taken, new byte[500_000]) instanceof GroupReply.Done) {
+      taken++;
+      group.tick();
+    }
+
+    assertThat(taken).as("the rows that fit in 4 MiB of pages").isBetween(4, 9);
+    assertThat(put("refused", 1))
+        .isEqualTo(
+            new GroupReply.Failure(
+                Problem.OVERLOADED, "too many rows of this group wait for a checkpoint"));
+    assertThat(get("small")).isEqualTo("7");
+
+    group.checkpoint();
+    group.tick();
+    assertThat(put("taken", 1)).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
+  void aRowFromTheLastViewIsNotUncoveredWhenItsLaterValueLeavesMemory() {
+    group.limits = Limits.DEFAULT.withMemory(1 << 20, 0, 1 << 20, 1 << 20);
+    group.newView();
+    put("row", 1);
+    group.newView();
+    put("row", 2);
+    for (int i = 0; i < 1_000; i++) {
+      put("other " + i, new byte[100]);
+    }
+
+    group.checkpoint();
+    group.tick();
+    assertThat(get("row")).isEqualTo("2");
+  }
+
+  private GroupReply put(String name, Object value) {
+    return group.ask(
+        app.command(
+            tx -> {
+              tx.put(name, value);
+              return 0;
+            }));
+  }
+
+  private String get(String name) {
+    return body(group.ask(app.query((records, _) -> records.get(name, Integer.class).get())));
+  }
+}
