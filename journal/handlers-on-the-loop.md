@@ -1,6 +1,7 @@
 # Every handler on the loop
 
-This replaces the choice between two paths in [handlers that hang](handlers-that-hang.md).
+This replaces the choice between two paths in [handlers that hang](handlers-that-hang.md). Most runs that cannot be stopped
+are now [left behind](handlers-left-behind.md), and halt no node.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Rows for waiting handlers
 
+The pins are now on pages: see [one index for a primary's rows](rows-in-memory.md).
+
 ## The problem
 
 After a three-minute outage of the payment service, 9.9 million effects stayed open. In 30 s one node read 4.3 million rows
