@@ -12,6 +12,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.Applier;
 import dev.semel.engine.entry.EntryWriter;
 import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.request.GroupReply;
@@ -23,6 +24,7 @@ import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -136,11 +138,11 @@ class EntrySizeTest {
   void aLogThatUnpacksToFarMoreThanItsSizeIsStoredInPartsAndInheritedAfterThat() {
     group.newView();
     for (int i = 0; i < 200; i++) {
-      byte[] value = new byte[PAGE_BYTES + i];
+      String name = "page" + i;
       group.ask(
           app.command(
               tx -> {
-                tx.put("page", value);
+                tx.put(name, new byte[PAGE_BYTES]);
                 return 0;
               }));
     }
@@ -150,8 +152,25 @@ class EntrySizeTest {
     group.newView().runSeconds(1);
     assertThat(group.primary.report().opened()).isFalse();
     group.checkpoint();
-    GroupReply reply = group.ask(app.command(tx -> tx.get("page", byte[].class).get().length));
-    assertThat(body(reply)).isEqualTo(Integer.toString(PAGE_BYTES + 199));
+    GroupReply reply = group.ask(app.command(tx -> tx.get("page199", byte[].class).get().length));
+    assertThat(body(reply)).isEqualTo(Integer.toString(PAGE_BYTES));
+  }
+
+  @Test
+  void manyRewritesOfOneLargeRowTakeTheMemoryOfOne() {
+    List<Entry> log = new ArrayList<>();
+    try (EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED)) {
+      for (int op = 1; op <= 200; op++) {
+        writer.put(ANN.record("page"), new byte[PAGE_BYTES + op], Row.PERMANENT, Row.PERMANENT);
+        writer.put(ANN.record("lease"), new byte[PAGE_BYTES + op], 64, 64);
+        log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
+      }
+    }
+    Applier applier = new Applier(group.rows);
+    assertThat(applier.add(log, 2 * PAGE_BYTES)).isTrue();
+    for (String name : List.of("page", "lease")) {
+      assertThat(applier.records().find(ANN.record(name)).value()).hasSize(PAGE_BYTES + 200);
+    }
   }
 
   @Test

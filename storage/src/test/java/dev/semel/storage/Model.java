@@ -168,11 +168,11 @@ public final class Model {
     boolean deletes = random.nextInt(4) == 0;
     Row old = rows.remove(key);
     if (old != null && (deletes || old.bucket() != bucket)) {
-      record(new Change(key, null, old.bucket(), Change.NOTHING), permanent, blocks);
+      record(new Change(key, null, old.bucket()), permanent, blocks);
     }
     if (!deletes) {
       rows.put(key, new Row(key, value, bucket));
-      record(new Change(key, value, bucket, Change.NOTHING), permanent, blocks);
+      record(new Change(key, value, bucket), permanent, blocks);
     }
   }
 

@@ -158,16 +158,12 @@ public final class AppliedDestination {
     for (long sequence : touched) {
       EffectRow row = unpacked.get(sequence);
       byte[] key = RowKey.ofEffect(number, sequence);
-      changes.add(new Change(key, row == null ? null : row.encode(), Row.PERMANENT, Row.PERMANENT));
+      changes.add(new Change(key, row == null ? null : row.encode(), Row.PERMANENT));
     }
     forEachEmitted(
         (sequence, row) ->
             changes.add(
-                new Change(
-                    RowKey.ofEffect(number, sequence),
-                    row.encode(),
-                    Row.PERMANENT,
-                    Change.NOTHING)));
+                new Change(RowKey.ofEffect(number, sequence), row.encode(), Row.PERMANENT)));
   }
 
   void writeTo(ByteWriter out) {

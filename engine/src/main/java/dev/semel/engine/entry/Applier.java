@@ -6,7 +6,6 @@ import dev.semel.engine.entry.EntryFormat.Step;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
-import dev.semel.rows.ChangeTable;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
@@ -25,16 +24,14 @@ public final class Applier {
   private static final Step[] STEPS = Step.values();
 
   private final GroupMetadata metadata;
-  private final ChangeTable permanent;
+  private final PermanentChanges permanent = new PermanentChanges();
   private final List<Block> blocks = new ArrayList<>();
-  private final InheritedRows inherited;
+  private final InheritedRows inherited = new InheritedRows(permanent, blocks);
   private long effectBytes;
 
   /** Starts from what the rows reflect. */
   public Applier(Rows rows) {
     metadata = GroupMetadata.read(rows);
-    permanent = new ChangeTable(metadata.rowHash.secret() + metadata.clockMillis, 0);
-    inherited = new InheritedRows(permanent, blocks);
   }
 
   /**
@@ -137,12 +134,11 @@ public final class Applier {
       switch (STEPS[kind]) {
         case PUT -> {
           key = nextKey(key, number, in, steps);
-          int size = in.varint32();
-          permanent.put(key, steps, in.skip(size), size, Row.PERMANENT, Row.PERMANENT);
+          permanent.put(key, in.bytes());
         }
         case DELETE -> {
           key = nextKey(key, number, in, steps);
-          permanent.put(new Change(key, null, Row.PERMANENT, Row.PERMANENT));
+          permanent.put(key, null);
         }
         case EMIT -> destination(number).emit(effects.claim(), false);
         case EMIT_WITH_HANDLER -> destination(number).emit(effects.claim(), true);

@@ -29,8 +29,6 @@ public final class GroupMetadata {
   /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
   final List<AppliedDestination> destinations = new ArrayList<>();
 
-  private long storedIn = Change.NOTHING;
-
   private GroupMetadata() {}
 
   public static GroupMetadata read(Rows rows) {
@@ -39,7 +37,6 @@ public final class GroupMetadata {
     if (row != null) {
       ByteReader in = new ByteReader(row.value());
       int version = EntryFormat.readVersion(in, "the stored state");
-      metadata.storedIn = row.bucket();
       metadata.op = in.varint();
       metadata.clockMillis = in.varint();
       metadata.watermarkSeconds = in.varint();
@@ -64,7 +61,7 @@ public final class GroupMetadata {
         .bytes(dictionary);
     out.list(destinations, AppliedDestination::writeTo).varint(restoredCommandId);
     out.int64(rowHash.secret()).int64(rowHash.mask()).varint(featureLevel);
-    return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT, storedIn);
+    return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT);
   }
 
   /** The last entry that this reflects. */

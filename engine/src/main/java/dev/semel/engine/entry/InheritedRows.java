@@ -3,7 +3,6 @@ package dev.semel.engine.entry;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
-import dev.semel.rows.ChangeTable;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class InheritedRows {
   private static final int NONE = -1;
 
-  private final ChangeTable permanent;
+  private final PermanentChanges permanent;
   private final List<Block> blocks;
 
   /** Newest first. There are two only while the log holds entries of release 1.0.0. */
@@ -35,7 +34,7 @@ public final class InheritedRows {
   private final IntArrayList olderLink = new IntArrayList();
   private int indexed;
 
-  InheritedRows(ChangeTable permanent, List<Block> blocks) {
+  InheritedRows(PermanentChanges permanent, List<Block> blocks) {
     this.permanent = permanent;
     this.blocks = blocks;
     newestLink.defaultReturnValue(NONE);
@@ -91,9 +90,9 @@ public final class InheritedRows {
         bucketsLeft.add(block.bucket());
         tombstoneOp = block.op();
       } else if (value != null) {
-        return new Change(key, value, block.bucket(), Change.NOTHING);
+        return new Change(key, value, block.bucket());
       }
     }
-    return bucketsLeft == null ? null : new Change(key, null, Row.PERMANENT, Change.NOTHING);
+    return bucketsLeft == null ? null : new Change(key, null, Row.PERMANENT);
   }
 }

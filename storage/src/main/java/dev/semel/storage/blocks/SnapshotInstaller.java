@@ -141,7 +141,7 @@ final class SnapshotInstaller {
     List<Change> rows = new ArrayList<>();
     try {
       for (ByteReader in = new ByteReader(Zstd.decompress(packed, plainBytes)); in.hasMore(); ) {
-        rows.add(new Change(in.bytes(), in.bytes(), Row.PERMANENT, Change.NOTHING));
+        rows.add(new Change(in.bytes(), in.bytes(), Row.PERMANENT));
       }
     } catch (ZstdException e) {
       throw new ByteReader.Malformed("a snapshot's rows do not decompress: " + e.getMessage());

@@ -120,7 +120,7 @@ final class Migration {
 
     void add(long bucket, byte[] key, byte[] value) {
       if (bucket == Row.PERMANENT) {
-        permanent.add(new Change(key, value, bucket, Change.NOTHING));
+        permanent.add(new Change(key, value, bucket));
       } else {
         block.add(key, value);
         if (block.plain().size() >= BlockWriter.FULL_BYTES) {

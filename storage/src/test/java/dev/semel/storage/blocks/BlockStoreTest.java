@@ -106,7 +106,7 @@ class BlockStoreTest {
     for (int op = 2; op < 30; op++) {
       List<Change> rows =
           IntStream.range(op * 100, op * 100 + 100)
-              .mapToObj(i -> new Change(key(i), key(i), Row.PERMANENT, Change.NOTHING))
+              .mapToObj(i -> new Change(key(i), key(i), Row.PERMANENT))
               .toList();
       rig.store.write(0, Model.checkpoint(op), new GroupChanges(rows, List.of(), 0));
       assertThat(rows).allMatch(row -> rig.store.rows(0).peek(row.key()) != null);

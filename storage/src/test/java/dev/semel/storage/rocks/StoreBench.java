@@ -101,7 +101,7 @@ final class StoreBench {
         .sorted()
         .distinct()
         .mapToObj(number -> ByteBuffer.allocate(24).putInt(18, number).array())
-        .map(key -> new Change(key, randomBytes(17), Row.PERMANENT, Change.NOTHING))
+        .map(key -> new Change(key, randomBytes(17), Row.PERMANENT))
         .toList();
   }
 

@@ -217,7 +217,7 @@ class StoreFolderDamageTest {
       List<Change> rows =
           IntStream.range(0, 100)
               .mapToObj(i -> new byte[] {prefix, (byte) i})
-              .map(key -> new Change(key, new byte[4000], Row.PERMANENT, Change.NOTHING))
+              .map(key -> new Change(key, new byte[4000], Row.PERMANENT))
               .toList();
       try (StoreFolder opened = open(data)) {
         opened.store().write(0, Model.checkpoint(op), new GroupChanges(rows, List.of(), 0));

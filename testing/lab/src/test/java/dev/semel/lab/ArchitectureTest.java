@@ -44,10 +44,7 @@ class ArchitectureTest {
    * Each of these is a debt. The test fails if one grows, and also if one is paid and stays here.
    */
   private static final List<String> KNOWN_CYCLES =
-      List.of(
-          "ChangeTable SortedChanges",
-          "DevCommand NodeCommand Semel",
-          "LeaseChecks ReceiverChecks");
+      List.of("DevCommand NodeCommand Semel", "LeaseChecks ReceiverChecks");
 
   private static final Pattern IMPURE_TYPE =
       Pattern.compile(
