@@ -46,8 +46,7 @@ public final class Applications implements AutoCloseable {
     try {
       addAll(Applications.class.getClassLoader());
       jars.forEach(this::addJar);
-      boolean isOutboxAlone = byName.size() == 1;
-      (isOutboxAlone ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
+      (jars.isEmpty() ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
     } catch (RuntimeException e) {
       close();
       throw e;
