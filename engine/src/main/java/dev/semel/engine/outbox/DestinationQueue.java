@@ -8,7 +8,6 @@ import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.close.Acknowledgements;
 import dev.semel.engine.outbox.close.KeptRefusals;
 import dev.semel.engine.outbox.effect.DestinationState;
-import dev.semel.engine.outbox.effect.EffectSlots;
 import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
@@ -33,7 +32,6 @@ import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.ViewContext;
@@ -60,14 +58,13 @@ public final class DestinationQueue {
   private final long inheritedThrough;
   private final DestinationState destinationState;
   private final EffectTable table;
-  private final EffectSlots slots;
+
   private final EffectReader reader;
   private final ReadyQueues ready;
   private final Scheduler scheduler;
   private final CallPermits permits;
   private final Dispatcher dispatcher;
-  private final TakeOver takeOver;
-  private final CallProtocol protocol;
+
   private final @Nullable FencedProtocol fence;
   private final KeptRefusals refusals;
   private final UnansweredCalls unanswered;
@@ -76,12 +73,10 @@ public final class DestinationQueue {
   private final EffectLoader loader;
   private final OperatorControls controls;
   private final QueueStatus status;
+  private final QueueDriver driver;
 
   /** Whether this node lacks the destination, so that its effects only wait. */
   private final boolean undeclared;
-
-  /** Whether the last {@link #advance} left work, other than calls, that a commit may let go on. */
-  private boolean unfinished = true;
 
   DestinationQueue(
       OutboxContext context,
@@ -102,7 +97,7 @@ public final class DestinationQueue {
     destinationState = new DestinationState(view, log, declared, number, applied.record());
     MemoryShare memory = new MemoryShare(limiter.memory(), budgetBytes);
     table = new EffectTable(destinationState, context.commands(), memory);
-    slots = table.slots();
+
     reader = new EffectReader(view.rows(), number);
     InheritedEffects inherited =
         new InheritedEffects(
@@ -115,7 +110,7 @@ public final class DestinationQueue {
         new Scheduler(view, destinationState, table, inherited, ready, progress, this::retry);
     permits =
         new CallPermits(limiter, view.group().group(), view.group().groupCount(), ports.nanos());
-    takeOver = new TakeOver(ports, log, destinationState, ready::addOld);
+    TakeOver takeOver = new TakeOver(ports, log, destinationState, ready::addOld);
     fence =
         declared.kind() == Kind.FENCED
             ? new FencedProtocol(
@@ -125,7 +120,7 @@ public final class DestinationQueue {
                 () -> scheduler.closedRanges(sequences.issued()))
             : null;
     unanswered = new UnansweredCalls(declared.timeout());
-    protocol =
+    CallProtocol protocol =
         fence != null
             ? fence
             : new ThirdPartyProtocol(context, destinationState, limiter.breaker(), unanswered);
@@ -140,7 +135,7 @@ public final class DestinationQueue {
             progress,
             scheduler,
             acknowledgements,
-            () -> advance(ports.nanos()));
+            this::advance);
     controls =
         new OperatorControls(
             context,
@@ -166,7 +161,7 @@ public final class DestinationQueue {
             takeOver,
             progress,
             refusals,
-            () -> advance(ports.nanos()));
+            this::advance);
     status =
         new QueueStatus(
             context,
@@ -178,7 +173,29 @@ public final class DestinationQueue {
             progress,
             refusals,
             scheduler);
+    driver =
+        new QueueDriver(
+            context,
+            destinationState,
+            undeclared,
+            protocol,
+            permits,
+            table.slots(),
+            ready,
+            scheduler,
+            loader,
+            takeOver,
+            dispatcher,
+            acknowledgements);
     loader.admitUnstored(applied);
+  }
+
+  QueueDriver driver() {
+    return driver;
+  }
+
+  private void advance() {
+    driver.advance(ports.nanos());
   }
 
   public String name() {
@@ -277,105 +294,11 @@ public final class DestinationQueue {
     return fence == null || fence.haveEarlierCallsEnded(nowNanos);
   }
 
-  /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
-  void onProgress(long commit, long nowNanos) {
-    if (unfinished
-        || ready.hasObjects()
-        || (slots.unsentCount() > 0 && !protocol.maySend(nowNanos))) {
-      advance(nowNanos); // An idle queue has no lease, and asks for one while its effects commit.
-    } else if (slots.hasUnsentThrough(commit) && maySend(nowNanos)) {
-      dispatcher.dispatch(nowNanos);
-    }
-  }
-
-  /** Starts whatever loads, questions and calls are possible now. */
-  private void advance(long nowNanos) {
-    loader.load(nowNanos);
-    if (undeclared) {
-      if (fence != null) {
-        fence.letLeaseEnd(nowNanos);
-      }
-      return;
-    }
-    boolean paused = destinationState.record().paused();
-    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
-    boolean fenced = fence == null || fence.isConfirmed();
-    if (fenced && destinationState.allowsCalls()) {
-      takeOver.ask(nowNanos);
-    }
-    if (paused
-        || !fenced
-        || destinationState.record().halted()
-        || (fence != null && fence.isFailing())) {
-      ready.takeFromSlots(); // They may wait for long, and only an object knows that it is old.
-    }
-    if ((ready.size() > 0 || dispatcher.isMarking()) && maySend(nowNanos)) {
-      dispatcher.dispatch(nowNanos);
-    }
-    // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
-    unfinished = !fenced || dispatcher.isMarking() || takeOver.size() > 0 || scheduler.hasBacklog();
-  }
-
-  private boolean maySend(long nowNanos) {
-    return destinationState.allowsCalls()
-        && !destinationState.record().paused()
-        && acknowledgements.hasRoom()
-        && protocol.maySend(nowNanos)
-        && context.maySend().getAsBoolean();
-  }
-
-  boolean needsPromptTicks() {
-    return unfinished || ready.hasCommitted();
-  }
-
-  void tick(long nowNanos) {
-    if (fence != null && fence.isFailing() && destinationState.isUnreachable()) {
-      // While the fence fails no effect is sent, so no call is seen to fail. The node must slow
-      // down all the same, so that the backlog drains gradually when the receiver returns.
-      permits.onUnreachable(nowNanos);
-    }
-    permits.tick(ready.hasCommitted() || scheduler.hasBacklog(), nowNanos);
-    scheduler.tick(nowNanos);
-    advance(nowNanos);
-  }
-
-  void onRecoveryBurst() {
-    permits.onBurst();
-  }
-
-  /** Acknowledges some of the outcomes that the take-over found, and returns how many. */
-  int recover(int limit) {
-    int count = 0;
-    while (count < limit
-        && acknowledgements.hasRoom()
-        && takeOver.deliverNext(acknowledgements::acknowledge)) {
-      count++;
-    }
-    if (count > 0) {
-      context.view().counters().add(Event.EFFECT_RECOVERED, count);
-      advance(ports.nanos());
-    }
-    return count;
-  }
-
   /**
    * The group time that the expiry watermark must not pass, because a handler may need its rows.
    */
   long watermarkLimitSeconds() {
     return scheduler.oldestWithHandlerSeconds(sequences.lastWithHandler());
-  }
-
-  boolean finishCalls() {
-    if (declared.kind() != Kind.AT_MOST_ONCE) {
-      return true;
-    }
-    dispatcher.holdBack();
-    // An answer that waits for its handler is not in the log yet, so it would be lost too.
-    return dispatcher.inFlight() == 0 && acknowledgements.isIdle();
-  }
-
-  void liftUnusedMarks() {
-    dispatcher.liftUnusedMarks();
   }
 
   void stop() {
@@ -423,7 +346,7 @@ public final class DestinationQueue {
     loader.fetch(
         sequence,
         () -> {
-          if (slots.holds(sequence)) {
+          if (table.slots().holds(sequence)) {
             emptySlots();
           }
           then.run();

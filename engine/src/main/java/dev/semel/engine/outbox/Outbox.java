@@ -30,8 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's open effects, in one {@link DestinationQueue} for each destination. */
 public final class Outbox {
-  /** A take-over acknowledges at most this many outcomes at once, so that other work can run. */
-  private static final int RECOVERED_PER_SLICE = 1024;
+  // A take-over acknowledges a part of its outcomes in each turn, so that other work can run. The
+  // slices of a usual one are short enough to go unnoticed. Those of a huge one take most of the
+  // loop, since its outcomes are owed already and new requests are not.
+  private static final int SLICES = 16;
+  private static final int SMALLEST_SLICE = 512;
+  private static final int LARGEST_SLICE = 8192;
 
   private final ViewContext view;
   private final DecisionLog log;
@@ -41,6 +45,9 @@ public final class Outbox {
 
   /** In order of destination number. */
   private DestinationQueue[] queues = {};
+
+  /** Their drivers, in the same order. */
+  private QueueDriver[] drivers = {};
 
   /** Null where a destination has no queue. */
   private @Nullable DestinationQueue[] queuesByNumber = {};
@@ -53,8 +60,8 @@ public final class Outbox {
   private boolean recoveredSinceTick;
 
   /**
-   * Whether the last slice of a take-over was full. No call starts meanwhile, because the outcomes
-   * are owed already, and each call would bring another.
+   * Whether the last slice of a take-over left outcomes waiting. No call starts meanwhile, because
+   * the outcomes are owed already, and each call would bring another.
    */
   private boolean recovering;
 
@@ -118,6 +125,7 @@ public final class Outbox {
       }
     }
     queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
+    drivers = Stream.of(queues).map(DestinationQueue::driver).toArray(QueueDriver[]::new);
     names =
         Stream.of(queues)
             .map(queue -> queue.isUndeclared() ? null : queue.name().intern())
@@ -213,8 +221,8 @@ public final class Outbox {
   public void onProgress() {
     long commit = view.primaryLog().commit();
     long nowNanos = view.ports().nanos();
-    for (DestinationQueue queue : queues) {
-      queue.onProgress(commit, nowNanos);
+    for (QueueDriver driver : drivers) {
+      driver.onProgress(commit, nowNanos);
     }
   }
 
@@ -227,8 +235,8 @@ public final class Outbox {
   }
 
   public boolean needsPromptTicks() {
-    for (DestinationQueue queue : queues) {
-      if (queue.needsPromptTicks()) {
+    for (QueueDriver driver : drivers) {
+      if (driver.needsPromptTicks()) {
         return true;
       }
     }
@@ -237,8 +245,8 @@ public final class Outbox {
 
   public void tick() {
     long nowNanos = view.ports().nanos();
-    for (DestinationQueue queue : queues) {
-      queue.tick(nowNanos);
+    for (QueueDriver driver : drivers) {
+      driver.tick(nowNanos);
     }
     // Under heavy load afterFlush never finds room, so each tick also gives a take-over one slice.
     if (!recoveredSinceTick && log.uncommittedBytes() < 2 * view.limits().uncommittedBytes()) {
@@ -258,8 +266,8 @@ public final class Outbox {
   /** Holds back at-most-once calls for a moment, and returns whether none is open. */
   public boolean finishCalls() {
     boolean finished = true;
-    for (DestinationQueue queue : queues) {
-      finished &= queue.finishCalls();
+    for (QueueDriver driver : drivers) {
+      finished &= driver.finishCalls();
     }
     return finished;
   }
@@ -269,7 +277,7 @@ public final class Outbox {
    * primary does not have to treat them as in doubt.
    */
   public void beforeHandOver() {
-    queues().forEach(DestinationQueue::liftUnusedMarks);
+    List.of(drivers).forEach(QueueDriver::liftUnusedMarks);
   }
 
   public void stop() {
@@ -298,13 +306,19 @@ public final class Outbox {
 
   private void recover() {
     recoveredSinceTick = true;
-    int budget = RECOVERED_PER_SLICE;
-    for (DestinationQueue queue : queues) {
-      budget -= queue.recover(budget);
+    long owed = 0;
+    for (QueueDriver driver : drivers) {
+      owed += driver.inTakeOver();
     }
-    recovering = budget == 0;
-    if (recovering) {
-      queues().forEach(DestinationQueue::onRecoveryBurst);
+    int budget = Math.clamp(owed / SLICES, SMALLEST_SLICE, LARGEST_SLICE);
+    boolean anyLeft = false;
+    for (int i = 0; i < drivers.length && owed > 0; i++) {
+      budget -= drivers[i].recover(budget);
+      anyLeft |= drivers[i].hasRecovered();
+    }
+    recovering = anyLeft;
+    if (budget == 0) {
+      List.of(drivers).forEach(QueueDriver::onRecoveryBurst);
       log.requestFlush();
     }
   }

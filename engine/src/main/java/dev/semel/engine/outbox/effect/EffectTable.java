@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,14 +148,20 @@ public final class EffectTable {
     objects().forEach(effect -> action.accept(effect.row.commandId()));
   }
 
-  /** Adds the sequences whose answers are not in the log. */
-  public void addUnanswered(RangeList open) {
+  /**
+   * Adds the sequences whose answers are not in the log.
+   *
+   * @param anyAnswered if false, no row is looked at, which saves two cache misses an object
+   */
+  public void addUnanswered(RangeList open, boolean anyAnswered) {
     slots.forEach(open::add);
-    objects()
-        .filter(effect -> !effect.isAnswered())
-        .mapToLong(effect -> effect.sequence)
+    LongStream.of(objects.keySet().toLongArray())
+        .filter(sequence -> !anyAnswered || !objects.get(sequence).isAnswered())
         .sorted()
         .forEach(open::add);
+    if (lent != null) {
+      open.add(lent.sequence);
+    }
   }
 
   /** About the group time of the oldest command here. Of the slots, it asks only the first. */

@@ -193,7 +193,7 @@ public final class Scheduler {
     inherited.addTo(open);
     unsent.addTo(open);
     stuck.addTo(open);
-    table.addUnanswered(open);
+    table.addUnanswered(open, progress.pendingOutcomes() > 0);
     return open.gapsThrough(issued);
   }
 

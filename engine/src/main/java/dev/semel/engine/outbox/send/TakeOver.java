@@ -70,6 +70,10 @@ public final class TakeOver {
     return unasked + recovered.size();
   }
 
+  public boolean hasRecovered() {
+    return !recovered.isEmpty();
+  }
+
   /** Sends the questions that are due. The fence must have been confirmed. */
   public void ask(long nowNanos) {
     for (Iterator<Question> all = questions.iterator();

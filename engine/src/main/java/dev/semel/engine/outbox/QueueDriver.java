@@ -1,0 +1,167 @@
+package dev.semel.engine.outbox;
+
+import dev.semel.engine.outbox.close.Acknowledgements;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.EffectSlots;
+import dev.semel.engine.outbox.effect.OutboxContext;
+import dev.semel.engine.outbox.limit.CallPermits;
+import dev.semel.engine.outbox.schedule.ReadyQueues;
+import dev.semel.engine.outbox.schedule.Scheduler;
+import dev.semel.engine.outbox.send.CallProtocol;
+import dev.semel.engine.outbox.send.Dispatcher;
+import dev.semel.engine.outbox.send.FencedProtocol;
+import dev.semel.engine.outbox.send.TakeOver;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.report.Counters.Event;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when one destination queue loads effects, asks its receiver about them, and calls. */
+final class QueueDriver {
+  private final OutboxContext context;
+  private final DestinationState destinationState;
+  private final boolean undeclared;
+  private final CallProtocol protocol;
+  private final CallPermits permits;
+  private final EffectSlots slots;
+  private final ReadyQueues ready;
+  private final Scheduler scheduler;
+  private final EffectLoader loader;
+  private final TakeOver takeOver;
+  private final Dispatcher dispatcher;
+  private final Acknowledgements acknowledgements;
+  private final @Nullable FencedProtocol fence;
+
+  /** Whether the last {@link #advance} left work, other than calls, that a commit may let go on. */
+  private boolean unfinished = true;
+
+  QueueDriver(
+      OutboxContext context,
+      DestinationState destinationState,
+      boolean undeclared,
+      CallProtocol protocol,
+      CallPermits permits,
+      EffectSlots slots,
+      ReadyQueues ready,
+      Scheduler scheduler,
+      EffectLoader loader,
+      TakeOver takeOver,
+      Dispatcher dispatcher,
+      Acknowledgements acknowledgements) {
+    this.context = context;
+    this.destinationState = destinationState;
+    this.undeclared = undeclared;
+    this.protocol = protocol;
+    this.permits = permits;
+    this.slots = slots;
+    this.ready = ready;
+    this.scheduler = scheduler;
+    this.loader = loader;
+    this.takeOver = takeOver;
+    this.dispatcher = dispatcher;
+    this.acknowledgements = acknowledgements;
+    this.fence = protocol instanceof FencedProtocol fenced ? fenced : null;
+  }
+
+  /** Starts what a commit or a flush has made possible. All else is left to the next tick. */
+  void onProgress(long commit, long nowNanos) {
+    if (unfinished
+        || ready.hasObjects()
+        || (slots.unsentCount() > 0 && !protocol.maySend(nowNanos))) {
+      advance(nowNanos); // An idle queue has no lease, and asks for one while its effects commit.
+    } else if (slots.hasUnsentThrough(commit) && maySend(nowNanos)) {
+      dispatcher.dispatch(nowNanos);
+    }
+  }
+
+  /** Starts whatever loads, questions and calls are possible now. */
+  void advance(long nowNanos) {
+    loader.load(nowNanos);
+    if (undeclared) {
+      if (fence != null) {
+        fence.letLeaseEnd(nowNanos);
+      }
+      return;
+    }
+    boolean paused = destinationState.record().paused();
+    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
+    boolean fenced = fence == null || fence.isConfirmed();
+    if (fenced && destinationState.allowsCalls()) {
+      takeOver.ask(nowNanos);
+    }
+    if (paused
+        || !fenced
+        || destinationState.record().halted()
+        || (fence != null && fence.isFailing())) {
+      ready.takeFromSlots(); // They may wait for long, and only an object knows that it is old.
+    }
+    if ((ready.size() > 0 || dispatcher.isMarking()) && maySend(nowNanos)) {
+      dispatcher.dispatch(nowNanos);
+    }
+    // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
+    unfinished = !fenced || dispatcher.isMarking() || takeOver.size() > 0 || scheduler.hasBacklog();
+  }
+
+  private boolean maySend(long nowNanos) {
+    return destinationState.allowsCalls()
+        && !destinationState.record().paused()
+        && acknowledgements.hasRoom()
+        && protocol.maySend(nowNanos)
+        && context.maySend().getAsBoolean();
+  }
+
+  boolean needsPromptTicks() {
+    return unfinished || ready.hasCommitted();
+  }
+
+  void tick(long nowNanos) {
+    if (fence != null && fence.isFailing() && destinationState.isUnreachable()) {
+      // While the fence fails no effect is sent, so no call is seen to fail. The node must slow
+      // down all the same, so that the backlog drains gradually when the receiver returns.
+      permits.onUnreachable(nowNanos);
+    }
+    permits.tick(ready.hasCommitted() || scheduler.hasBacklog(), nowNanos);
+    scheduler.tick(nowNanos);
+    advance(nowNanos);
+  }
+
+  /** How many inherited effects are being checked, or have outcomes that wait for their turn. */
+  int inTakeOver() {
+    return unfinished ? takeOver.size() : 0;
+  }
+
+  boolean hasRecovered() {
+    return takeOver.hasRecovered();
+  }
+
+  void onRecoveryBurst() {
+    permits.onBurst();
+  }
+
+  /** Acknowledges some of the outcomes that the take-over found, and returns how many. */
+  int recover(int limit) {
+    int count = 0;
+    while (count < limit
+        && acknowledgements.hasRoom()
+        && takeOver.deliverNext(acknowledgements::acknowledge)) {
+      count++;
+    }
+    if (count > 0) {
+      context.view().counters().add(Event.EFFECT_RECOVERED, count);
+      advance(context.view().ports().nanos());
+    }
+    return count;
+  }
+
+  boolean finishCalls() {
+    if (destinationState.record().kind() != Kind.AT_MOST_ONCE) {
+      return true;
+    }
+    dispatcher.holdBack();
+    // An answer that waits for its handler is not in the log yet, so it would be lost too.
+    return dispatcher.inFlight() == 0 && acknowledgements.isIdle();
+  }
+
+  void liftUnusedMarks() {
+    dispatcher.liftUnusedMarks();
+  }
+}
