@@ -90,6 +90,20 @@ class SchedulerTest {
   }
 
   @Test
+  void aSpilledBacklogWithNoHandlersKeepsNoRecordFromExpiring() {
+    group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
+    group.newView().ask(new GroupRequest.SetPaused("ship", true));
+    IntStream.range(0, 50).forEach(i -> order("ann", "o" + i));
+    group.ask(group.command("flood", "50"));
+    group.checkpoint();
+    assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(50);
+
+    group.run(Shop.ORDER_LIFETIME.multipliedBy(3));
+
+    assertThat(group.read("o1")).isNull();
+  }
+
+  @Test
   void keysTakeTurnsInABacklog() {
     group.newView().ask(new GroupRequest.SetPaused("pay", true));
     IntStream.range(0, 500).forEach(i -> order("noisy", "n" + i));

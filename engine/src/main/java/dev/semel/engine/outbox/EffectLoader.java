@@ -147,7 +147,7 @@ final class EffectLoader {
     MemoryShare memory = table.memory();
     if (scheduler.stuck().anyDue(nowNanos)
         && nowNanos - stepDueNanos >= 0
-        && ready.retryCount() < window / 2
+        && ready.retryCount() <= window / 2
         && memory.hasRoomForRead(ready.retryCount() == 0)) {
       stepDueNanos = nowNanos + STEP_NANOS;
       long[] due = scheduler.stuck().due(Math.min(STUCK_PER_STEP, 4 * window), nowNanos);

@@ -174,7 +174,7 @@ public final class Scheduler {
 
   /** About the group time of the oldest command with an open effect that has been loaded. */
   public long oldestSeconds() {
-    return Math.min(table.oldestSeconds(), oldestSpilledSeconds());
+    return Math.min(table.oldestSeconds(), Math.min(unsent.oldestSeconds(), stuck.oldestSeconds()));
   }
 
   /**
@@ -184,7 +184,9 @@ public final class Scheduler {
   public long oldestWithHandlerSeconds(long lastWithHandler) {
     return inherited.mayHoldThrough(lastWithHandler)
         ? 0
-        : Math.min(table.oldestWithHandlerSeconds(), oldestSpilledSeconds());
+        : Math.min(
+            table.oldestWithHandlerSeconds(),
+            Math.min(unsent.oldestWithHandlerSeconds(), stuck.oldestWithHandlerSeconds()));
   }
 
   /** The sequences up to {@code issued} whose acknowledgements are certainly decided. */
@@ -195,10 +197,6 @@ public final class Scheduler {
     stuck.addTo(open);
     table.addUnanswered(open, progress.pendingOutcomes() > 0);
     return open.gapsThrough(issued);
-  }
-
-  private long oldestSpilledSeconds() {
-    return Math.min(unsent.oldestSeconds(), stuck.oldestSeconds());
   }
 
   private void schedule(OpenEffect effect, long nanos) {

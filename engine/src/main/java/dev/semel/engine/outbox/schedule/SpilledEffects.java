@@ -6,6 +6,7 @@ import dev.semel.engine.outbox.effect.RangeList;
 import java.util.Iterator;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
@@ -17,8 +18,10 @@ public final class SpilledEffects {
   private static final class Page {
     final Roaring64NavigableMap sequences = new Roaring64NavigableMap();
 
-    /** The lowest command ID that was ever in this page. */
-    long leastCommandId = Long.MAX_VALUE;
+    // The group time of the oldest command that ever had an effect here, and of the oldest whose
+    // effect had a handler.
+    long oldestSeconds = Long.MAX_VALUE;
+    long oldestWithHandlerSeconds = Long.MAX_VALUE;
   }
 
   /** No page is empty. */
@@ -39,7 +42,11 @@ public final class SpilledEffects {
   void add(OpenEffect effect, long dueNanos) {
     Page page = pagesByDueSecond.computeIfAbsent(second(dueNanos), _ -> new Page());
     page.sequences.addLong(effect.sequence);
-    page.leastCommandId = Math.min(page.leastCommandId, effect.row.commandId());
+    long seconds = CommandId.seconds(effect.row.commandId());
+    page.oldestSeconds = Math.min(page.oldestSeconds, seconds);
+    if (effect.row.intent().hasHandler()) {
+      page.oldestWithHandlerSeconds = Math.min(page.oldestWithHandlerSeconds, seconds);
+    }
     lastCommandId = Math.max(lastCommandId, effect.row.commandId());
   }
 
@@ -88,11 +95,12 @@ public final class SpilledEffects {
 
   /** A lower bound on the group time of these effects' commands. */
   long oldestSeconds() {
-    long oldest = Long.MAX_VALUE;
-    for (Page page : pagesByDueSecond.values()) {
-      oldest = Math.min(oldest, CommandId.seconds(page.leastCommandId));
-    }
-    return oldest;
+    return least(page -> page.oldestSeconds);
+  }
+
+  /** The same, for the effects that have handlers. */
+  long oldestWithHandlerSeconds() {
+    return least(page -> page.oldestWithHandlerSeconds);
   }
 
   /** Adds these sequences. A page that is mostly full is added as one range, with its gaps. */
@@ -105,6 +113,12 @@ public final class SpilledEffects {
         sequences.forEach(open::add);
       }
     }
+  }
+
+  private long least(ToLongFunction<Page> value) {
+    return isEmpty()
+        ? Long.MAX_VALUE
+        : pagesByDueSecond.values().stream().mapToLong(value).min().orElseThrow();
   }
 
   private long second(long nanos) {
