@@ -46,9 +46,6 @@ final class EffectLoader {
 
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** What a spilled retry is taken to have had, which sets its next back-off. */
-  private static final int ATTEMPTS_WHEN_STUCK = 4;
-
   /** An operator's request for one effect. */
   private record Fetch(long sequence, Runnable then) {}
 
@@ -237,7 +234,7 @@ final class EffectLoader {
     scheduler.stuck().remove(stored.sequence());
     OpenEffect effect = add(stored, 0);
     effect.addDoubt(Doubt.ofStored(kind, stored.row()));
-    effect.attempts = ATTEMPTS_WHEN_STUCK;
+    effect.attempts = Scheduler.ATTEMPTS_WHEN_STUCK;
     effect.detail = Scheduler.WHY_SPILLED;
     if (stored.row().progress() instanceof EffectProgress.Unknown) {
       scheduler.park(effect);

@@ -1,15 +1,12 @@
 package dev.semel.engine.outbox.effect;
 
-import dev.semel.base.Invariant;
 import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.limit.MemoryShare;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +19,7 @@ public final class EffectTable {
   private final OpenCommands commands;
   private final MemoryShare memory;
   private final EffectSlots slots = new EffectSlots();
-  private final Long2ObjectOpenHashMap<OpenEffect> objects = new Long2ObjectOpenHashMap<>();
+  private final EffectPages objects = new EffectPages();
 
   // For each of those objects, the group time of its command, split by whether it has a handler.
   private final Multiset secondsWithout = new Multiset();
@@ -51,7 +48,8 @@ public final class EffectTable {
   }
 
   public Stream<OpenEffect> objects() {
-    return Stream.concat(objects.values().stream(), Stream.ofNullable(lent));
+    return Stream.concat(
+        objects.sequences().longStream().mapToObj(this::require), Stream.ofNullable(lent));
   }
 
   public void addToSlot(long sequence, EffectRow row, long op) {
@@ -80,7 +78,7 @@ public final class EffectTable {
   /** The object of an effect whose call is in flight. It is made now if the effect has a slot. */
   public OpenEffect inFlight(long sequence) {
     if (!slots.holds(sequence)) {
-      return Objects.requireNonNull(objects.get(sequence), "a call in flight has an open effect");
+      return require(sequence);
     }
     OpenEffect effect = index(leaveSlot(sequence));
     effect.moveTo(Stage.IN_FLIGHT);
@@ -89,16 +87,16 @@ public final class EffectTable {
     return effect;
   }
 
-  /** Makes objects of the unsent effects that were emitted up to this op, oldest first. */
-  public void takeUnsentThrough(long op, Consumer<OpenEffect> then) {
-    while (slots.hasUnsentThrough(op)) {
-      then.accept(index(leaveSlot(slots.takeUnsent())));
-    }
+  /** Makes an object of the oldest unsent effect in a slot. */
+  public OpenEffect takeUnsent() {
+    return index(leaveSlot(slots.takeUnsent()));
   }
 
   /** Makes objects of all effects in slots, and gives the unsent ones to {@code unsent}. */
   public void emptySlots(Consumer<OpenEffect> unsent) {
-    takeUnsentThrough(Long.MAX_VALUE, unsent);
+    while (slots.unsentCount() > 0) {
+      unsent.accept(takeUnsent());
+    }
     slots.forEach(this::inFlight);
   }
 
@@ -132,7 +130,7 @@ public final class EffectTable {
     if (effect.equals(lent)) {
       lent = null;
     } else {
-      Invariant.check(effect.equals(objects.remove(effect.sequence)), "an effect has one object");
+      objects.remove(effect);
       seconds(effect).remove(CommandId.seconds(commandId));
     }
     memory.add(-effect.bytes);
@@ -155,8 +153,10 @@ public final class EffectTable {
    */
   public void addUnanswered(RangeList open, boolean anyAnswered) {
     slots.forEach(open::add);
-    LongStream.of(objects.keySet().toLongArray())
-        .filter(sequence -> !anyAnswered || !objects.get(sequence).isAnswered())
+    objects
+        .sequences()
+        .longStream()
+        .filter(sequence -> !anyAnswered || !require(sequence).isAnswered())
         .sorted()
         .forEach(open::add);
     if (lent != null) {
@@ -178,6 +178,10 @@ public final class EffectTable {
     return Math.min(inSlot, secondsWithHandler.least());
   }
 
+  private OpenEffect require(long sequence) {
+    return Objects.requireNonNull(objects.get(sequence), "the effect is open");
+  }
+
   private OpenEffect leaveSlot(long sequence) {
     OpenEffect effect =
         new OpenEffect(destinationState, sequence, slots.row(sequence), slots.op(sequence));
@@ -187,7 +191,7 @@ public final class EffectTable {
   }
 
   private OpenEffect index(OpenEffect effect) {
-    Invariant.check(objects.put(effect.sequence, effect) == null, "an effect has one object");
+    objects.add(effect);
     seconds(effect).add(CommandId.seconds(effect.row.commandId()));
     return effect;
   }

@@ -79,8 +79,8 @@ public final class ReadyQueues {
 
   /** Makes objects of the committed effects in slots, because only those can be chosen among. */
   public void takeFromSlots() {
-    if (slots.hasUnsentThrough(log.commit())) {
-      table.takeUnsentThrough(log.commit(), this::addFresh);
+    while (slots.hasUnsentThrough(log.commit())) {
+      addFresh(table.takeUnsent());
     }
   }
 
@@ -253,11 +253,14 @@ public final class ReadyQueues {
   }
 
   /** Offers the oldest new effects to {@code spill}, until it declines or {@code keep} are left. */
-  void spillFresh(int keep, Predicate<OpenEffect> spill) {
-    if (fresh.size() + slots.unsentCount() > keep) {
-      takeFromSlots();
-    }
-    while (fresh.size() > keep && spill.test(fresh.getFirst())) {
+  void spillFresh(int keep, long checkpointOp, Predicate<OpenEffect> spill) {
+    while (fresh.size() + slots.unsentCount() > keep) {
+      if (fresh.isEmpty() && slots.hasUnsentThrough(checkpointOp)) {
+        addFresh(table.takeUnsent());
+      }
+      if (fresh.isEmpty() || !spill.test(fresh.getFirst())) {
+        return;
+      }
       fresh.remove();
       size--;
     }

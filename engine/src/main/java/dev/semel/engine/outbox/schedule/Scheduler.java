@@ -31,8 +31,13 @@ public final class Scheduler {
   /** An unknown effect is looked at this often, so that the age of the oldest stays current. */
   private static final long PARKED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** A spilled retry loses its count of attempts, so it rests for the longest back-off. */
-  private static final long LEAST_SPILLED_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /**
+   * An effect with this many attempts will probably fail again. A spilled one comes back with it.
+   */
+  public static final int ATTEMPTS_WHEN_STUCK = 4;
+
+  /** Such an effect loses its count when it is spilled, so it rests for the longest back-off. */
+  private static final long LEAST_STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -144,7 +149,8 @@ public final class Scheduler {
     trim();
     int window = view.limits().window();
     long nowNanos = view.ports().nanos();
-    ready.spillFresh(table.memory().isFull() ? 0 : window, each -> spill(each, unsent, nowNanos));
+    ready.spillFresh(
+        table.memory().isFull() ? 0 : window, op, each -> spill(each, unsent, nowNanos));
     if (ready.retryCount() > window || table.memory().isFull()) {
       ready.spillRetries(effect -> spill(effect, stuck, nowNanos));
     }
@@ -157,8 +163,9 @@ public final class Scheduler {
             && (byDueTime.size() > view.limits().window() / 2 || table.memory().isFull()); ) {
       OpenEffect effect = effects.next();
       long nowNanos = view.ports().nanos();
+      long leastNanos = effect.attempts < ATTEMPTS_WHEN_STUCK ? 0 : LEAST_STUCK_NANOS;
       // The added second makes up for the rounding, so that a Retry-After is never cut short.
-      long waitNanos = Math.max(effect.dueNanos - nowNanos + SECOND_NANOS, LEAST_SPILLED_NANOS);
+      long waitNanos = Math.max(effect.dueNanos - nowNanos + SECOND_NANOS, leastNanos);
       if (spill(effect, stuck, nowNanos + waitNanos)) {
         effects.remove();
       }
