@@ -27,7 +27,7 @@ class StreamSlotsTest {
       tagsById.put(id, tag);
       open.add(id);
       while (open.size() > tag / 100 + random.nextInt(50)) {
-        int ending = open.remove(random.nextInt(open.size()));
+        int ending = open.remove(/* index */ random.nextInt(open.size()));
         assertThat(slots.holds(ending + 1)).as("a server's stream").isFalse();
         assertThat(slots.timeoutAtNanos(ending)).isEqualTo(tagsById.get(ending));
         assertThat(slots.remove(ending).tag()).isEqualTo(tagsById.get(ending));

@@ -4,6 +4,7 @@ import dev.semel.engine.outbox.effect.OpenEffect;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class KeyTurns {
   }
 
   @Nullable OpenEffect peek() {
-    return size == 0 ? null : byKey.get(byKey.firstKey()).getFirst();
+    return size == 0 ? null : Objects.requireNonNull(byKey.get(byKey.firstKey())).getFirst();
   }
 
   OpenEffect remove() {

@@ -120,7 +120,7 @@ public final class ReadyQueues {
 
   /** Whether a new effect has committed and waits for its first call. */
   public boolean hasFresh() {
-    return size == 0 || fresh.isEmpty()
+    return (size == 0 || fresh.isEmpty())
         ? slots.hasUnsentThrough(log.commit())
         : fresh.getFirst().op <= log.commit();
   }
