@@ -192,7 +192,8 @@ public final class FailureDetector {
             context.assignment.version(),
             context.clusterHealth.own())
         .writeTo(body);
-    context.send(new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
+    context.frames.send(
+        new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
   }
 
   private boolean isHeard(Peer peer) {

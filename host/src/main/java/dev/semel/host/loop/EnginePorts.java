@@ -2,9 +2,10 @@ package dev.semel.host.loop;
 
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Sender;
-import dev.semel.host.runtime.HostContext;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,18 +14,23 @@ import org.slf4j.LoggerFactory;
 
 /** What a group's engine sees of its node. */
 record EnginePorts(
-    HostContext context, GroupExecutor executor, Sender sender, BooleanSupplier isShortOfRoom)
+    LongSupplier nanoClock,
+    LongSupplier wallClock,
+    Executor readers,
+    GroupExecutor executor,
+    Sender sender,
+    BooleanSupplier isShortOfRoom)
     implements PrimaryPorts {
   private static final Logger LOG = LoggerFactory.getLogger(EnginePorts.class);
 
   @Override
   public long nanos() {
-    return context.nanoTime();
+    return nanoClock.getAsLong();
   }
 
   @Override
   public long wallMillis() {
-    return context.ports.wallMillis().getAsLong();
+    return wallClock.getAsLong();
   }
 
   @Override
@@ -34,7 +40,7 @@ record EnginePorts(
 
   @Override
   public <T> void background(Supplier<T> task, Consumer<T> then) {
-    context.primariesReads.execute(
+    readers.execute(
         () -> {
           T result = task.get();
           executor.execute(() -> then.accept(result));

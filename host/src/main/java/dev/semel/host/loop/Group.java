@@ -227,7 +227,7 @@ public final class Group
   public void send(Member to, SnapshotMessage message) {
     ByteWriter body = Envelope.newFrame().varint(number);
     message.writeTo(body);
-    context.send(to, Network.SNAPSHOT_CHANNEL, Envelope.Kind.SNAPSHOT, body);
+    context.frames.send(to, Network.SNAPSHOT_CHANNEL, Envelope.Kind.SNAPSHOT, body);
   }
 
   @Override

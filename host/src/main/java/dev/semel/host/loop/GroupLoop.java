@@ -6,12 +6,15 @@ import dev.semel.engine.port.Sender;
 import dev.semel.engine.port.Urgency;
 import dev.semel.host.port.Loop;
 import dev.semel.host.port.WorkerLoop;
-import dev.semel.host.runtime.HostContext;
+import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.RunClock;
 import dev.semel.host.runtime.Ticker;
+import dev.semel.host.wire.FrameSender;
+import dev.semel.storage.wal.SharedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * One event loop and the groups that are on it now. Their state is touched on that loop alone, so
@@ -31,7 +34,8 @@ final class GroupLoop implements Loop {
   final Sender sender;
   final Ticker ticker;
 
-  private final HostContext context;
+  private final Lifecycle lifecycle;
+  private final LongSupplier nanoTime;
   private final WorkerLoop worker;
   private final Admission admission;
   private final List<Resident> residents = new ArrayList<>();
@@ -45,15 +49,23 @@ final class GroupLoop implements Loop {
   /** Whether a task of the host is running, so that another must wait for it to return. */
   private boolean inTask;
 
-  GroupLoop(HostContext context, int index) {
-    this.context = context;
+  GroupLoop(
+      int index,
+      WorkerLoop worker,
+      Sender sender,
+      SharedLog log,
+      FrameSender frames,
+      Lifecycle lifecycle,
+      LongSupplier nanoTime) {
     this.index = index;
-    worker = context.ports.loops().get(index);
-    sender = context.ports.senders().get(index);
-    clock = new RunClock(context::nanoTime);
-    output = new LoopOutput(context, this::requestEndOfTurn, index);
-    admission = new Admission(context.nanoTime(), worker.busyNanos());
-    ticker = new Ticker(this, context::nanoTime, clock, this::tick);
+    this.worker = worker;
+    this.sender = sender;
+    this.lifecycle = lifecycle;
+    this.nanoTime = nanoTime;
+    clock = new RunClock(nanoTime);
+    output = new LoopOutput(log, frames, this::requestEndOfTurn, index);
+    admission = new Admission(nanoTime.getAsLong(), worker.busyNanos());
+    ticker = new Ticker(this, nanoTime, clock, this::tick);
   }
 
   @Override
@@ -82,7 +94,7 @@ final class GroupLoop implements Loop {
    */
   boolean run(Runnable task) {
     inTask = true;
-    boolean ran = context.lifecycle.run(task);
+    boolean ran = lifecycle.run(task);
     inTask = false;
     return ran;
   }
@@ -105,12 +117,12 @@ final class GroupLoop implements Loop {
   /** Whether the loop has time for a request. See {@link Admission#admits}. */
   boolean admits(double groupPerSecond, boolean prompt) {
     return admission.admits(
-        groupPerSecond, prompt, worker.queueingNanos(), worker.busyNanos(), context.nanoTime());
+        groupPerSecond, prompt, worker.queueingNanos(), worker.busyNanos(), nanoTime.getAsLong());
   }
 
   /** From any thread: a prompt request that this loop admitted has its answer. */
   void onAnswered() {
-    admission.onAnswered(context.nanoTime());
+    admission.onAnswered(nanoTime.getAsLong());
   }
 
   /** From the log's writer. A sync wakes only the loops that wait for it. */

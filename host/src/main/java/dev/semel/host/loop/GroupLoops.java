@@ -41,7 +41,15 @@ public final class GroupLoops {
   public GroupLoops(HostContext context, SplittableRandom random) {
     this.context = context;
     for (int index = 0; index < context.ports.loops().size(); index++) {
-      groupLoops.add(new GroupLoop(context, index));
+      groupLoops.add(
+          new GroupLoop(
+              index,
+              context.ports.loops().get(index),
+              context.ports.senders().get(index),
+              context.log,
+              context.frames,
+              context.lifecycle,
+              context::nanoTime));
     }
     groups = new Group[context.assignment.groups().size()];
     for (int number = 0; number < groups.length; number++) {

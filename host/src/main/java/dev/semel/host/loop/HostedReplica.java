@@ -80,7 +80,14 @@ public final class HostedReplica {
     this.executor = executor;
     this.context = context;
     group = executor.group;
-    enginePorts = new EnginePorts(context, executor, new GroupCalls(executor), () -> shortOfRoom);
+    enginePorts =
+        new EnginePorts(
+            context.ports.log().nanoTime(),
+            context.ports.wallMillis(),
+            context.primariesReads,
+            executor,
+            new GroupCalls(executor),
+            () -> shortOfRoom);
     prewarmer =
         new Prewarmer(
             () -> new RecoveredState(context.ports.store().rows(group), enginePorts),

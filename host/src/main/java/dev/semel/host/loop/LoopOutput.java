@@ -2,8 +2,9 @@ package dev.semel.host.loop;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.host.disk.LogRecord;
-import dev.semel.host.runtime.HostContext;
 import dev.semel.host.wire.Envelope;
+import dev.semel.host.wire.FrameSender;
+import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.message.MessageCodec;
@@ -26,7 +27,8 @@ final class LoopOutput {
 
   private record Written(long ticket, long position, List<LongConsumer> waiters) {}
 
-  private final HostContext context;
+  private final SharedLog log;
+  private final FrameSender sender;
   private final Runnable requestTurn;
   private final int channel;
   private final Map<Member, ByteWriter> frames = new LinkedHashMap<>();
@@ -39,8 +41,9 @@ final class LoopOutput {
   /** The position of the oldest unsynced chunk, which the log's writer reads. */
   private volatile long awaitedPosition = NOTHING_AWAITED;
 
-  LoopOutput(HostContext context, Runnable requestTurn, int channel) {
-    this.context = context;
+  LoopOutput(SharedLog log, FrameSender sender, Runnable requestTurn, int channel) {
+    this.log = log;
+    this.sender = sender;
     this.requestTurn = requestTurn;
     this.channel = channel;
   }
@@ -80,11 +83,11 @@ final class LoopOutput {
 
   /** From any thread: whether {@link #releaseDurable} has anybody to call back. */
   boolean hasDurable() {
-    return awaitedPosition <= context.log.durable();
+    return awaitedPosition <= log.durable();
   }
 
   void releaseDurable() {
-    long durable = context.log.durable();
+    long durable = log.durable();
     while (!unsynced.isEmpty() && unsynced.element().position() <= durable) {
       Written written = unsynced.remove();
       for (LongConsumer waiter : written.waiters()) {
@@ -104,8 +107,7 @@ final class LoopOutput {
     if (waiters.isEmpty()) {
       return;
     }
-    long position =
-        chunk.size() > 0 ? context.log.append(chunk.array(), chunk.size()) : context.log.appended();
+    long position = chunk.size() > 0 ? log.append(chunk.array(), chunk.size()) : log.appended();
     unsynced.add(new Written(ticket++, position, waiters));
     awaitedPosition = unsynced.element().position();
     waiters = new ArrayList<>();
@@ -114,7 +116,7 @@ final class LoopOutput {
 
   private void flushFrame(Member to, ByteWriter frame) {
     if (frame.size() > Envelope.BYTES) {
-      context.send(to, channel, Envelope.Kind.REPLICATION, frame);
+      sender.send(to, channel, Envelope.Kind.REPLICATION, frame);
       frame.truncate(Envelope.BYTES);
     }
   }

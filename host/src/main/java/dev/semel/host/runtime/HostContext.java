@@ -9,7 +9,7 @@ import dev.semel.host.port.Assignment;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.ClusterHealth;
-import dev.semel.host.wire.Envelope;
+import dev.semel.host.wire.FrameSender;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.log.Member;
 import java.util.Arrays;
@@ -27,6 +27,7 @@ public final class HostContext {
   public final HostPorts ports;
   public final Lifecycle lifecycle;
   public final SharedLog log;
+  public final FrameSender frames;
   public final Executor readers;
   public final TimedTasks primariesReads;
   public final CheckpointWriters writers;
@@ -61,6 +62,7 @@ public final class HostContext {
     this.lifecycle = lifecycle;
     this.log = log;
     self = new Member(identity.node(), identity.disk());
+    frames = new FrameSender(self.node(), this::position, ports.network());
     readers = lifecycle.bind(ports.readers());
     primariesReads = new TimedTasks(readers, ports.log().nanoTime());
     writers =
@@ -95,11 +97,5 @@ public final class HostContext {
 
   public DurablePosition position() {
     return new DurablePosition(identity.disk(), identity.boot(), log.durable());
-  }
-
-  /** Sends a frame that {@link Envelope#newFrame} started. The caller may then reuse it. */
-  public void send(Member to, int channel, Envelope.Kind kind, ByteWriter frame) {
-    new Envelope(kind, self.node(), position(), to.disk()).writeInto(frame);
-    ports.network().send(to.node(), channel, frame.array(), frame.size());
   }
 }
