@@ -76,24 +76,25 @@ final class GroupExecutor implements Executor {
     post(new Task(task, null));
   }
 
-  /** From any thread: whether {@link #dispatch} would run a task before it returns. */
-  boolean isCurrent() {
-    GroupLoop present = holder;
-    return present != null && present.isFree() && mailbox.isEmpty();
-  }
-
-  /** From any thread: runs a task at once if that is safe, and otherwise queues it. */
+  /**
+   * From any thread: runs a task at once, after any that are queued, if the caller is on the
+   * group's loop and in no other task. Otherwise it queues it.
+   */
   void dispatch(Runnable task) {
     dispatch(task, null);
   }
 
   /** Like {@link #dispatch(Runnable)}, but runs {@code ifEnded} instead if the host has ended. */
   void dispatch(Runnable task, @Nullable Runnable ifEnded) {
-    if (isCurrent()) {
-      run(task, ifEnded);
-    } else {
-      post(new Task(task, ifEnded));
+    GroupLoop present = holder;
+    if (present != null && present.isFree()) {
+      runQueued(present);
+      if (present.equals(holder)) {
+        run(task, ifEnded);
+        return;
+      }
     }
+    post(new Task(task, ifEnded));
   }
 
   /** Moves the group to another loop. The task that calls this must not touch the group again. */
@@ -102,6 +103,7 @@ final class GroupExecutor implements Executor {
     if (target.equals(ending.loop)) {
       return;
     }
+    ending.loop.ticker.advanceClock();
     long nanos = nanos();
     ending.loop.remove(ending.resident);
     ending.over = true;
@@ -170,7 +172,11 @@ final class GroupExecutor implements Executor {
   private void drain(GroupLoop current) {
     if (current.equals(holder)) {
       drainComing.set(false);
+      runQueued(current);
     }
+  }
+
+  private void runQueued(GroupLoop current) {
     while (current.equals(holder) && !mailbox.isEmpty()) {
       Task task = mailbox.remove();
       run(task.action(), task.ifEnded());
@@ -191,6 +197,7 @@ final class GroupExecutor implements Executor {
 
   private void arrive(GroupLoop target, long nanos) {
     boolean unsealed = stay.resident.hasOpenBatch();
+    target.ticker.advanceClock();
     target.ticker.wake();
     stay = new Stay(target, nanos - target.clock.nanos(), lastTicket + 1 - target.output.ticket());
     target.add(stay.resident);

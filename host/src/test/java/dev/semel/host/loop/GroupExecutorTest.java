@@ -1,0 +1,175 @@
+package dev.semel.host.loop;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.host.port.WorkerLoop;
+import dev.semel.host.runtime.Lifecycle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A group that neither writes, sends nor calls, on two loops that the test runs by hand. */
+class GroupExecutorTest implements Resident.Work {
+  private record Timer(long dueNanos, Runnable fire) {}
+
+  private final PriorityQueue<Timer> timers = new PriorityQueue<>(comparingLong(Timer::dueNanos));
+  private final Lifecycle lifecycle = new Lifecycle(null);
+  private final List<String> ran = new ArrayList<>();
+  private long nanos;
+  private ManualLoop running;
+  private final ManualLoop first = new ManualLoop(0);
+  private final ManualLoop second = new ManualLoop(1);
+  private final GroupExecutor executor =
+      new GroupExecutor(0, this, first.groups, new SplittableRandom(1));
+
+  @Test
+  void tasksKeepTheirOrderAcrossAMove() {
+    executor.execute(() -> note("a"));
+    executor.execute(() -> executor.moveTo(second.groups));
+    executor.execute(() -> note("b"));
+    second.execute(() -> executor.dispatch(() -> note("c")));
+    first.drain();
+    first.execute(() -> executor.dispatch(() -> note("d")));
+    second.drain();
+    first.drain();
+    second.drain();
+
+    assertThat(ran).containsExactly("a on 0", "b on 1", "c on 1", "d on 1");
+  }
+
+  @Test
+  void aTaskRunsAtOnceOnItsOwnLoopButNeverInsideAnother() {
+    first.execute(
+        () -> {
+          executor.dispatch(
+              () -> {
+                executor.dispatch(() -> note("inner"));
+                note("outer");
+              });
+          note("caller");
+        });
+    first.drain();
+
+    assertThat(ran).containsExactly("outer on 0", "caller on 0", "inner on 0");
+  }
+
+  @Test
+  void queuedTasksDoNotKeepOthersFromRunningAtOnce() {
+    first.execute(
+        () -> {
+          executor.dispatch(() -> note("read"));
+          note("caller");
+        });
+    executor.execute(() -> note("queued"));
+    first.drain();
+
+    assertThat(ran).containsExactly("queued on 0", "read on 0", "caller on 0");
+  }
+
+  @Test
+  void aRequestForAGroupOnItsWayIsAnsweredIfTheHostEnds() {
+    executor.execute(() -> executor.moveTo(second.groups));
+    first.drain();
+    executor.dispatch(() -> note("served"), () -> note("refused"));
+    lifecycle.end();
+    second.drain();
+
+    assertThat(ran).containsExactly("refused on 1");
+  }
+
+  @Test
+  void theClockOfAGroupThatMovesBetweenRestingLoopsNeitherLosesNorGains() {
+    first.groups.ticker.start();
+    second.groups.ticker.start();
+    List<Long> errors = new ArrayList<>();
+    for (int millis = 0; millis < 2_000; millis++) {
+      nanos = MILLISECONDS.toNanos(millis);
+      while (!timers.isEmpty() && timers.element().dueNanos() <= nanos) {
+        timers.remove().fire().run();
+      }
+      if (millis % 37 == 0) {
+        GroupLoop target = (millis % 2 == 0 ? second : first).groups;
+        executor.execute(() -> executor.moveTo(target));
+        executor.execute(() -> errors.add(executor.nanos() - nanos));
+      }
+      first.drain();
+      second.drain();
+      first.drain();
+    }
+
+    assertThat(errors).hasSizeGreaterThan(50).containsOnly(0L);
+  }
+
+  @Override
+  public void tick() {}
+
+  @Override
+  public void report() {}
+
+  @Override
+  public Resident.Pace pace() {
+    return Resident.Pace.PASSIVE;
+  }
+
+  @Override
+  public void afterTask() {}
+
+  @Override
+  public void seal() {}
+
+  private void note(String task) {
+    ran.add(task + " on " + running.groups.index);
+  }
+
+  private final class ManualLoop implements WorkerLoop {
+    final GroupLoop groups;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+
+    ManualLoop(int index) {
+      groups = new GroupLoop(index, this, null, null, null, lifecycle, () -> nanos);
+    }
+
+    void drain() {
+      running = this;
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      running = null;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      timers.add(new Timer(nanos + delayNanos, () -> execute(task)));
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return equals(running);
+    }
+
+    @Override
+    public void atEndOfTurn(Runnable task) {
+      execute(task);
+    }
+
+    @Override
+    public long busyNanos() {
+      return 0;
+    }
+
+    @Override
+    public long queueingNanos() {
+      return 0;
+    }
+  }
+}
