@@ -93,9 +93,9 @@ public final class HealthMonitor {
     stableFromNanos = clock.nanos() + COOL_DOWN_NANOS;
   }
 
-  /** Whether a sync or a tick is late enough that the next samples must be close together. */
+  /** Whether syncs or ticks are starting to be late, so that samples must be close together. */
   public boolean needsPromptTicks() {
-    return syncNanos > RunClock.TICK_NANOS || lag.isLong();
+    return syncNanos > RunClock.TICK_NANOS || lag.nanos() > LAGGING_NANOS / 4;
   }
 
   public boolean readsAreStuck() {
