@@ -55,8 +55,9 @@ The client's figure includes the timer that makes the bursts, which is much of i
 
 Netty's and the JDK's URL decoders were not used for keys: they replace bad UTF-8, which would merge two customers.
 
+Netty's frame and HPACK readers were later replaced for messages: see [reading HTTP/2](reading-http2.md).
+
 ## Known limits
 
-- Unfinished requests are bounded for each connection (64 MiB) and not for the server, and before any token is checked.
 - The server does not limit the rate of stream resets. The node's own queues bound the work that they cause.
 - Header names are not checked against RFC 9113's rules; values are, for line breaks and NUL.

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 class NginxTest extends Loopback {
   private static final Path NGINX = Path.of("/usr/sbin/nginx");
 
-  private static final String CONFIGURATION =
-      """
+  private static String configuration(int port, int behind) {
+    return """
       daemon off; master_process off; pid nginx.pid; error_log stderr;
       events {}
       http {
@@ -37,7 +37,9 @@ class NginxTest extends Loopback {
           location / { grpc_pass 127.0.0.1:%d; }
         }
       }
-      """;
+      """
+        .formatted(port, behind);
+  }
 
   @Test
   void messagesPassThroughNginxUnchanged(@TempDir Path folder) throws Exception {
@@ -47,8 +49,7 @@ class NginxTest extends Loopback {
     try (ServerSocket free = listen()) {
       port = free.getLocalPort();
     }
-    Path file =
-        Files.writeString(folder.resolve("nginx.conf"), CONFIGURATION.formatted(port, behind));
+    Path file = Files.writeString(folder.resolve("nginx.conf"), configuration(port, behind));
     Process nginx =
         new ProcessBuilder(
                 NGINX.toString(), "-e", "stderr", "-p", folder + "/", "-c", file.toString())
