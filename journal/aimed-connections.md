@@ -30,5 +30,5 @@ The price is a connection for each loop and node from each client thread, which 
 
 `GatewayTest` shows that only a group's first requests hop. The gain in CPU was not measured by itself: the change arrived together
 with the paced turn, under which a hop seldom wakes a thread, but waits for the next turn each way.
-`bin/larkfield ways --rate 10000` shows that wait. An order's median was 7.6 ms through the Java client, and 9.9 ms
-over HTTP/1.1 at the primary, where it hops. Before either change the two were equal.
+In one run of `bin/larkfield ways --rate 10000`, an order's median was 7.6 ms through the Java client, and 9.9 ms over HTTP/1.1 at the
+primary, which hops. HTTP/1.1's own cost is in that difference too. Before either change the two were equal.

@@ -48,7 +48,7 @@ Each input lasted 10 s, one after another. The bystander sent small commands to 
 | 5,000 connections that send 256 KiB commands without pause | 30 of 40 | None of 7 |
 | 120 connections that send a million `?wait=settled` | None of 3 within 5 s | None of 7 |
 
-The last two are short of processor time, which this budget does not share out. What the counting costs an ordinary
+The last two are short of processor time, which this budget does not share out; [turns](floods.md) now do. What the counting costs an ordinary
 request was not measured.
 
 Five nodes with 1 GB heaps also ran `bin/larkfield bench --rate 40000` for a minute. None died, the audit was clean, and
