@@ -26,7 +26,9 @@ final class RollingUpgrade {
   }
 
   private void upgrade(Machine machine) {
-    if (machine.process() == null) {
+    if (machine.data().store().holdsNoGroup() && !context.isOver()) {
+      upgradeLater(machine); // It goes last, so that an upgraded group may be moved to it first.
+    } else if (machine.process() == null) {
       machine.upgrade();
     } else if (context.mayHarm(machine) && !needsCalm.getAsBoolean()) {
       machine.kill();
