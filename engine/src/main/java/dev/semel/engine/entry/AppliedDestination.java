@@ -11,8 +11,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -51,9 +49,6 @@ public final class AppliedDestination {
 
   /** No row is packed below this index of {@link #emitted}. */
   private int firstPacked;
-
-  /** Open effects that have no row, because a later committed entry closes them. */
-  private final LongSet omitted = new LongOpenHashSet();
 
   private DestinationRecord record;
 
@@ -136,17 +131,6 @@ public final class AppliedDestination {
     sequences.close(sequence);
   }
 
-  /** Leaves out the rows of the effects that later entries have closed. */
-  void omitClosedIn(AppliedDestination later) {
-    for (Long2IntMap.Entry effect : Long2IntMaps.fastIterable(later.amended)) {
-      long sequence = effect.getLongKey();
-      if (effect.getIntValue() == CLOSED && sequence > storedThrough) {
-        emitted.set(indexOf(sequence), CLOSED);
-        omitted.add(sequence);
-      }
-    }
-  }
-
   /** Lists the open effects whose rows are packed. The caller must unpack them all. */
   void takeWanted(List<Wanted> wanted) {
     for (; firstPacked < emitted.size(); firstPacked++) {
@@ -173,9 +157,6 @@ public final class AppliedDestination {
     Arrays.sort(touched);
     for (long sequence : touched) {
       EffectRow row = unpacked.get(sequence);
-      if (omitted.remove(sequence) && row == null) {
-        continue;
-      }
       byte[] key = RowKey.ofEffect(number, sequence);
       changes.add(new Change(key, row == null ? null : row.encode(), Row.PERMANENT));
     }
@@ -188,17 +169,10 @@ public final class AppliedDestination {
   void writeTo(ByteWriter out) {
     record.writeTo(out);
     sequences.writeTo(out);
-    out.varint(omitted.size());
-    omitted.forEach((long sequence) -> out.varint(sequences.issued() - sequence));
   }
 
   static AppliedDestination readFrom(ByteReader in, int version) {
-    AppliedDestination read =
-        new AppliedDestination(DestinationRecord.readFrom(in, version), Sequences.readFrom(in));
-    for (int count = version == 1 ? 0 : in.varint32(); count > 0; count--) {
-      read.omitted.add(read.storedThrough - in.varint());
-    }
-    return read;
+    return new AppliedDestination(DestinationRecord.readFrom(in, version), Sequences.readFrom(in));
   }
 
   private void replace(long sequence, int next) {

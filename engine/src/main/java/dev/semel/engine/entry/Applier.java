@@ -27,17 +27,11 @@ public final class Applier {
   private final PermanentChanges permanent = new PermanentChanges();
   private final List<Block> blocks = new ArrayList<>();
   private final InheritedRows inherited = new InheritedRows(permanent, blocks);
-  private final boolean onlyEffects;
   private long effectBytes;
 
   /** Starts from what the rows reflect. */
   public Applier(Rows rows) {
-    this(GroupMetadata.read(rows), false);
-  }
-
-  private Applier(GroupMetadata metadata, boolean onlyEffects) {
-    this.metadata = metadata;
-    this.onlyEffects = onlyEffects;
+    metadata = GroupMetadata.read(rows);
   }
 
   /**
@@ -46,11 +40,6 @@ public final class Applier {
    * Nothing but the metadata's op, which says how far it came, may be used after that.
    */
   public boolean add(List<Entry> entries, long mostBytes) {
-    return add(entries, List.of(), mostBytes);
-  }
-
-  /** Also leaves out the effects that the committed entries in {@code later} close. */
-  public boolean add(List<Entry> entries, List<Entry> later, long mostBytes) {
     PackedEffects effects = new PackedEffects();
     try (Version1 version1 = new Version1(metadata)) {
       for (Entry entry : entries) {
@@ -62,7 +51,6 @@ public final class Applier {
         }
       }
     }
-    omitClosedIn(later);
     effectBytes +=
         effects.unpack(metadata.destinations, BlockReader.ofThread(), mostBytes - plainBytes());
     return plainBytes() <= mostBytes;
@@ -88,17 +76,6 @@ public final class Applier {
     changes.addAll(permanent.sorted());
     blocks.removeIf(block -> Row.expiresBy(block.bucket(), metadata.watermarkSeconds));
     return new GroupChanges(changes, blocks, metadata.watermarkSeconds);
-  }
-
-  private void omitClosedIn(List<Entry> later) {
-    Applier ahead = new Applier(metadata.copy(), true);
-    PackedEffects ignored = new PackedEffects();
-    try (Version1 version1 = new Version1(ahead.metadata)) {
-      later.forEach(entry -> ahead.apply(entry, version1, ignored));
-    }
-    for (int i = 0; i < metadata.destinations.size(); i++) {
-      metadata.destinations.get(i).omitClosedIn(ahead.metadata.destinations.get(i));
-    }
   }
 
   private long plainBytes() {
@@ -157,10 +134,7 @@ public final class Applier {
       switch (STEPS[kind]) {
         case PUT -> {
           key = nextKey(key, number, in, steps);
-          byte[] value = in.bytes();
-          if (!onlyEffects) {
-            permanent.put(key, value);
-          }
+          permanent.put(key, in.bytes());
         }
         case DELETE -> {
           key = nextKey(key, number, in, steps);

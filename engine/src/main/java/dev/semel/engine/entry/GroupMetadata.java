@@ -8,8 +8,6 @@ import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The row that holds a group's clock, expiry watermark, dictionary and destinations. The {@link
@@ -34,11 +32,8 @@ public final class GroupMetadata {
   private GroupMetadata() {}
 
   public static GroupMetadata read(Rows rows) {
-    return decode(rows.get(RowKey.ofMetadata()));
-  }
-
-  static GroupMetadata decode(@Nullable Row row) {
     GroupMetadata metadata = new GroupMetadata();
+    Row row = rows.get(RowKey.ofMetadata());
     if (row != null) {
       ByteReader in = new ByteReader(row.value());
       int version = EntryFormat.readVersion(in, "the stored state");
@@ -55,11 +50,6 @@ public final class GroupMetadata {
       }
     }
     return metadata;
-  }
-
-  GroupMetadata copy() {
-    Change row = toChange();
-    return decode(new Row(row.key(), Objects.requireNonNull(row.value()), row.bucket()));
   }
 
   Change toChange() {
