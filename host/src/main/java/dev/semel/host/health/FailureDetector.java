@@ -27,6 +27,13 @@ import java.util.TreeMap;
 public final class FailureDetector {
   public static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
 
+  /**
+   * A node that waits for processors also stands still for a moment now and then. Each millisecond
+   * of lag beyond the tolerated, here or at the peer, therefore allows this many more of silence.
+   * Failing over from such a node would load the others until they fell silent too.
+   */
+  private static final long SILENCE_FOR_EACH_OF_LAG = 40;
+
   private static final class Peer {
     /**
      * The disk, boot and position in the node's last heartbeat, whether or not that boot is
@@ -98,7 +105,7 @@ public final class FailureDetector {
     from.admitted = rollbackDetector.admitsHeartbeat(envelope.position(), heartbeat.vouched());
     from.hearsUs = heartbeat.heardBoot() == context.identity.boot();
     from.wantsReplies = heartbeat.wantsReplies();
-    from.silentAfterNanos = clock.nanos() + context.settings.silenceNanos();
+    from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(heartbeat.nodeHealth());
     if (isHeard(from) && !wasHeard) {
       storePositions(List.of(envelope.position()));
     }
@@ -171,6 +178,12 @@ public final class FailureDetector {
       first = isUp(peer) ? Math.min(first, peer.silentAfterNanos) : first;
     }
     return first;
+  }
+
+  private long allowedSilenceNanos(NodeHealth peer) {
+    long lagNanos = Math.max(peer.lagNanos(), context.clusterHealth.own().lagNanos());
+    return context.settings.silenceNanos()
+        + SILENCE_FOR_EACH_OF_LAG * Math.max(0, lagNanos - NodeHealth.LAGGING_NANOS);
   }
 
   private boolean isUp(Peer peer) {

@@ -28,12 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HealthMonitor {
   /**
-   * A control loop that runs later than this, on average, is short of processor time. It has almost
-   * no work of its own, so neither load nor a take-over makes it late.
-   */
-  private static final long LAGGING_NANOS = MILLISECONDS.toNanos(4);
-
-  /**
    * If a sync and a primary's read have both been running this long, the disk counts as slow at
    * once, because clients are waiting for the read.
    */
@@ -68,7 +62,7 @@ public final class HealthMonitor {
   private volatile long freeBytes = Long.MAX_VALUE;
   private volatile boolean stopping;
   private final OutlierDetector syncs = new OutlierDetector(NodeHealth.SLOW_SYNC_NANOS);
-  private final OutlierDetector lag = new OutlierDetector(LAGGING_NANOS);
+  private final OutlierDetector lag = new OutlierDetector(NodeHealth.LAGGING_NANOS);
   private long sampledNanos;
   private boolean booted;
   private boolean warm;
@@ -149,7 +143,7 @@ public final class HealthMonitor {
     // first to finish would get the first primaries.
     boolean caughtUp = couldLeadAll(groups) || (founding && now < FOUNDING_NANOS);
     Exit exit = exit(now, up.values());
-    if (exit != null) {
+    if (exit != null || lag.isLong()) {
       stableFromNanos = now + COOL_DOWN_NANOS;
     }
     NodeHealth own =

@@ -39,6 +39,12 @@ public record NodeHealth(
   /** Syncs that take longer than this, on average, make a disk slow. */
   public static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * A control loop that runs later than this, on average, is short of processor time. It has almost
+   * no work of its own, so neither load nor a take-over makes it late.
+   */
+  public static final long LAGGING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
           0,

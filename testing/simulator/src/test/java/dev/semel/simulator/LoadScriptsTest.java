@@ -32,7 +32,7 @@ class LoadScriptsTest {
 
   @Test
   void aStarvedNodesGroupsAreServedElsewhereInThreeSecondsAndComeBackAfterwards() {
-    starve(victim, 20 * SECOND);
+    starve(victim, 20 * SECOND, 20 * MILLI);
     load.run(3 * SECOND);
     assertThat(leads(victim)).isZero();
 
@@ -47,9 +47,25 @@ class LoadScriptsTest {
   @Test
   void nothingMovesWhileMostNodesAreStarved() {
     long views = viewChanges();
-    semel.cluster.machines().stream().limit(4).forEach(machine -> starve(machine, 10 * SECOND));
+    semel.cluster.machines().stream()
+        .limit(4)
+        .forEach(machine -> starve(machine, 10 * SECOND, 20 * MILLI));
     load.run(12 * SECOND);
     assertThat(viewChanges()).isEqualTo(views);
+  }
+
+  @Test
+  void aFreezeOfHalfASecondCostsANodeItsGroupsOnlyIfItsPeersAreRested() {
+    long views = viewChanges();
+    semel.cluster.machines().forEach(machine -> starve(machine, 5 * SECOND, 39 * MILLI));
+    load.run(3 * SECOND);
+    requireNonNull(victim.process()).pause(500 * MILLI);
+    load.run(7 * SECOND);
+    assertThat(viewChanges()).isEqualTo(views);
+
+    requireNonNull(victim.process()).pause(500 * MILLI);
+    load.run(500 * MILLI);
+    assertThat(viewChanges()).isEqualTo(views + 2);
   }
 
   @Test
@@ -93,10 +109,10 @@ class LoadScriptsTest {
     assertThat(leads(victim)).isPositive();
   }
 
-  /** Lets the machine run for a quarter of each 20 ms. */
-  private void starve(Machine machine, long nanos) {
-    for (long passed = 0; passed < nanos; passed += 20 * MILLI) {
-      semel.world.after(passed, () -> requireNonNull(machine.process()).pause(15 * MILLI));
+  /** Lets the machine run for only a quarter of each period. */
+  private void starve(Machine machine, long nanos, long periodNanos) {
+    for (long passed = 0; passed < nanos; passed += periodNanos) {
+      semel.world.after(passed, () -> requireNonNull(machine.process()).pause(periodNanos / 4 * 3));
     }
   }
 
