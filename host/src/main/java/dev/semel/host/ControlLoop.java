@@ -28,7 +28,10 @@ import java.util.random.RandomGenerator;
  * rounds and balancing.
  */
 final class ControlLoop {
+  private static final long JITTER_NANOS = FailureDetector.HEARTBEAT_NANOS / 10;
+
   private final HostContext context;
+  private final RandomGenerator random;
   private final GroupLoops groupLoops;
   private final Loop loop;
   private final RunClock clock;
@@ -58,6 +61,7 @@ final class ControlLoop {
     failureDetector = new FailureDetector(context, rollbackDetector, clock);
     healthMonitor = new HealthMonitor(context, clock, founding);
     capacity = new CapacityMeter(context.nanoTime(), groupLoops.meanBusyNanos());
+    this.random = random;
     transfers = new TransferQueue(random);
     checkpointer = new Checkpointer(context, groupLoops, rollbackDetector, loop);
   }
@@ -110,7 +114,11 @@ final class ControlLoop {
       publishHealth();
     }
     if (heartbeatDue) {
-      heartbeatDueNanos = clock.nanos() + FailureDetector.HEARTBEAT_NANOS;
+      // Ticks at a fixed period could all fall where a throttled process runs, and show no lag.
+      heartbeatDueNanos =
+          clock.nanos()
+              + FailureDetector.HEARTBEAT_NANOS
+              + random.nextLong(-3 * JITTER_NANOS, JITTER_NANOS);
       failureDetector.sendHeartbeats();
     }
     checkpointer.tick(clock.nanos());

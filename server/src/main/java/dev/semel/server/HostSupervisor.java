@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.semel.host.Host;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Bootstrap;
@@ -18,6 +19,7 @@ import dev.semel.storage.blocks.BlockStore;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -208,6 +210,7 @@ final class HostSupervisor {
         opened.log,
         opened.store,
         parts.ports()::wallMillis,
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
         parts.engineFactory().unreachable(),
         new Listener(opened));
   }

@@ -31,7 +31,10 @@ public final class TransferQueue {
 
   private static final long NOTICE_NANOS = MILLISECONDS.toNanos(300);
 
-  /** A plan's hand-overs are spread over this long, so that their take-overs do not coincide. */
+  /** The time between a plan's hand-overs, so that their take-overs do not coincide. */
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The gaps are shorter if the whole plan would take longer than this. */
   private static final long SPREAD_NANOS = MILLISECONDS.toNanos(1_000);
 
   /** By then the groups' status and the targets' loads show the last hand-over. */
@@ -103,6 +106,6 @@ public final class TransferQueue {
             .map(move -> new TransferTarget(move.group(), move.to().node(), move.offered()))
             .toList();
     dueNanos = now + NOTICE_NANOS;
-    gapNanos = SPREAD_NANOS / moves.size();
+    gapNanos = Math.min(GAP_NANOS, SPREAD_NANOS / moves.size());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.base.Interval;
 import dev.semel.engine.port.QuotaGrant;
+import dev.semel.host.disk.LogRecord.PeerPositions;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.HostContext;
 import dev.semel.host.runtime.RunClock;
@@ -56,18 +57,22 @@ public final class HealthMonitor {
 
   private final HostContext context;
   private final RunClock clock;
-  private final Interval spaceChecks = new Interval(MILLISECONDS.toNanos(200));
+  private final Interval slowSamples = new Interval(MILLISECONDS.toNanos(200));
   private final boolean founding;
 
   private volatile long freeBytes = Long.MAX_VALUE;
   private volatile boolean stopping;
-  private final OutlierDetector syncs = new OutlierDetector(NodeHealth.SLOW_SYNC_NANOS);
-  private final OutlierDetector lag = new OutlierDetector(NodeHealth.LAGGING_NANOS);
+  private final OutlierDetector syncs =
+      new OutlierDetector(NodeHealth.SLOW_SYNC_NANOS, 8 * NodeHealth.SLOW_SYNC_NANOS);
+  private final OutlierDetector lag =
+      new OutlierDetector(NodeHealth.LAGGING_NANOS, 8 * NodeHealth.LAGGING_NANOS);
+  private final StarvationDetector starvation;
   private long sampledNanos;
   private boolean booted;
   private boolean warm;
   private long warmByNanos;
   private long syncNanos;
+  private long readNanos;
   private boolean readsAreStuck;
   private long reachedAsWellNanos;
   private long stableFromNanos;
@@ -76,6 +81,7 @@ public final class HealthMonitor {
     this.context = context;
     this.clock = clock;
     this.founding = founding;
+    starvation = new StarvationDetector(context.ports.cpuNanos(), context.nanoTime());
   }
 
   public void stop() {
@@ -87,9 +93,10 @@ public final class HealthMonitor {
     stableFromNanos = clock.nanos() + COOL_DOWN_NANOS;
   }
 
-  /** Whether syncs or ticks are starting to be late, so that samples must be close together. */
+  /** Whether syncs, reads or ticks are starting to be late, so that samples must be close. */
   public boolean needsPromptTicks() {
-    return syncNanos > RunClock.TICK_NANOS || lag.nanos() > LAGGING_NANOS / 4;
+    return Math.max(syncNanos, readNanos) > RunClock.TICK_NANOS
+        || lag.nanos() > NodeHealth.LAGGING_NANOS / 4;
   }
 
   public boolean readsAreStuck() {
@@ -97,7 +104,7 @@ public final class HealthMonitor {
   }
 
   /**
-   * Samples the delays, and at intervals the disk's free space.
+   * Samples the delays, and at intervals the free space and the processor time.
    *
    * @param lateNanos how late this tick is
    */
@@ -107,17 +114,24 @@ public final class HealthMonitor {
     syncNanos = context.log.oldestUnsyncedNanos();
     syncs.sample(syncNanos, periodNanos);
     lag.sample(lateNanos, periodNanos);
+    starvation.onTick(lateNanos, periodNanos);
+    readNanos = context.primariesReads.oldestNanos();
+    if (readNanos > LATE_SYNC_NANOS && syncNanos == 0 && context.clusterHealth.hasRoom()) {
+      // Requests that wait for a read write nothing, so an empty record has to test the disk.
+      context.append(List.of(new PeerPositions(List.of())));
+    }
     // Without processor time every task is late, so a late read says little about the disk.
     readsAreStuck =
         !lag.isLong()
             && syncNanos > STUCK_NANOS
-            && context.primariesReads.oldestNanos() > STUCK_NANOS
+            && readNanos > STUCK_NANOS
             && context.clusterHealth.noOtherSyncIsLate();
     if (readsAreStuck) {
       syncs.raise();
     }
-    if (spaceChecks.take(clock.nanos())) {
+    if (slowSamples.take(clock.nanos())) {
       context.readers.execute(this::measureSpace);
+      starvation.measureUse(context.nanoTime());
     }
   }
 
@@ -213,7 +227,8 @@ public final class HealthMonitor {
     if (syncs.standsOutFrom(peers.stream().mapToLong(peer -> peer.nodeHealth().syncNanos()))) {
       return new Exit("this node's disk is slow", false);
     }
-    if (lag.standsOutFrom(peers.stream().mapToLong(peer -> peer.nodeHealth().lagNanos()))) {
+    if (starvation.isStarvedUnlike(
+        peers.stream().mapToLong(peer -> peer.nodeHealth().lagNanos()))) {
       return new Exit("this node is short of processor time", false);
     }
     if (freeBytes < context.settings.reserveBytes()) {

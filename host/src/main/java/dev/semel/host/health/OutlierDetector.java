@@ -16,22 +16,22 @@ final class OutlierDetector {
   /** How many times its peers' median a delay must be to stand out. */
   private static final int TIMES_THE_PEERS = 4;
 
-  /**
-   * A sample counts as at most so many times the tolerated delay. One hiccup then raises no alarm,
-   * and a long stall is forgotten a few seconds after its end.
-   */
-  private static final int LONGEST_SAMPLE = 8;
-
   private final long toleratedNanos;
+  private final long longestSampleNanos;
   private final MovingAverage average = new MovingAverage(MEMORY_NANOS);
 
-  OutlierDetector(long toleratedNanos) {
+  /**
+   * @param longestSampleNanos the most that a sample counts for, so that one hiccup raises no alarm
+   *     and a long stall is forgotten a few seconds after its end
+   */
+  OutlierDetector(long toleratedNanos, long longestSampleNanos) {
+    this.longestSampleNanos = longestSampleNanos;
     this.toleratedNanos = toleratedNanos;
   }
 
   /** Adds a delay that was seen at the end of a period. */
   void sample(long delayNanos, long periodNanos) {
-    average.add((double) Math.clamp(delayNanos, 0, LONGEST_SAMPLE * toleratedNanos), periodNanos);
+    average.add((double) Math.clamp(delayNanos, 0, longestSampleNanos), periodNanos);
   }
 
   /** Takes the delay to be long at once, on other evidence. */

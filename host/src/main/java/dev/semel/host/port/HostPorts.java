@@ -20,6 +20,7 @@ import java.util.function.Supplier;
  * @param highPriority for checkpoints that have fallen behind, and snapshots that a group waits for
  * @param copiers for reading and storing snapshots, so that no chunk waits for a checkpoint
  * @param log its clock and its randomness serve the whole host
+ * @param cpuNanos the processor time that the whole process has used
  * @param unreachable the destinations to which this node has no connection
  */
 public record HostPorts(
@@ -34,5 +35,6 @@ public record HostPorts(
     SharedLog.Ports log,
     StateStore store,
     LongSupplier wallMillis,
+    LongSupplier cpuNanos,
     Supplier<Set<String>> unreachable,
     HostListener listener) {}

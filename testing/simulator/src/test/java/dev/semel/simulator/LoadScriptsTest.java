@@ -45,6 +45,16 @@ class LoadScriptsTest {
   }
 
   @Test
+  void hiccupsOfOneNodeMoveNothing() {
+    long views = viewChanges();
+    for (int hiccup = 0; hiccup < 20; hiccup++) {
+      requireNonNull(victim.process()).pause(60 * MILLI);
+      assertThat(load.run(SECOND / 2).refused).isZero();
+    }
+    assertThat(viewChanges()).isEqualTo(views);
+  }
+
+  @Test
   void nothingMovesWhileMostNodesAreStarved() {
     long views = viewChanges();
     semel.cluster.machines().stream()

@@ -223,6 +223,7 @@ public final class NodeProcess implements HostListener {
                     cluster.history.record(
                         new Event.Stored(node, group, checkpoint, image, snapshot))),
         machine::wallMillis,
+        fakeProcess::cpuNanos,
         () -> cluster.services.unreachableFrom(node),
         this);
   }

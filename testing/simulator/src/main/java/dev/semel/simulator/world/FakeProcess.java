@@ -29,6 +29,7 @@ public final class FakeProcess {
   private long pausedUntilNanos;
   private long slowTaskNanos;
   private long slowUntilNanos;
+  private long cpuNanos;
   private @Nullable FakeThread running;
 
   public FakeProcess(World world, Consumer<RuntimeException> onUncaught) {
@@ -57,6 +58,11 @@ public final class FakeProcess {
 
   public long nanos() {
     return clockOriginNanos + world.now();
+  }
+
+  /** What its tasks have cost in all. */
+  public long cpuNanos() {
+    return cpuNanos;
   }
 
   public boolean isAlive() {
@@ -174,6 +180,7 @@ public final class FakeProcess {
           queueingNanos = freeAtNanos - next.sinceNanos();
           freeAtNanos += taskNanos;
           busyNanos += taskNanos;
+          cpuNanos += taskNanos;
           run(next.task());
         }
       }
