@@ -143,11 +143,11 @@ def check_third_party(run: Run, ids: dict[str, str]) -> None:
         assert run.emit(key)[path] == effect, f"the command of {path} ran again"
         if name.startswith("cards"):
             outcome = f"/v1/apps/outbox/{key}/outcome?name={name}"
-            wait_until(f"{path} succeeded", lambda: run.ask(outcome)["result"]["state"] == "succeeded")
+            wait_until(f"{path} succeeded", lambda: bool(run.ask(outcome)["result"]["state"] == "succeeded"))
             assert set(calls[path]) == {effect}, f"{path} was sent with the keys {calls[path]}"
         else:
             show = f"/v1/effects/{effect}"
-            wait_until(f"{path} was unknown", lambda: run.ask(show)["effects"][0]["state"] == "unknown")
+            wait_until(f"{path} was unknown", lambda: bool(run.ask(show)["effects"][0]["state"] == "unknown"))
             assert len(calls[path]) == 1, f"{path} was sent {len(calls[path])} times"
 
 
