@@ -35,7 +35,7 @@ public record RowHash(long secret, long mask) {
     int shared = familyLength(array, offset, length);
     long family = sipHash(secret, 0, array, offset, shared);
     long member = sipHash(secret, family, array, offset + shared, length - shared);
-    return (family & FAMILY_BITS | member >>> Integer.SIZE) & mask;
+    return ((family & FAMILY_BITS) | member >>> Integer.SIZE) & mask;
   }
 
   /**

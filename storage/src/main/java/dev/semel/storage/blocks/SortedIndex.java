@@ -205,6 +205,7 @@ final class SortedIndex implements FileIndex {
     out.putLong(hash << Character.SIZE | offset >>> Byte.SIZE).put((byte) offset);
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer is one that encode allocated.
   private static void putChecksum(int start, ByteBuffer out) {
     out.putInt(ChecksummedFile.checksum(out.array(), start, out.position() - start));
   }
