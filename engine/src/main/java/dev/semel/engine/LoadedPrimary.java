@@ -17,16 +17,18 @@ import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.ViewContext;
 import java.util.Collection;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a primary that has loaded its state, and the order in which events reach them. */
 final class LoadedPrimary {
   /**
-   * An idle group appends an empty entry this often, to log its clock. A view change therefore
-   * loses at most this much of the group's running time.
+   * A group that has appended nothing for a whole period appends an empty entry, to log its clock.
+   * A view change therefore loses at most two periods of its running time. A node's groups have the
+   * same periods, so their entries share a sync.
    */
-  private static final long IDLE_ENTRY_MILLIS = 5_000;
+  private static final long IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
   private final ViewContext view;
   private final DecisionLog log;
@@ -34,6 +36,8 @@ final class LoadedPrimary {
   private final Outbox outbox;
   private final HandlerRunner runner;
   private final Operations operations;
+  private long period;
+  private long periodStartOp = -1;
 
   LoadedPrimary(
       ViewContext view,
@@ -101,8 +105,18 @@ final class LoadedPrimary {
     pending.tick();
     runner.tick();
     outbox.tick();
-    if (log.millisSinceLastEntry() >= IDLE_ENTRY_MILLIS && view.primaryLog().inContact()) {
-      log.entry();
+    logClockIfIdle();
+  }
+
+  private void logClockIfIdle() {
+    long current = Math.floorDiv(view.ports().nanos(), IDLE_PERIOD_NANOS);
+    if (current != period && view.primaryLog().inContact()) {
+      boolean idle = log.tipOp() == periodStartOp;
+      period = current;
+      periodStartOp = log.tipOp();
+      if (idle) {
+        log.entry();
+      }
     }
   }
 

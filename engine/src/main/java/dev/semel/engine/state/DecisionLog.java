@@ -43,14 +43,12 @@ public final class DecisionLog {
 
   private boolean outcomesAwaited;
   private boolean stopped;
-  private long lastEntryMillis;
   private int featureLevel;
 
   public DecisionLog(ViewContext context, GroupClock clock, GroupMetadata metadata) {
     this.context = context;
     this.primaryLog = context.primaryLog();
     this.clock = clock;
-    this.lastEntryMillis = clock.millis();
     this.featureLevel = metadata.featureLevel();
     this.writer = new EntryWriter(metadata, rowHash(context, metadata));
     this.dictionaries =
@@ -122,10 +120,6 @@ public final class DecisionLog {
     return primaryLog.uncommittedBytes() + writer.size();
   }
 
-  public long millisSinceLastEntry() {
-    return clock.millis() - lastEntryMillis;
-  }
-
   /** Says whether any client waits for effects to settle, and so for every entry. */
   public void setOutcomesAwaited(boolean awaited) {
     outcomesAwaited = awaited;
@@ -172,10 +166,9 @@ public final class DecisionLog {
     long op = tipOp();
     if (entryOpen) {
       entryOpen = false;
-      lastEntryMillis = clock.millis();
       dictionaries.sample(writer);
       int plainBytes = writer.size();
-      byte[] body = writer.seal(lastEntryMillis, clock.advanceWatermark());
+      byte[] body = writer.seal(clock.millis(), clock.advanceWatermark());
       dictionaries.onSealed(plainBytes, body.length);
       context.counters().add(Event.ENTRY_BYTES, body.length);
       sealed.add(new Sealed(op, NO_ROUND, waiters));
