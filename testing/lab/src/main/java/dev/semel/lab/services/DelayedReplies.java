@@ -2,7 +2,6 @@ package dev.semel.lab.services;
 
 import static dev.semel.lab.services.Turns.TICK_MILLIS;
 
-import dev.semel.http.Headers;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +32,6 @@ final class DelayedReplies {
   private int waiting;
   private boolean ticking;
   private volatile int heldCount;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
-  private int touched;
 
   DelayedReplies(EventLoop loop, Turns turns, BooleanSupplier onHold) {
     this.loop = loop;
@@ -70,7 +66,6 @@ final class DelayedReplies {
       List<PendingReply> due = wheel.set((int) (nextTick % SLOTS), null);
       if (due != null) {
         waiting -= due.size();
-        touch(due);
         due.forEach(reply -> send(reply, holding, end));
       }
     }
@@ -83,21 +78,6 @@ final class DelayedReplies {
 
   private void scheduleTick() {
     loop.schedule(this::tick, turns.nanosUntil(nextTick + 1), TimeUnit.NANOSECONDS);
-  }
-
-  /**
-   * Replies that have waited are no longer in the processor's cache. A loop that does nothing but
-   * read them has many of those reads under way at once, where sending would wait for each.
-   */
-  private void touch(List<PendingReply> replies) {
-    int sum = 0;
-    for (int i = 0; i < replies.size(); i++) {
-      PendingReply reply = replies.get(i);
-      Headers headers = reply.response().headers();
-      sum += headers.size() == 0 ? 0 : headers.value(headers.size() - 1).length();
-      sum += reply.responder().loop().equals(loop) ? 1 : 0;
-    }
-    touched = sum;
   }
 
   private void send(PendingReply reply, boolean holding, long retryTick) {
