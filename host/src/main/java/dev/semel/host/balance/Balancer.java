@@ -41,6 +41,12 @@ public final class Balancer {
    */
   private static final double LEAST_GAIN_IF_CROWDED = 2;
 
+  /** Closing fewer inherited effects than this takes too little time to look like a load. */
+  private static final long MANY_INHERITED = 1024;
+
+  /** Inherited effects that are older wait for their service, and may do so for days. */
+  private static final long STUCK_SECONDS = 60;
+
   /** A group that this node leads, and the requests a second that it is offered. */
   public record Led(GroupStatus status, long offered) {
     int group() {
@@ -160,7 +166,7 @@ public final class Balancer {
     double lowestPeak = Double.POSITIVE_INFINITY;
     Choice best = null;
     for (Led group : kept) {
-      if (hasReplicaCatchingUp(group.status())) {
+      if (hasReplicaCatchingUp(group.status()) || isTakingOver(group.status())) {
         continue;
       }
       double ownAfter = spreadingCost(own.plus(-1, -group.offered()), own.capacity());
@@ -227,6 +233,17 @@ public final class Balancer {
     return group.status().healthyMembers().stream()
         .filter(member -> !member.equals(health.self()))
         .flatMap(member -> Stream.ofNullable(health.of(member)));
+  }
+
+  /**
+   * Whether the group is still closing many effects that it inherited. That fills its loop for a
+   * moment, and a move would only make the next primary begin the same work again.
+   */
+  private static boolean isTakingOver(GroupStatus group) {
+    return group.report() != null
+        && group.report().destinations().stream()
+            .anyMatch(
+                it -> it.inDoubt() >= MANY_INHERITED && it.oldestOpenSeconds() < STUCK_SECONDS);
   }
 
   /**

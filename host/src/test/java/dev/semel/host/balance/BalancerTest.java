@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.report.DestinationReport;
+import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.balance.Balancer.Led;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
@@ -30,6 +33,7 @@ class BalancerTest {
   private @Nullable Exit exit;
   private @Nullable List<Integer> assigned;
   private int behind;
+  private @Nullable PrimaryReport report;
 
   @Test
   void evensOutTheLoadOneGroupAtATime() {
@@ -121,6 +125,39 @@ class BalancerTest {
     assertThat(targets()).isEmpty();
   }
 
+  @Test
+  void aGroupStaysWhileItClosesWhatItInheritedUnlessThatIsStuck() {
+    node(1, 49);
+    node(2, 3);
+    report = inheriting(100_000, 10);
+    assertThat(targets()).isEmpty();
+    report = inheriting(100_000, 600);
+    assertThat(targets()).containsOnlyKeys(2);
+  }
+
+  private static PrimaryReport inheriting(long effects, long oldestSeconds) {
+    DestinationReport pay =
+        new DestinationReport(
+            "pay",
+            1,
+            Destination.Kind.FENCED,
+            effects,
+            0,
+            0,
+            0,
+            effects,
+            oldestSeconds,
+            1,
+            false,
+            false,
+            null,
+            null,
+            false,
+            false,
+            "");
+    return new PrimaryReport(0, 1, true, 0, 0, 0, List.of(pay));
+  }
+
   private void node(int id, int groups) {
     node(id, groups, AMPLE, AMPLE, true);
   }
@@ -149,6 +186,6 @@ class BalancerTest {
     List<Member> caughtUp = members.stream().filter(member -> member.node() != behind).toList();
     GroupStatus.State state = GroupStatus.State.PRIMARY;
     return new Led(
-        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, 0, null, null), RATE);
+        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, 0, report, null), RATE);
   }
 }
