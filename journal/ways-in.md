@@ -47,3 +47,43 @@ came to lie in pages, a fold to reuse its buffers, and the collector changed, so
 
 The widest gap now is a read, at 2.6 ms on a busy node and 0.7 on a quiet one. That is the loops' beat, which a read
 meets three or four times, and we leave it.
+
+## With paced turns and aimed connections
+
+One run of `ways --rate 10000 --duration 4` on 18 cores of a busy machine, with no failures:
+
+| Request | Way | p50 ms | p99 ms | Node CPU µs |
+|---|---|---|---|---|
+| Order | Java client | 7.6 | 14.9 | 578 |
+| Order | HTTP/1.1 at the primary | 9.9 | 16.3 | 690 |
+| Order | HTTP/1.1, forwarded | 12.3 | 19.8 | 647 |
+| Order | HTTP/2, forwarded | 9.2 | 19.1 | 612 |
+| Order with `?wait=settled` | Java client | 42.5 | 56.4 | 591 |
+| Order of ten times the size | Java client | 9.4 | 16.6 | 629 |
+| Order of ten times the size | HTTP/1.1, forwarded | 14.5 | 25.2 | 805 |
+| Read | Java client | 1.0 | 3.2 | 375 |
+| Read | HTTP/1.1, forwarded | 2.8 | 7.3 | 274 |
+| Read | HTTP/2, forwarded | 1.7 | 4.7 | 247 |
+
+The widest gap is now HTTP/1.1, and it stays open. Each of its requests is a TCP message each way, so it costs a server 16 to 19 µs, against
+6 to 7 for HTTP/2 in batches of four and 1.2 in batches of forty. It also cannot be [aimed](aimed-connections.md). Giving all such
+connections to the first loop would save the hop while that loop holds every group. It was not built, because a pool that was opened at
+a quiet time would stay there under load, with one loop's time and memory.
+
+## TLS
+
+At 30,000 orders a second, the nodes took 385 µs an order with TLS and 358 without, in two runs a minute apart on nearly the same
+code. That is 1.08 times, against a limit of 1.3. The profile gives 23 µs to TLS itself, mostly for each record and not for each byte, and
+the compilers took 17 more. The ratio will rise as the rest gets cheaper, and was not measured at peak.
+
+BoringSSL was tried in place of the JDK's TLS ("Use BoringSSL for a node's TLS", reverted). A server's CPU in µs a request, between one
+client loop and one server loop over five connections, in two runs each:
+
+| Requests in a round | No TLS | JDK | BoringSSL |
+|---|---|---|---|
+| 10 of 300 bytes | 6.6, 8.6 | 10.2, 15.2 | 8.9, 13.0 |
+| 200 of 300 bytes | 0.9, 1.2 | 1.2, 1.8 | 1.1, 1.5 |
+| 40 of 4,000 bytes | 3.1, 4.1 | 7.3, 8.6 | 4.6, 6.1 |
+
+It takes a third to two thirds off TLS's own cost, which would be about 3% of a node's. The JDK stays. A native library would need
+its own security updates, and the proof that a rejected handshake sent nothing rests on how the JDK reports alerts.
