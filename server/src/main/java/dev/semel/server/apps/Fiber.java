@@ -89,6 +89,12 @@ final class Fiber {
     return true;
   }
 
+  /** Lets the virtual thread end. The carrier calls it, between runs. */
+  void end() {
+    leaveBehind();
+    LockSupport.unpark(thread);
+  }
+
   @SuppressWarnings("ThreadPriorityCheck")
   private void serve() {
     CURRENT.set(this);

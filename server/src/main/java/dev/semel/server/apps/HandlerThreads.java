@@ -1,22 +1,26 @@
 package dev.semel.server.apps;
 
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The three places where a handler can run, from the cheapest to the safest. The caller waits. */
 final class HandlerThreads implements AutoCloseable {
   private final Watchdog watchdog = new Watchdog();
 
-  private final ExecutorService spare =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("handler-", 1).factory());
+  private final ThreadFactory daemons = Thread.ofPlatform().daemon().name("handler-", 1).factory();
+
+  /** Its threads end when they have been idle for a minute. */
+  private final Executor spare =
+      Executors.newCachedThreadPool(work -> daemons.newThread(() -> workAndEndFiber(work)));
 
   private final ThreadLocal<RunTimer> timers =
       ThreadLocal.withInitial(() -> watchdog.watch(Thread.currentThread()));
 
-  private final ThreadLocal<Fiber> fibers =
-      ThreadLocal.withInitial(() -> new Fiber(watchdog, spare));
+  private final ThreadLocal<@Nullable Fiber> fibers = new ThreadLocal<>();
 
   /** A run here can never be left behind. */
   void runDirectly(Fiber.Task task) {
@@ -27,7 +31,14 @@ final class HandlerThreads implements AutoCloseable {
   void runOnFiber(Fiber.Task task) {
     if (!Fiber.isAvailable()) {
       runDirectly(task);
-    } else if (!fibers.get().run(task)) {
+      return;
+    }
+    Fiber fiber = fibers.get();
+    if (fiber == null) {
+      fiber = new Fiber(watchdog, spare);
+      fibers.set(fiber);
+    }
+    if (!fiber.run(task)) {
       fibers.remove();
     }
   }
@@ -59,6 +70,13 @@ final class HandlerThreads implements AutoCloseable {
   @Override
   public void close() {
     watchdog.close();
-    spare.shutdown();
+  }
+
+  private void workAndEndFiber(Runnable work) {
+    work.run();
+    Fiber fiber = fibers.get();
+    if (fiber != null) {
+      fiber.end();
+    }
   }
 }
