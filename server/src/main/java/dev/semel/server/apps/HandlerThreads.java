@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The three places where a handler can run, from the cheapest to the safest. The caller waits. */
+@SuppressWarnings("ThreadLocalUsage") // Each node in a process has its own watchdog.
 final class HandlerThreads implements AutoCloseable {
   private final Watchdog watchdog = new Watchdog();
 

@@ -69,9 +69,9 @@ final class JsonOutput {
     } else if (c < ' ' || Character.isSurrogate(c)) {
       put(("\\u" + HEX.toHexDigits(c)).getBytes(US_ASCII));
     } else if (c < 0x800) {
-      bytes.int8(0xC0 | c >> 6).int8(0x80 | c & 0x3F);
+      bytes.int8(0xC0 | c >> 6).int8(0x80 | (c & 0x3F));
     } else {
-      bytes.int8(0xE0 | c >> 12).int8(0x80 | c >> 6 & 0x3F).int8(0x80 | c & 0x3F);
+      bytes.int8(0xE0 | c >> 12).int8(0x80 | (c >> 6 & 0x3F)).int8(0x80 | (c & 0x3F));
     }
   }
 }

@@ -9,6 +9,7 @@ final class PlainText {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
+  private static final long TOP_BITS = 0x8080808080808080L;
 
   private PlainText() {}
 
@@ -25,7 +26,7 @@ final class PlainText {
                   | (word ^ ONES * '"') - ONES
                   | (word ^ ONES * '\\') - ONES
                   | (word ^ ONES * stop) - ONES)
-              & ONES * 0x80;
+              & TOP_BITS;
       if (marks != 0) {
         return at + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
       }
