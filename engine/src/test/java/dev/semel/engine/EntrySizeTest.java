@@ -167,7 +167,7 @@ class EntrySizeTest {
       }
     }
     Applier applier = new Applier(group.rows);
-    assertThat(applier.add(log, 2 * PAGE_BYTES)).isTrue();
+    assertThat(applier.add(log, 2L * PAGE_BYTES)).isTrue();
     for (String name : List.of("page", "lease")) {
       assertThat(applier.records().find(ANN.record(name)).value()).hasSize(PAGE_BYTES + 200);
     }
