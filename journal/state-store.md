@@ -1,5 +1,7 @@
 # The state store
 
+This is the store of release 1.0.0. [The block store](block-store.md) has replaced it.
+
 Every order writes about four rows on five nodes, and its primary looks up three absent keys and one present
 key on an event loop. Expired rows must leave in bulk. The aim was 5 µs an order on each replica.
 
