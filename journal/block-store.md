@@ -10,7 +10,7 @@ and gave up their groups. A member that had been away copied every group whole.
 
 ## The shape
 
-- **A group's blocks for one bucket are an append-only stream.** A checkpoint appends them to a file and syncs it. Nothing in a file is ever rewritten or compacted.
+- **A group's blocks for one bucket are an append-only stream.** A checkpoint appends them to a file and syncs it. Files are never merged or compacted.
 - **One RocksDB batch commits a checkpoint,** with the permanent rows and the list of files and their lengths. Torn bytes past a length are ignored.
 - **Each bucket is a map of its own.** A row that is deleted or moves leaves a tombstone where it was, and both expire together, so dropping a bucket uncovers nothing.
 - **Where a file ends follows from the log,** and not from checkpoints. Replicas therefore have equal files, which is what [catching up](#catching-up) relies on.
@@ -46,7 +46,13 @@ It would need a cleaner that does this same copy, and a group's files could not 
 "Price permanent rows as rows of blocks", which is reverted. It leaves out the primary's copying of 9 million rows forward, through the log of every replica, at each turn of a bucket; a key map entry for each version; and key order, which
 spilled effects are scanned by. RocksDB stays. It is now over a third of the cost of writing.
 
-**What is not cleaned.** Every version of an expiring row stays until its bucket expires. A record with a lifetime of a month that is rewritten all the time takes disk for all its versions. Permanent rows do not.
+## Old versions
+
+A stream keeps every version of a row until its bucket expires, where 1.0.0 compacted them. One record with a lifetime of a month that is rewritten all the time would fill the disk.
+So when a file is full, eight of its blocks are opened, and if two thirds of their bytes are old versions, each key's last change is copied into a new open file. In a test, 1,000 versions of 2 KB then
+take under 250 KB instead of over 2 MB. Counting repeated hashes would need no block opened, but cannot tell Larkfield, which rewrites a tiny row four times, from an application that rewrites a large one.
+
+**This reaches only versions within one file,** 15 MiB of a group's writes. A large set of records that are each rewritten now and then still keeps its old versions until they expire.
 
 ## Absent keys
 

@@ -160,7 +160,8 @@ public final class Model {
   }
 
   private void change(Random random, Map<byte[], Change> permanent, Map<Long, BlockWriter> blocks) {
-    byte[] key = key(random.nextInt(KEYS));
+    // At times a few keys take all the changes, so that files fill with their old versions.
+    byte[] key = key(random.nextInt(op / 10 % 2 == 0 ? KEYS : 3));
     long bucket = random.nextInt(3) == 0 ? Row.PERMANENT : (op / 6 + random.nextInt(1, 4)) * 6;
     // Values repeat the dictionary's text, so that the wrong dictionary gives a wrong value.
     String text = ("dictionary " + op / 3).repeat(random.nextInt(3));

@@ -69,12 +69,16 @@ final class BlockSearch implements AutoCloseable {
     return null;
   }
 
-  /** See {@link dev.semel.rows.Rows#expiringKeys}. A cursor is a bucket, a file and an offset. */
+  /**
+   * See {@link dev.semel.rows.Rows#expiringKeys}. A cursor is a bucket, a file's position and ID,
+   * and an offset.
+   */
   KeyPage keysOf(
       GroupState state, byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
-    ByteReader from = new ByteReader(cursor == null ? new byte[3] : cursor);
+    ByteReader from = new ByteReader(cursor == null ? new byte[4] : cursor);
     long firstBucket = from.varint();
     int firstPosition = from.varint32();
+    long firstId = from.varint();
     int firstOffset = from.varint32();
     List<byte[]> keys = new ArrayList<>();
     for (Bucket bucket : state.buckets().reversed()) {
@@ -84,11 +88,12 @@ final class BlockSearch implements AutoCloseable {
       boolean resumed = bucket.seconds() == firstBucket;
       for (int at = resumed ? firstPosition : 0; at < bucket.files().size(); at++) {
         IndexedFile each = bucket.files().get(at);
-        for (int offset :
-            blocksOf(each, family, resumed && at == firstPosition ? firstOffset : 0)) {
+        // A file that has been repacked since has another ID, and is read from its start.
+        int start = resumed && each.file().id() == firstId ? firstOffset : 0;
+        for (int offset : blocksOf(each, family, start)) {
           if (!keys.isEmpty() && keys.size() >= limit) {
-            ByteWriter next = new ByteWriter().varint(bucket.seconds()).varint(at).varint(offset);
-            return new KeyPage(keys, next.toArray());
+            ByteWriter next = new ByteWriter().varint(bucket.seconds()).varint(at);
+            return new KeyPage(keys, next.varint(each.file().id()).varint(offset).toArray());
           }
           open(each, offset).forEach((key, value) -> addIfOf(family, key, value, keys));
         }
@@ -132,7 +137,7 @@ final class BlockSearch implements AutoCloseable {
     return offsets.subSet(fromOffset, each.file().length()).toIntArray();
   }
 
-  private BlockReader open(IndexedFile each, int offset) {
+  BlockReader open(IndexedFile each, int offset) {
     BlockFile file = each.file();
     boolean sameFile = fileId == file.id();
     if (sameFile && blockOffset == offset) {

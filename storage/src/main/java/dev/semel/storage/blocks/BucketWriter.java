@@ -19,7 +19,7 @@ final class BucketWriter {
   private final int fileBytes;
   private final boolean mapped;
   private final TreeMap<Long, Growing> buckets = new TreeMap<>();
-  private final List<BlockFile> expired = new ArrayList<>();
+  private final List<BlockFile> unneeded = new ArrayList<>();
   private boolean createdFiles;
 
   BucketWriter(BlockFolder folder, int fileBytes, GroupState before) {
@@ -32,7 +32,7 @@ final class BucketWriter {
   /** Returns the buckets that have not expired, once their files are durable. */
   List<Bucket> write(List<Block> blocks, long watermarkSeconds) {
     var passed = buckets.headMap(watermarkSeconds, true);
-    passed.values().forEach(each -> each.files.forEach(file -> expired.add(file.file())));
+    passed.values().forEach(each -> each.files.forEach(file -> unneeded.add(file.file())));
     passed.clear();
     List<Block> live =
         blocks.stream().filter(it -> it.bucket() > watermarkSeconds && it.keyCount() > 0).toList();
@@ -57,8 +57,8 @@ final class BucketWriter {
   }
 
   /** The files that the group no longer needs. */
-  List<BlockFile> expired() {
-    return expired;
+  List<BlockFile> unneeded() {
+    return unneeded;
   }
 
   /**
@@ -94,6 +94,30 @@ final class BucketWriter {
     }
 
     void add(Block block, int share) {
+      FileAppender open = append(block);
+      if (!open.isFull(fileBytes, share)) {
+        return;
+      }
+      IndexedFile full = open.finish();
+      try (Repacker repacker = new Repacker(folder, full)) {
+        if (!repacker.isWorthwhile()) {
+          seal();
+          return;
+        }
+        appender = null;
+        unneeded.add(full.file());
+        // A file stays open only while it has room for as much again, so repacking is never
+        // constant.
+        repacker.copyTo(
+            live -> {
+              if (append(live).isFull(fileBytes / 2, 2 * share)) {
+                seal();
+              }
+            });
+      }
+    }
+
+    private FileAppender append(Block block) {
       FileAppender open = resume();
       if (open == null || !open.rowHash().equals(block.rowHash())) {
         seal();
@@ -103,9 +127,7 @@ final class BucketWriter {
         appender = open;
       }
       open.add(block);
-      if (open.isFull(fileBytes, share)) {
-        seal();
-      }
+      return open;
     }
 
     void seal() {

@@ -77,6 +77,10 @@ final class OpenIndex implements FileIndex {
     return frameOffsets.size();
   }
 
+  synchronized int[] blockOffsets() {
+    return frameOffsets.toIntArray();
+  }
+
   /** The dictionary that is in force at the end of the file. */
   synchronized byte[] dictionary() {
     return dictionary;

@@ -69,7 +69,7 @@ final class SnapshotSender implements StateStore.Snapshot {
     if (closed) {
       throw new IllegalStateException("the snapshot is closed");
     }
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = new ByteWriter(unsent.isEmpty() && frames == null ? 0 : maxBytes * 9 / 8);
     while (out.size() < maxBytes && (frames != null || !unsent.isEmpty())) {
       if (frames == null) {
         beginFile(unsent.remove(), out);

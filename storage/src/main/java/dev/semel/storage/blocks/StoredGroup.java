@@ -82,7 +82,7 @@ final class StoredGroup implements Rows {
     commit(
         GroupState.of(before.generation(), checkpoint, watermark, buckets, before.mapped()),
         changes.permanent());
-    folder.release(writer.expired());
+    folder.release(writer.unneeded());
   }
 
   /** Takes over the caller's hold on the new state's files. Null drops the group. */

@@ -78,7 +78,7 @@ class BlockStoreModelTest {
   void aCrashAtAnyStepLeavesAWholeCheckpointThatIsNoOlderThanTheLastFlush(long seed)
       throws Exception {
     StoreRig source = new StoreRig(300, 1 << 20);
-    new Model(seed).write(source.store, 0, 14);
+    new Model(seed).write(source.store, 0, 22);
     Random random = new Random(seed);
     int crashes = 0;
     for (boolean finished = false; !finished; crashes++) {
@@ -113,7 +113,7 @@ class BlockStoreModelTest {
     try {
       Model model = new Model(seed);
       for (int i = 0; i < 4; i++) {
-        model.write(rig.store, 0, 2);
+        model.write(rig.store, 0, 4);
         if (i % 2 == 1) {
           rig.store.flush();
           flushed[0] = model.op();
@@ -121,7 +121,7 @@ class BlockStoreModelTest {
         }
       }
       Model.copy(source.store, rig.store, 0);
-      flushed[0] = 14;
+      flushed[0] = 22;
       rig.maintain();
       rig.reopen();
       flushed[0] = 0;

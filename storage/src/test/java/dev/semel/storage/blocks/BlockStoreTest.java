@@ -149,21 +149,51 @@ class BlockStoreTest {
   }
 
   @Test
-  void theLastOfMoreVersionsThanAFileHasFramesIsFound() throws Exception {
+  void aFileEndsBeforeItHasMoreBlocksThanItsIndexCanNumber() throws Exception {
     StoreRig rig = new StoreRig(FileAppender.MOST_FILE_BYTES, PLENTY);
     List<Block> blocks = new ArrayList<>();
     try (BlockCompressor compressor = new BlockCompressor()) {
       BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
-      for (int version = 1; version <= OpenIndex.MOST_FRAMES + 5; version++) {
-        writer.add(key(version <= OpenIndex.MOST_FRAMES ? 0 : 1), key(version));
-        blocks.add(writer.seal(version, BUCKET, compressor));
+      for (int number = 1; number <= OpenIndex.MOST_FRAMES + 1; number++) {
+        writer.add(key(number), key(-number));
+        blocks.add(writer.seal(number, BUCKET, compressor));
       }
     }
     rig.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), blocks, 0));
 
     assertThat(rig.blockFiles()).hasSize(2);
-    assertThat(rig.store.rows(0).get(key(0)).value()).isEqualTo(key(OpenIndex.MOST_FRAMES));
-    assertThat(rig.store.rows(0).get(key(1)).value()).isEqualTo(key(OpenIndex.MOST_FRAMES + 5));
+    assertThat(List.of(1, OpenIndex.MOST_FRAMES, OpenIndex.MOST_FRAMES + 1))
+        .allMatch(it -> Arrays.equals(rig.store.rows(0).get(key(it)).value(), key(-it)));
+  }
+
+  @Test
+  void aRecordThatIsRewrittenAllTheTimeTakesLittleDiskAndReplicasStayAlike() throws Exception {
+    List<Block> blocks = new ArrayList<>(blocks(0, 100));
+    byte[] value = new byte[2_000];
+    try (BlockCompressor compressor = new BlockCompressor()) {
+      BlockWriter writer = new BlockWriter(new RowHash(9, -1));
+      writer.add(key(0), null);
+      for (int version = 0; version < 1_000; version++) {
+        new Random(version).nextBytes(value);
+        writer.add(key(1), value);
+        // Each command also leaves a small row of its own.
+        writer.add(key(-1 - version), new byte[1]);
+        blocks.add(writer.seal(version, BUCKET, compressor));
+      }
+    }
+    StoreRig atOnce = new StoreRig(FILE_BYTES, PLENTY);
+    atOnce.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), blocks, 0));
+    StoreRig byOne = new StoreRig(FILE_BYTES, PLENTY);
+    for (Block block : blocks) {
+      byOne.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), List.of(block), 0));
+    }
+    byOne.letSparesGo();
+
+    assertThat(byOne.store.bytesOnDisk()).isLessThan(5L * FILE_BYTES);
+    assertThat(byOne.store.rows(0).get(key(0))).isNull();
+    assertThat(byOne.store.rows(0).get(key(1)).value()).isEqualTo(value);
+    assertThat(byOne.store.allRows(0)).hasSize(100 * ROWS_A_BLOCK - 1 + 1_000);
+    assertThat(Model.copy(atOnce.store, byOne.store, 0)).isLessThan(200);
   }
 
   @Test

@@ -1,0 +1,91 @@
+package dev.semel.storage.blocks;
+
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.BlockWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites a full file that is mostly old versions of its rows, as when one record is rewritten all
+ * the time. This is the only case in which a backup opens more than a few blocks. Both the choice
+ * and the result depend on the file's frames alone, so replicas still have equal files.
+ */
+final class Repacker implements AutoCloseable {
+  private static final int SAMPLES = 8;
+
+  /** Rewriting the live rest then costs at most half as much as writing the old versions did. */
+  private static final double LEAST_DEAD_SHARE = 2.0 / 3;
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Version(byte[] key, byte @Nullable [] value) {}
+
+  private final IndexedFile full;
+  private final int[] offsets;
+  private final BlockSearch search;
+
+  /** The file must be open, with all its frames written. */
+  Repacker(BlockFolder folder, IndexedFile full) {
+    this.full = full;
+    offsets = ((OpenIndex) full.index()).blockOffsets();
+    search = new BlockSearch(folder);
+  }
+
+  /**
+   * Judges by the blocks at a few evenly spaced offsets. A wrong answer costs only space or time.
+   */
+  boolean isWorthwhile() {
+    BlockFile file = full.file();
+    double deadShares = 0;
+    for (int sample = 0, block = 0; sample < SAMPLES; sample++) {
+      long target = (2L * sample + 1) * file.length() / (2 * SAMPLES);
+      while (block + 1 < offsets.length && offsets[block + 1] <= target) {
+        block++;
+      }
+      long bytes = 0;
+      long deadBytes = 0;
+      for (Version version : versionsAt(offsets[block])) {
+        long hash = ShortHash.of(file.rowHash().of(version.key));
+        int size = 1 + version.key.length + (version.value == null ? 0 : version.value.length);
+        bytes += size;
+        deadBytes += full.index().lastBefore(hash, file.length()) > offsets[block] ? size : 0;
+      }
+      deadShares += (double) deadBytes / bytes;
+    }
+    return deadShares >= LEAST_DEAD_SHARE * SAMPLES;
+  }
+
+  /** Copies each key's last change. A tombstone stays, since an earlier file may have the key. */
+  void copyTo(Consumer<Block> target) {
+    Set<ByteBuffer> copied = new HashSet<>();
+    BlockWriter block = new BlockWriter(full.file().rowHash());
+    try (BlockCompressor compressor = new BlockCompressor()) {
+      for (int i = offsets.length - 1; i >= 0; i--) {
+        for (Version version : versionsAt(offsets[i]).reversed()) {
+          if (copied.add(ByteBuffer.wrap(version.key))) {
+            block.add(version.key, version.value);
+          }
+        }
+        if (block.plain().size() >= (i == 0 ? 1 : BlockWriter.FULL_BYTES)) {
+          target.accept(block.seal(0, full.file().bucket(), compressor));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    search.close();
+  }
+
+  private List<Version> versionsAt(int offset) {
+    List<Version> versions = new ArrayList<>();
+    search.open(full, offset).forEach((key, value) -> versions.add(new Version(key, value)));
+    return versions;
+  }
+}
