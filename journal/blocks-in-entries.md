@@ -98,7 +98,7 @@ waits for a checkpoint. Counting the log's plain size instead would have made ch
 
 **What is worse than before.** Every version of a row with a lifetime stays on disk until its bucket expires, where RocksDB compacted
 them. The plan had been to give long-lived rows to RocksDB. But the waste follows from how often a row is rewritten, not from its
-lifetime, and Larkfield's orders, which are never rewritten, live for 30 days. Repacking files that are mostly old versions is not built.
+lifetime, and Larkfield's orders, which are never rewritten, live for 30 days. The store [repacks a file that is mostly old versions](block-store.md#old-versions).
 
 ## Release 1.0.0
 

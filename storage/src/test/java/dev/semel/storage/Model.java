@@ -83,7 +83,8 @@ public final class Model {
     StateStore.Install install = to.beginInstall(group);
     try (StateStore.Snapshot snapshot = from.openSnapshot(group, install.inventory(), filesOnly)) {
       long bytes = 0;
-      for (byte[] chunk; (chunk = snapshot.next(700)).length > 0; bytes += chunk.length) {
+      for (byte[] chunk = snapshot.next(700); chunk.length > 0; chunk = snapshot.next(700)) {
+        bytes += chunk.length;
         install.add(chunk);
       }
       if (filesOnly) {

@@ -36,6 +36,7 @@ final class BlockSearch implements AutoCloseable {
   }
 
   /** A key has a value in at most one bucket, so the order of the buckets affects only speed. */
+  @SuppressWarnings("ReferenceEquality")
   @Nullable Row find(GroupState state, byte[] key) {
     List<RowHash> rowHashes = state.rowHashes();
     long[] hashes = new long[rowHashes.size()];
@@ -58,8 +59,10 @@ final class BlockSearch implements AutoCloseable {
         continue;
       }
       // Another key may have the same hash, so the search goes on until a block names this key.
-      int offset = each.file().length();
-      while ((offset = each.index().lastBefore(hash, offset)) != FileIndex.ABSENT) {
+      FileIndex index = each.index();
+      for (int offset = index.lastBefore(hash, each.file().length());
+          offset != FileIndex.ABSENT;
+          offset = index.lastBefore(hash, offset)) {
         byte[] value = open(each, offset).find(key);
         if (value != null) {
           return value;

@@ -53,7 +53,7 @@ final class KeyFilter {
   }
 
   private int wordOf(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * words.length >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
   }
 
   /** Each six of the hash's low bits choose one bit of the word. */

@@ -57,6 +57,7 @@ final class PermanentRows {
     return lastGeneration.incrementAndGet();
   }
 
+  @SuppressWarnings("ReferenceEquality")
   @Nullable Row peek(int generation, byte[] key) {
     byte[] value = store.peek(stored(generation, key));
     return value == OrderedStore.NOT_IN_MEMORY ? Rows.NOT_IN_MEMORY : row(key, value);

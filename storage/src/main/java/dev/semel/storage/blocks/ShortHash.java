@@ -36,7 +36,7 @@ final class ShortHash {
 
   /** Spreads hashes evenly over {@code [0, count)}, even if most of them are of one family. */
   static int slot(long hash, int count) {
-    return (int) (((hash * ODD) >>> Integer.SIZE) * count >>> Integer.SIZE);
+    return (int) ((((hash * ODD) >>> Integer.SIZE) * count) >>> Integer.SIZE);
   }
 
   static long read(byte[] array, int offset) {

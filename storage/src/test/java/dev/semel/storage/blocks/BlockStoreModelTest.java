@@ -140,7 +140,9 @@ class BlockStoreModelTest {
     StateStore.Install install = target.store.beginInstall(group);
     try (StateStore.Snapshot snapshot =
         source.store.openSnapshot(group, install.inventory(), false)) {
-      for (byte[] chunk; (chunk = snapshot.next(random.nextInt(1, 2000))).length > 0; ) {
+      for (byte[] chunk = snapshot.next(random.nextInt(1, 2000));
+          chunk.length > 0;
+          chunk = snapshot.next(random.nextInt(1, 2000))) {
         install.add(chunk);
         if (random.nextInt(4) == 0) {
           StoreRig busy = random.nextBoolean() ? source : target;

@@ -85,7 +85,10 @@ final class StoreBench {
     for (int group = 0; group < GROUPS; group++) {
       StateStore.Install install = to.beginInstall(group);
       try (StateStore.Snapshot snapshot = from.openSnapshot(group, install.inventory(), false)) {
-        for (byte[] chunk; (chunk = snapshot.next(1 << 20)).length > 0; bytes += chunk.length) {
+        for (byte[] chunk = snapshot.next(1 << 20);
+            chunk.length > 0;
+            chunk = snapshot.next(1 << 20)) {
+          bytes += chunk.length;
           install.add(chunk);
         }
         install.commit(snapshot.checkpoint());

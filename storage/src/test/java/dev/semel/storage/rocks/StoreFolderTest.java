@@ -63,7 +63,7 @@ class StoreFolderTest {
   private static void readUntil(
       int ops, Rows rows, AtomicInteger written, List<List<String>> history) {
     Random random = new Random(1);
-    for (int first; (first = written.get()) < ops; ) {
+    for (int first = written.get(); first < ops; first = written.get()) {
       int number = random.nextInt(Model.KEYS);
       boolean peeks = random.nextBoolean();
       String seen = Model.show(peeks ? rows.peek(Model.key(number)) : rows.get(Model.key(number)));
