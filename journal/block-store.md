@@ -32,8 +32,6 @@ Each figure is one run of 1.3 or 4.8 million orders on an 8-core virtual machine
 The three changes of the second row were not run apart. In profiles before and after, of the same 1.6 million orders on a busy machine, the key maps fell from 0.58 to 0.32 µs an order, the open index
 from 0.53 to 0.31, the sort from 0.62 to 0.20, and writing and syncing from 1.14 to 0.52.
 
-CLUSTER
-
 At 162 orders a second with seven days' retention, 32,495 orders took 16.4 MB of blocks on a node, or **505 bytes each**. No file had been sealed yet. An index adds 9 bytes for each row written, about 55 an order.
 
 ## The two trade-offs
@@ -65,7 +63,7 @@ take under 250 KB instead of over 2 MB. Counting repeated hashes would need no b
 All groups have these while they fit in 512 MiB, so a new primary finds them ready. Beyond that, groups that were asked in the last minute take the room of the others,
 and a new primary reads the files' indexes, off its loop, until its maps are built. Tests cover that with a small budget; it was not run at 100 million orders.
 
-**A wrong guess: RocksDB's own filters would do for permanent keys.** The first version asked RocksDB for every absent key, four times an order. On a loop with cold caches that was 2,200 of 56,455 samples of five nodes, as much as all the store's writes to RocksDB twice over.
+**A wrong guess: RocksDB's own filters would do for permanent keys.** The first version asked RocksDB for every absent key, four times an order. On a loop with cold caches that was 2,200 of 56,455 samples of five nodes, twice as many as the writes to RocksDB.
 The filter that 1.0.0 had for this came back, in a smaller form.
 
 **The index keeps every version of a hash.** Keeping only the last would save 27 bytes an order. But a backup cannot tell a rewrite from a collision without opening the block, and a key that was hidden by another
@@ -96,7 +94,8 @@ within a tenth, with 100 blocks retained as with 2,000. Replicas that migrated f
 
 Permanent rows are still sent whole. For 9 million customers that is about 190 MB and 33 s of CPU at both ends together, by `StoreBench` times four, however long the absence was.
 
-WIPE
+A node of five on one machine was wiped under 6,000 large orders a second. It took its 64 groups, about 485 MB, in 4.1 s from a cold start, with a clean audit. That is 120 MB/s, where 1.0.0 reached 55 on other machines,
+and a fifth of what `dd` then synced on that disk. Other work shared the disk, and all transfers stood still together four times, for half of that time; between those pauses they ran at 240 MB/s. The pauses were not traced.
 
 ## Migration
 
