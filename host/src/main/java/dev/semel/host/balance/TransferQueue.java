@@ -66,8 +66,7 @@ public final class TransferQueue {
       long now, ClusterHealth health, boolean urgent, Supplier<Balancer.Plan> planner) {
     boolean exitBegins = health.exit() != null && !exiting;
     exiting = health.exit() != null;
-    if (exitBegins
-        || (!planned.isEmpty() && planned.element().isOptional() && !health.disksAreQuick())) {
+    if (exitBegins || mustDropPlan(health)) {
       planned.clear();
       dueNanos = now;
     }
@@ -86,6 +85,13 @@ public final class TransferQueue {
     return announced;
   }
 
+  /** Of nodes that announce optional plans at the same moment, only the lowest goes ahead. */
+  private boolean mustDropPlan(ClusterHealth health) {
+    return !planned.isEmpty()
+        && planned.element().isOptional()
+        && (!health.disksAreQuick() || health.lowestOtherHandingOver() < health.self().node());
+  }
+
   private void consider(Balancer.Plan plan, long now, ClusterHealth health) {
     long periodNanos = PERIOD_NANOS + random.nextLong(PERIOD_NANOS);
     List<Move> moves = plan.moves();
@@ -94,7 +100,8 @@ public final class TransferQueue {
     // Nodes spread load one at a time, so that each sees what the last one's moves have done.
     if (moves.isEmpty()
         || (moves.getFirst().isOptional()
-            && (missedGainNanos < PATIENCE_NANOS || health.anotherIsHandingOver()))) {
+            && (missedGainNanos < PATIENCE_NANOS
+                || health.lowestOtherHandingOver() != Integer.MAX_VALUE))) {
       announced = List.of();
       dueNanos = now + periodNanos;
       return;

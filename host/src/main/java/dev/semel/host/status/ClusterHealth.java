@@ -100,8 +100,13 @@ public record ClusterHealth(
     return node != null && node.member().disk() == member.disk() ? node : null;
   }
 
-  public boolean anotherIsHandingOver() {
-    return announcedByOthers().findAny().isPresent();
+  /** The lowest other node that has announced hand-overs, or {@link Integer#MAX_VALUE}. */
+  public int lowestOtherHandingOver() {
+    return up.values().stream()
+        .filter(it -> !it.member().equals(self) && !it.nodeHealth().transferTargets().isEmpty())
+        .mapToInt(it -> it.member().node())
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   public boolean isAboutToBeGivenAGroup() {

@@ -1,0 +1,73 @@
+package dev.semel.host.balance;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.wire.NodeHealth;
+import dev.semel.host.wire.NodeLoad;
+import dev.semel.host.wire.TransferTarget;
+import dev.semel.vsr.log.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Node 2 is always offered the same plan. */
+class TransferQueueTest {
+  private static final Member SELF = new Member(2, 2);
+  private static final Move OPTIONAL = new Move(7, new Member(4, 4), 100, Move.SPREADING);
+  private static final ClusterHealth QUIET = new ClusterHealth(SELF, Map.of(), 64, true, null);
+
+  private final TransferQueue queue = new TransferQueue(new Random(1));
+  private Balancer.Plan plan = new Balancer.Plan(List.of(OPTIONAL), 3);
+  private long millis;
+
+  @Test
+  void aSmallGainMustLastForSecondsAndALargeOneNeedNot() {
+    plan = new Balancer.Plan(List.of(OPTIONAL), 1.1);
+    assertThat(run(3_000, QUIET)).isEmpty();
+    assertThat(run(2_000, QUIET)).containsExactly(OPTIONAL);
+    plan = new Balancer.Plan(List.of(OPTIONAL), 3);
+    assertThat(run(1_200, QUIET)).isNotEmpty();
+  }
+
+  @Test
+  void onlyAMoveThatMustBeMadeGoesAheadWhileAnotherNodeHandsOver() {
+    assertThat(run(5_000, handingOver(3))).isEmpty();
+    plan = new Balancer.Plan(List.of(new Move(7, OPTIONAL.to(), 100, "drained")), 1);
+    assertThat(run(800, handingOver(1))).isNotEmpty();
+  }
+
+  @Test
+  void ofTwoNodesThatAnnounceAtOnceTheLowerGoesAhead() {
+    awaitAnnouncement();
+    assertThat(run(1_000, handingOver(1))).isEmpty();
+    awaitAnnouncement();
+    assertThat(run(1_000, handingOver(3))).containsExactly(OPTIONAL);
+  }
+
+  private void awaitAnnouncement() {
+    while (queue.transferTargets().isEmpty()) {
+      assertThat(run(10, QUIET)).isEmpty();
+    }
+  }
+
+  private List<Move> run(long forMillis, ClusterHealth health) {
+    List<Move> made = new ArrayList<>();
+    for (long end = millis + forMillis; millis < end; millis += 10) {
+      made.addAll(queue.step(MILLISECONDS.toNanos(millis), health, false, () -> plan));
+    }
+    return made;
+  }
+
+  private static ClusterHealth handingOver(int node) {
+    List<TransferTarget> targets = List.of(new TransferTarget(9, 4, 100));
+    NodeHealth health =
+        new NodeHealth(
+            0, 0, false, true, true, true, false, 1, NodeLoad.NONE, targets, List.of(), List.of());
+    ClusterHealth.Node other = new ClusterHealth.Node(new Member(node, node), health);
+    return new ClusterHealth(SELF, Map.of(node, other), 64, true, null);
+  }
+}
