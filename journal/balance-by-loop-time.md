@@ -27,7 +27,7 @@ is stopping, drained or unwell gives up everything. A disk is slow only if it is
 | The worker loops' lag | Not built. A hot group makes it long on any node, and would go round the cluster for ever. |
 | Loop time alone | In the simulator, a node that is too slow sheds a group every 3 to 4 s. That is kept for nodes that are merely slow. |
 | The control loop's mean lag, over 4 ms | **Our wrong guess.** Beside eight busy loops on one core, a thread that mostly sleeps waited 1.9 to 2.3 ms on Linux 6.18. On a busy virtual machine, `starved-node` took 21 s. |
-| **Over a third of its ticks late, while the process uses under one core** | Chosen |
+| **Over a third of its ticks late, while the process uses under one core, and four times the peers' lag** | Chosen |
 
 Ticks at a fixed period hid starvation from two simulated nodes of five, whose ticks all fell in the quarter of each 20 ms in which they ran. A
 container's processor quota has a fixed period too, so the heartbeats' period now varies.
@@ -36,7 +36,7 @@ container's processor quota has a fixed period too, so the heartbeats' period no
 
 Five nodes, five services and the load shared eight virtual cores, and 12,000 orders a second were offered from the first second. These are single runs of 70 s.
 
-| | View changes that were not hand-overs | Hand-overs | Settles 10,000 a second from |
+| | View changes that were not hand-overs | Hand-overs | Settles about 10,000 a second from |
 |---|---|---|---|
 | 300 ms of silence means down | 86 | 110 | 57 s |
 | **Longer while either node lags** | 25 | 70 | 66 s |

@@ -62,10 +62,8 @@ public final class HealthMonitor {
 
   private volatile long freeBytes = Long.MAX_VALUE;
   private volatile boolean stopping;
-  private final OutlierDetector syncs =
-      new OutlierDetector(NodeHealth.SLOW_SYNC_NANOS, 8 * NodeHealth.SLOW_SYNC_NANOS);
-  private final OutlierDetector lag =
-      new OutlierDetector(NodeHealth.LAGGING_NANOS, 8 * NodeHealth.LAGGING_NANOS);
+  private final OutlierDetector syncs = new OutlierDetector(NodeHealth.SLOW_SYNC_NANOS);
+  private final OutlierDetector lag = new OutlierDetector(NodeHealth.LAGGING_NANOS);
   private final StarvationDetector starvation;
   private long sampledNanos;
   private boolean booted;
@@ -224,11 +222,12 @@ public final class HealthMonitor {
     if (context.assignment.draining().contains(context.self.node())) {
       return new Exit("this node is being drained", false);
     }
-    if (syncs.standsOutFrom(peers.stream().mapToLong(peer -> peer.nodeHealth().syncNanos()))) {
+    if (syncs.isLong()
+        && syncs.standsOutFrom(peers.stream().mapToLong(peer -> peer.nodeHealth().syncNanos()))) {
       return new Exit("this node's disk is slow", false);
     }
-    if (starvation.isStarvedUnlike(
-        peers.stream().mapToLong(peer -> peer.nodeHealth().lagNanos()))) {
+    if (starvation.isStarved()
+        && lag.standsOutFrom(peers.stream().mapToLong(peer -> peer.nodeHealth().lagNanos()))) {
       return new Exit("this node is short of processor time", false);
     }
     if (freeBytes < context.settings.reserveBytes()) {

@@ -6,9 +6,9 @@ import dev.semel.base.MovingAverage;
 import java.util.stream.LongStream;
 
 /**
- * Watches one kind of delay at this node, and tells whether it is both long and far longer than at
- * most peers. What slows every node down then moves nothing, and only a minority can ever stand
- * out.
+ * Watches one kind of delay at this node, and tells whether it is long, and whether it is far
+ * longer than at most peers. What slows every node down then moves nothing, and only a minority can
+ * ever stand out.
  */
 final class OutlierDetector {
   private static final long MEMORY_NANOS = SECONDS.toNanos(1);
@@ -16,22 +16,22 @@ final class OutlierDetector {
   /** How many times its peers' median a delay must be to stand out. */
   private static final int TIMES_THE_PEERS = 4;
 
+  /**
+   * A sample counts as at most so many times the tolerated delay. One hiccup then raises no alarm,
+   * and a long stall is forgotten a few seconds after its end.
+   */
+  private static final int LONGEST_SAMPLE = 8;
+
   private final long toleratedNanos;
-  private final long longestSampleNanos;
   private final MovingAverage average = new MovingAverage(MEMORY_NANOS);
 
-  /**
-   * @param longestSampleNanos the most that a sample counts for, so that one hiccup raises no alarm
-   *     and a long stall is forgotten a few seconds after its end
-   */
-  OutlierDetector(long toleratedNanos, long longestSampleNanos) {
-    this.longestSampleNanos = longestSampleNanos;
+  OutlierDetector(long toleratedNanos) {
     this.toleratedNanos = toleratedNanos;
   }
 
   /** Adds a delay that was seen at the end of a period. */
   void sample(long delayNanos, long periodNanos) {
-    average.add((double) Math.clamp(delayNanos, 0, longestSampleNanos), periodNanos);
+    average.add((double) Math.clamp(delayNanos, 0, LONGEST_SAMPLE * toleratedNanos), periodNanos);
   }
 
   /** Takes the delay to be long at once, on other evidence. */
@@ -48,9 +48,6 @@ final class OutlierDetector {
   }
 
   boolean standsOutFrom(LongStream peersNanos) {
-    if (!isLong()) {
-      return false;
-    }
     long[] sorted = peersNanos.sorted().toArray();
     return sorted.length > 0 && nanos() / TIMES_THE_PEERS > sorted[sorted.length / 2];
   }

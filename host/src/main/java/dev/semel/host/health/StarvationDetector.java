@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.base.MovingAverage;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 
 /**
  * Tells whether other processes have left this node less than one core. The control loop then keeps
@@ -25,7 +24,7 @@ final class StarvationDetector {
   /** A node that fills a machine of one core by itself measures a little under 1. */
   private static final double LEAST_CORES = 0.9;
 
-  private final OutlierDetector waits = new OutlierDetector(TOLERATED_NANOS, LONGEST_SAMPLE_NANOS);
+  private final MovingAverage waits = new MovingAverage(SECONDS.toNanos(1));
   private final MovingAverage cores = new MovingAverage(SECONDS.toNanos(1));
   private final LongSupplier cpuNanos;
   private long measuredNanos;
@@ -40,7 +39,7 @@ final class StarvationDetector {
 
   /** Notes how late the tick at the end of a period was. */
   void onTick(long lateNanos, long periodNanos) {
-    waits.sample(lateNanos, periodNanos);
+    waits.add((double) Math.clamp(lateNanos, 0, LONGEST_SAMPLE_NANOS), periodNanos);
   }
 
   /** Reads the processor time. That takes a system call, so it is not done at every tick. */
@@ -54,7 +53,7 @@ final class StarvationDetector {
     }
   }
 
-  boolean isStarvedUnlike(LongStream peersLagNanos) {
-    return cores.value() < LEAST_CORES && waits.standsOutFrom(peersLagNanos);
+  boolean isStarved() {
+    return cores.value() < LEAST_CORES && waits.value() > TOLERATED_NANOS;
   }
 }

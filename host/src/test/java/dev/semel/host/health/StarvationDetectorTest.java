@@ -3,10 +3,9 @@ package dev.semel.host.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Every tick is 2 ms late, as it is on Linux whenever no core is idle. */
+/** On Linux a tick is about 2 ms late whenever no core is idle. */
 class StarvationDetectorTest {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
   private static final long LATE_NANOS = MILLISECONDS.toNanos(2);
@@ -19,19 +18,17 @@ class StarvationDetectorTest {
   @Test
   void aNodeThatFillsItsOwnMachineIsNotStarvedButOneThatLosesItIs() {
     run(4, 5);
-    assertThat(isStarvedBeside(PUNCTUAL_NANOS)).isFalse();
+    assertThat(detector.isStarved()).isFalse();
     run(0.3, 2);
-    assertThat(isStarvedBeside(PUNCTUAL_NANOS)).isTrue();
+    assertThat(detector.isStarved()).isTrue();
   }
 
   @Test
-  void aNodeIsNotStarvedIfItsPeersWaitAsLong() {
-    run(0.3, 5);
-    assertThat(isStarvedBeside(LATE_NANOS)).isFalse();
-  }
-
-  private boolean isStarvedBeside(long peersLagNanos) {
-    return detector.isStarvedUnlike(LongStream.of(peersLagNanos, peersLagNanos));
+  void longWaitsNowAndThenAreNoStarvation() {
+    for (int tick = 0; tick < 100; tick++) {
+      detector.onTick(tick % 5 == 0 ? 100 * LATE_NANOS : PUNCTUAL_NANOS, TICK_NANOS);
+      assertThat(detector.isStarved()).isFalse();
+    }
   }
 
   private void run(double cores, int seconds) {
