@@ -14,6 +14,7 @@ import dev.semel.engine.port.QuotaGrant;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.state.CacheBudget;
 import dev.semel.engine.state.ViewContext;
+import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** What a node's groups share: applications, destinations, limits and counters. Thread-safe. */
 public final class Engine {
@@ -46,6 +48,8 @@ public final class Engine {
   private final Limits limits;
   private final Counters counters = new Counters();
   private final CacheBudget cacheBudget;
+  private final AtomicReference<BlockCompressor> compressor =
+      new AtomicReference<>(BlockCompressor.PLAIN);
 
   /**
    * Registers the applications' handlers.
@@ -102,7 +106,8 @@ public final class Engine {
   public GroupEngine lead(
       GroupId group, PrimaryLog primaryLog, RecoveredState recovered, PrimaryPorts ports) {
     ViewContext view =
-        new ViewContext(group, primaryLog, recovered.rows, ports, limits, counters, cacheBudget);
+        new ViewContext(
+            group, primaryLog, recovered.rows, ports, limits, counters, cacheBudget, compressor);
     ViewPrimary primary = new ViewPrimary(view, recovered, apps, destinations);
     primary.load();
     return primary;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.base.ByteReader;
 import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.rows.Row;
@@ -91,6 +92,26 @@ class ApplierTest {
     // Later orders have longer numbers, so with no dictionary they would take more.
     assertThat(bytes[1]).isLessThan(bytes[0]);
     assertThat(bytes[2]).isLessThan(bytes[0]);
+  }
+
+  @Test
+  void aGroupTakesUpTheDictionaryThatAnotherOnItsNodeTrained() {
+    TestGroup busy = new TestGroup(1).newView();
+    TestGroup quiet = new TestGroup(2);
+    quiet.sharedEngine = busy.engine;
+    quiet.newView();
+    for (int i = 0; i < 1000; i++) {
+      busy.order("from-the-spring-catalogue-" + i);
+    }
+    quiet.order("first");
+    quiet.order("second");
+    busy.checkpoint();
+    quiet.checkpoint();
+
+    assertThat(GroupMetadata.read(quiet.rows).dictionary())
+        .isNotEmpty()
+        .isEqualTo(GroupMetadata.read(busy.rows).dictionary());
+    assertThat(quiet.newView().read("second")).isEqualTo("\"paid\"");
   }
 
   @Test

@@ -109,11 +109,10 @@ class EntrySizeTest {
 
   @Test
   void theWriterCannotSealAnOversizedEntry() {
-    try (EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED)) {
-      byte[] value = new byte[EntryWriter.MOST_BYTES];
-      writer.put(ANN.record("a"), value, Row.PERMANENT, Change.NOTHING);
-      assertThatThrownBy(() -> writer.seal(0, 0)).hasMessageContaining("small enough");
-    }
+    EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED);
+    byte[] value = new byte[EntryWriter.MOST_BYTES];
+    writer.put(ANN.record("a"), value, Row.PERMANENT, Change.NOTHING);
+    assertThatThrownBy(() -> writer.seal(0, 0)).hasMessageContaining("small enough");
   }
 
   @Test
@@ -159,12 +158,11 @@ class EntrySizeTest {
   @Test
   void manyRewritesOfOneLargeRowTakeTheMemoryOfOne() {
     List<Entry> log = new ArrayList<>();
-    try (EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED)) {
-      for (int op = 1; op <= 200; op++) {
-        writer.put(ANN.record("page"), new byte[PAGE_BYTES + op], Row.PERMANENT, Row.PERMANENT);
-        writer.put(ANN.record("lease"), new byte[PAGE_BYTES + op], 64, 64);
-        log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
-      }
+    EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED);
+    for (int op = 1; op <= 200; op++) {
+      writer.put(ANN.record("page"), new byte[PAGE_BYTES + op], Row.PERMANENT, Row.PERMANENT);
+      writer.put(ANN.record("lease"), new byte[PAGE_BYTES + op], 64, 64);
+      log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
     }
     Applier applier = new Applier(group.rows);
     assertThat(applier.add(log, 2L * PAGE_BYTES)).isTrue();

@@ -29,13 +29,12 @@ class InheritedRowsTest {
       Row[] model = new Row[KEYS];
       List<Entry> log = new ArrayList<>();
       RowHash rowHash = new RowHash(seed, seed % 2 == 0 ? -1 : 3);
-      try (EntryWriter writer = new EntryWriter(GroupMetadata.read(store), rowHash)) {
-        for (int op = 1; op <= 8; op++) {
-          for (int changes = random.nextInt(20); changes > 0; changes--) {
-            change(writer, model, random);
-          }
-          log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
+      EntryWriter writer = new EntryWriter(GroupMetadata.read(store), rowHash);
+      for (int op = 1; op <= 8; op++) {
+        for (int changes = random.nextInt(20); changes > 0; changes--) {
+          change(writer, model, random);
         }
+        log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
       }
 
       store.apply(log.subList(0, random.nextInt(log.size())));

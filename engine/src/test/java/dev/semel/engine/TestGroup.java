@@ -41,6 +41,10 @@ final class TestGroup {
   Limits limits = Limits.DEFAULT;
   List<Destination> destinations = List.of(Destination.fenced("pay"), Destination.fenced("ship"));
   Engine engine;
+
+  /** Another group's engine, if the two are on one node. Otherwise each view has a new one. */
+  Engine sharedEngine;
+
   GroupEngine primary;
 
   /** While false, nothing commits and no round is confirmed. */
@@ -93,7 +97,10 @@ final class TestGroup {
     append(Entry.Kind.VIEW_START, Entry.viewStart(1, view, 0, followsRestore).body());
     commit = log.size();
     backupsAnswer = true;
-    engine = new Engine(applications, Map.of(), destinations, limits);
+    engine =
+        sharedEngine != null
+            ? sharedEngine
+            : new Engine(applications, Map.of(), destinations, limits);
     Seat seat = new Seat();
     primary =
         engine.lead(

@@ -5,6 +5,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDictCompress;
 import dev.semel.base.ByteWriter;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -12,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses blocks. A block and its tail are one zstd frame that is flushed between the two, so
- * the tail can refer to the block's rows, and the block can be read without the tail. It holds
- * native memory, and is for one thread at a time.
+ * the tail can refer to the block's rows, and the block can be read without the tail. It is
+ * immutable, so that all of a node's groups can share one dictionary.
  */
-public final class BlockCompressor implements AutoCloseable {
+public final class BlockCompressor {
   private static final int LEVEL = 1;
   private static final int DICTIONARY_BYTES = 2 << 10;
 
@@ -45,24 +47,28 @@ public final class BlockCompressor implements AutoCloseable {
     byte[] frame = new byte[BUFFER_BYTES];
   }
 
-  private byte[] dictionary = NO_DICTIONARY;
-  private @Nullable ZstdDictCompress digested;
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  /** The one with no dictionary. */
+  public static final BlockCompressor PLAIN = new BlockCompressor(NO_DICTIONARY);
+
+  private final byte[] dictionary;
+  private final @Nullable ZstdDictCompress digested;
+
+  /** The dictionary may be empty. Its native memory is freed once the compressor is unreachable. */
+  public BlockCompressor(byte[] dictionary) {
+    this.dictionary = dictionary;
+    digested = dictionary.length == 0 ? null : new ZstdDictCompress(dictionary, LEVEL);
+    if (digested != null) {
+      CLEANER.register(this, digested::close);
+    }
+  }
 
   /** Makes a dictionary, in some tens of milliseconds. It is empty if the samples give none. */
   public static byte[] train(List<byte[]> samples) {
     byte[] trained = new byte[DICTIONARY_BYTES];
     long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), trained);
     return Arrays.copyOf(trained, Zstd.isError(length) ? 0 : (int) length);
-  }
-
-  /** Sets the dictionary, which must not be empty, for later blocks. */
-  public void use(byte[] next) {
-    ZstdDictCompress before = digested;
-    dictionary = next;
-    digested = new ZstdDictCompress(next, LEVEL);
-    if (before != null) {
-      before.close();
-    }
   }
 
   public byte[] dictionary() {
@@ -86,6 +92,7 @@ public final class BlockCompressor implements AutoCloseable {
       int end = feed(space, tail, EndDirective.END, split);
       // A dictionary cannot be closed while a context refers to it.
       space.context.loadDict(NO_DICTIONARY);
+      Reference.reachabilityFence(this);
       if (end < plainBytes) {
         part(rows.size(), true, space.frame, 0, split, out);
         tail(tail.size(), true, space.frame, split, end - split, out);
@@ -135,12 +142,5 @@ public final class BlockCompressor implements AutoCloseable {
     long start = 2L * plainBytes + (compressed ? 1 : 0);
     int startLength = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(start | 1), 7);
     out.varint((long) startLength + length).varint(start).raw(source, offset, length);
-  }
-
-  @Override
-  public void close() {
-    if (digested != null) {
-      digested.close();
-    }
   }
 }

@@ -21,13 +21,12 @@ class BlockTest {
   private static final RowHash HASH = new RowHash(42, -1);
 
   private final Random random = new Random(1);
-  private final BlockCompressor compressor = new BlockCompressor();
+  private BlockCompressor compressor = BlockCompressor.PLAIN;
   private final BlockReader reader = new BlockReader();
   private final BlockWriter writer = new BlockWriter(HASH);
 
   @AfterEach
   void close() {
-    compressor.close();
     reader.close();
   }
 
@@ -55,7 +54,7 @@ class BlockTest {
         for (int i = 0; i < 500; i++) {
           samples.add(text("{\"customer\":" + random.nextInt() + ",\"state\":\"placed\"}"));
         }
-        compressor.use(BlockCompressor.train(samples));
+        compressor = new BlockCompressor(BlockCompressor.train(samples));
       }
       for (int valueBytes : sizes) {
         for (int tailBytes : sizes) {
@@ -68,11 +67,9 @@ class BlockTest {
   @Test
   void compressorsOfOneThreadKeepTheirOwnDictionaries() {
     byte[] value = bytes(500, false);
-    try (BlockCompressor other = new BlockCompressor()) {
-      other.use(value);
-      writer.add(text("key"), value);
-      assertTrue(writer.seal(1, 8, other).payloadLength() < 100);
-    }
+    BlockCompressor other = new BlockCompressor(value);
+    writer.add(text("key"), value);
+    assertTrue(writer.seal(1, 8, other).payloadLength() < 100);
     assertTrue(roundTrip(value, new byte[100]) > 500);
   }
 

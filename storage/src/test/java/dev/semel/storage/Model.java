@@ -148,12 +148,9 @@ public final class Model {
       for (int changes = random.nextInt(40); changes > 0; changes--) {
         change(random, permanent, writers);
       }
-      try (BlockCompressor compressor = new BlockCompressor()) {
-        if (op / 3 % 3 > 0) {
-          compressor.use(("dictionary " + op / 3).repeat(4).getBytes(UTF_8));
-        }
-        writers.forEach((bucket, writer) -> blocks.add(writer.seal(op, bucket, compressor)));
-      }
+      String dictionary = op / 3 % 3 > 0 ? ("dictionary " + op / 3).repeat(4) : "";
+      BlockCompressor compressor = new BlockCompressor(dictionary.getBytes(UTF_8));
+      writers.forEach((bucket, writer) -> blocks.add(writer.seal(op, bucket, compressor)));
       rows.values().removeIf(row -> Row.expiresBy(row.bucket(), op));
     }
     blocks.removeIf(block -> block.bucket() <= op);

@@ -41,13 +41,12 @@ public final class Applier {
    */
   public boolean add(List<Entry> entries, long mostBytes) {
     PackedEffects effects = new PackedEffects();
-    try (Version1 version1 = new Version1(metadata)) {
-      for (Entry entry : entries) {
-        if (entry.op() > metadata.op) {
-          apply(entry, version1, effects);
-          if (plainBytes() > mostBytes) {
-            return false;
-          }
+    Version1 version1 = new Version1(metadata);
+    for (Entry entry : entries) {
+      if (entry.op() > metadata.op) {
+        apply(entry, version1, effects);
+        if (plainBytes() > mostBytes) {
+          return false;
         }
       }
     }

@@ -10,13 +10,12 @@ import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one entry of decisions after another; {@link Applier} reads them. An emitted effect's
- * sequence is not written, since it is always the destination's next. It holds native memory.
+ * sequence is not written, since it is always the destination's next.
  */
-public final class EntryWriter implements AutoCloseable {
+public final class EntryWriter {
   /**
    * The most plain bytes that an entry may hold, well within what a segment of the log and a frame
    * between nodes take. An entry is sealed at 256 KiB, and its last decision then adds at most 1
@@ -32,7 +31,6 @@ public final class EntryWriter implements AutoCloseable {
 
   private static final byte[] NO_KEY = new byte[0];
 
-  private final BlockCompressor compressor = new BlockCompressor();
   private final BlockWriter noRows;
   private final OpenBlocks blocks;
   private final ByteWriter steps = new ByteWriter(1024);
@@ -44,7 +42,9 @@ public final class EntryWriter implements AutoCloseable {
   private long loggedCommandId;
   private long lastCommandId;
   private byte[] lastPermanentKey = NO_KEY;
-  private byte @Nullable [] nextDictionary;
+
+  /** For the entries after the open one. */
+  private BlockCompressor nextCompressor;
 
   /**
    * Starts after the log so far.
@@ -53,12 +53,10 @@ public final class EntryWriter implements AutoCloseable {
    */
   public EntryWriter(GroupMetadata metadata, RowHash rowHash) {
     noRows = new BlockWriter(rowHash);
-    blocks = new OpenBlocks(rowHash, compressor);
+    nextCompressor = new BlockCompressor(metadata.dictionary);
+    blocks = new OpenBlocks(rowHash, nextCompressor);
     loggedCommandId = metadata.lastCommandId;
     metadata.destinations.forEach(destination -> issued.add(destination.sequences().issued()));
-    if (metadata.dictionary.length > 0) {
-      compressor.use(metadata.dictionary);
-    }
     if (!rowHash.equals(metadata.rowHash)) {
       begin(Step.ROW_HASH, 0).int64(rowHash.secret()).int64(rowHash.mask());
     }
@@ -110,9 +108,11 @@ public final class EntryWriter implements AutoCloseable {
   }
 
   /** Sets what the entries after this one are compressed with. */
-  public void dictionary(byte[] dictionary) {
-    begin(Step.DICTIONARY, 0).bytes(dictionary);
-    nextDictionary = dictionary;
+  public void compressWith(BlockCompressor next) {
+    if (!Arrays.equals(next.dictionary(), nextCompressor.dictionary())) {
+      begin(Step.DICTIONARY, 0).bytes(next.dictionary());
+    }
+    nextCompressor = next;
   }
 
   public void featureLevel(int level) {
@@ -152,23 +152,14 @@ public final class EntryWriter implements AutoCloseable {
     body.varint(Math.max(0, lastCommandId - loggedCommandId));
     loggedCommandId = Math.max(loggedCommandId, lastCommandId);
     if (compressesSteps()) {
-      noRows.seal(Row.PERMANENT, steps, compressor, body.varint(0));
+      noRows.seal(Row.PERMANENT, steps, blocks.compressor(), body.varint(0));
     } else {
       body.varint(steps.size() + 1L).raw(steps.array(), 0, steps.size());
     }
-    blocks.seal(body);
+    blocks.seal(body, nextCompressor);
     steps.truncate(0);
     lastPermanentKey = NO_KEY;
-    if (nextDictionary != null) {
-      compressor.use(nextDictionary);
-      nextDictionary = null;
-    }
     return body.toArray();
-  }
-
-  @Override
-  public void close() {
-    compressor.close();
   }
 
   private boolean compressesSteps() {

@@ -37,10 +37,10 @@ final class OpenBlocks {
   }
 
   private final RowHash rowHash;
-  private final BlockCompressor compressor;
   private final List<Open> open = new ArrayList<>();
   private final EffectTail.Writer effects = new EffectTail.Writer();
   private final ByteWriter sealed = new ByteWriter(4096);
+  private BlockCompressor compressor;
   private int plainBytes;
 
   OpenBlocks(RowHash rowHash, BlockCompressor compressor) {
@@ -71,6 +71,10 @@ final class OpenBlocks {
     return plainBytes;
   }
 
+  BlockCompressor compressor() {
+    return compressor;
+  }
+
   void cutIfFull() {
     if (largest().size() >= BlockWriter.FULL_BYTES || effects.plain().size() >= FULL_TAIL_BYTES) {
       cut();
@@ -85,8 +89,9 @@ final class OpenBlocks {
   }
 
   /** Writes the entry's blocks, and starts those of the next. */
-  void seal(ByteWriter out) {
+  void seal(ByteWriter out, BlockCompressor forNext) {
     cut();
+    compressor = forNext;
     out.raw(sealed.array(), 0, sealed.size());
     sealed.truncate(0);
     plainBytes = 0;

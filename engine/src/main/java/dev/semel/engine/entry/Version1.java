@@ -3,6 +3,7 @@ package dev.semel.engine.entry;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.semel.base.ByteReader;
+import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Translates the entries that release 1.0.0 left in a log, by making each of their mutations again
  * with today's writer. The result depends only on the log, so it is the same on every replica.
  */
-final class Version1 implements AutoCloseable {
+final class Version1 {
   /** The order is part of the format. */
   private enum Mutation {
     APP_KEY,
@@ -82,7 +83,7 @@ final class Version1 implements AutoCloseable {
         case CLOSE -> out.close(in.varint32(), in.varint());
         case AMEND -> out.amend(in.varint32(), in.varint(), EffectRow.decode(in.bytes()));
         case DESTINATION -> out.destination(in.varint32(), DestinationRecord.readFrom(in, 1));
-        case DICTIONARY -> out.dictionary(in.bytes());
+        case DICTIONARY -> out.compressWith(new BlockCompressor(in.bytes()));
       }
     }
   }
@@ -102,13 +103,6 @@ final class Version1 implements AutoCloseable {
       return context.loadDict(metadata.dictionary).decompress(frame, length);
     } catch (ZstdException e) {
       throw new ByteReader.Malformed("an entry does not decompress: " + e.getMessage());
-    }
-  }
-
-  @Override
-  public void close() {
-    if (writer != null) {
-      writer.close();
     }
   }
 }

@@ -52,14 +52,7 @@ public final class DecisionLog {
     this.featureLevel = metadata.featureLevel();
     this.writer = new EntryWriter(metadata, rowHash(context, metadata));
     this.dictionaries =
-        new Dictionaries(
-            context.ports(),
-            metadata.dictionary().length > 0,
-            trained -> {
-              if (!stopped) {
-                entry().dictionary(trained);
-              }
-            });
+        new Dictionaries(context.ports(), context.compressor(), metadata.dictionary());
   }
 
   /** A group's first primary draws the secret, and all later ones keep it. */
@@ -166,7 +159,7 @@ public final class DecisionLog {
     long op = tipOp();
     if (entryOpen) {
       entryOpen = false;
-      dictionaries.sample(writer);
+      dictionaries.beforeSeal(writer);
       int plainBytes = writer.size();
       byte[] body = writer.seal(clock.millis(), clock.advanceWatermark());
       dictionaries.onSealed(plainBytes, body.length);
@@ -197,7 +190,6 @@ public final class DecisionLog {
   /** Decides nothing more. An entry that is still open is thrown away. */
   public void stop() {
     stopped = true;
-    writer.close();
   }
 
   /**

@@ -6,14 +6,18 @@ import dev.semel.rows.BlockCompressor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a group's compression dictionary suited to its traffic. It trains one from recent entries
  * when there is none, when entries compress differently than they did, and when the last has grown
  * old.
+ *
+ * <p>Every primary on a node takes up the newest dictionary that any of them has trained. One that
+ * only a single group used would have left the processor's cache by that group's next entry.
  */
+@SuppressWarnings("ReferenceEquality") // A compressor is compared to see whether it was replaced.
 final class Dictionaries {
   private static final int SAMPLES_BYTES = 128 << 10;
   private static final int ONE_SAMPLE_BYTES = 4 << 10;
@@ -21,15 +25,16 @@ final class Dictionaries {
   private static final double DRIFT = 0.2;
 
   /**
-   * Training takes tens of milliseconds, so a group waits at least this long between trainings. A
-   * random extra keeps groups from all training at once.
+   * Training takes tens of milliseconds, so a group waits at least this long after a new
+   * dictionary. A random extra keeps groups from all training at once.
    */
   private static final long LEAST_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long MOST_AGE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final PrimaryPorts ports;
-  private final Consumer<byte[]> adopt;
+  private final AtomicReference<BlockCompressor> newest;
+  private BlockCompressor adopted = BlockCompressor.PLAIN;
 
   /** Not null while samples are being gathered. */
   private @Nullable List<byte[]> samples;
@@ -46,15 +51,24 @@ final class Dictionaries {
   private long plainBytes;
   private long compressedBytes;
 
-  Dictionaries(PrimaryPorts ports, boolean inheritsOne, Consumer<byte[]> adopt) {
+  Dictionaries(PrimaryPorts ports, AtomicReference<BlockCompressor> newest, byte[] inherited) {
     this.ports = ports;
-    this.adopt = adopt;
-    this.samples = inheritsOne ? null : new ArrayList<>();
+    this.newest = newest;
+    this.samples = new ArrayList<>();
     this.cooldownEndNanos = ports.nanos();
+    if (inherited.length > 0 && newest.get() == BlockCompressor.PLAIN) {
+      newest.compareAndSet(BlockCompressor.PLAIN, new BlockCompressor(inherited));
+    }
   }
 
-  /** Looks at the open entry just before it is sealed. */
-  void sample(EntryWriter entry) {
+  /** Looks at the open entry just before it is sealed, and may give it a new dictionary. */
+  void beforeSeal(EntryWriter entry) {
+    BlockCompressor offered = newest.get();
+    if (offered != adopted && entry.size() > 0) {
+      adopted = offered;
+      entry.compressWith(offered);
+      startAfresh();
+    }
     List<byte[]> gathered = samples;
     if (gathered == null) {
       return;
@@ -66,10 +80,7 @@ final class Dictionaries {
     gathered.add(sample);
     sampledBytes += sample.length;
     if (sampledBytes >= SAMPLES_BYTES) {
-      samples = null;
-      sampledBytes = 0;
-      cooldownEndNanos =
-          ports.nanos() + ports.random().nextLong(LEAST_AGE_NANOS, 2 * LEAST_AGE_NANOS);
+      startAfresh();
       ports.background(() -> BlockCompressor.train(gathered), this::onTrained);
     }
   }
@@ -91,12 +102,19 @@ final class Dictionaries {
     }
   }
 
-  private void onTrained(byte[] dictionary) {
+  private void startAfresh() {
+    samples = null;
+    sampledBytes = 0;
+    cooldownEndNanos =
+        ports.nanos() + ports.random().nextLong(LEAST_AGE_NANOS, 2 * LEAST_AGE_NANOS);
     firstRatio = 0;
     plainBytes = 0;
     compressedBytes = 0;
+  }
+
+  private void onTrained(byte[] dictionary) {
     if (dictionary.length > 0) {
-      adopt.accept(dictionary);
+      newest.set(new BlockCompressor(dictionary));
     }
   }
 }

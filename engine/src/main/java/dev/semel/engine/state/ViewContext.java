@@ -4,10 +4,16 @@ import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.report.Counters;
+import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** What the host gives a primary. All parts of the primary share it. */
+/**
+ * What the host gives a primary. All parts of the primary share it.
+ *
+ * @param compressor has the node's newest dictionary; see {@link Dictionaries}
+ */
 public record ViewContext(
     GroupId group,
     PrimaryLog primaryLog,
@@ -15,4 +21,5 @@ public record ViewContext(
     PrimaryPorts ports,
     Limits limits,
     Counters counters,
-    CacheBudget cacheBudget) {}
+    CacheBudget cacheBudget,
+    AtomicReference<BlockCompressor> compressor) {}

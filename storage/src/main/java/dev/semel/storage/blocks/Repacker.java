@@ -64,16 +64,15 @@ final class Repacker implements AutoCloseable {
   void copyTo(Consumer<Block> target) {
     Set<ByteBuffer> copied = new HashSet<>();
     BlockWriter block = new BlockWriter(full.file().rowHash());
-    try (BlockCompressor compressor = new BlockCompressor()) {
-      for (int i = offsets.length - 1; i >= 0; i--) {
-        for (Version version : versionsAt(offsets[i]).reversed()) {
-          if (copied.add(ByteBuffer.wrap(version.key))) {
-            block.add(version.key, version.value);
-          }
+    BlockCompressor compressor = BlockCompressor.PLAIN;
+    for (int i = offsets.length - 1; i >= 0; i--) {
+      for (Version version : versionsAt(offsets[i]).reversed()) {
+        if (copied.add(ByteBuffer.wrap(version.key))) {
+          block.add(version.key, version.value);
         }
-        if (block.plain().size() >= (i == 0 ? 1 : BlockWriter.FULL_BYTES)) {
-          target.accept(block.seal(0, full.file().bucket(), compressor));
-        }
+      }
+      if (block.plain().size() >= (i == 0 ? 1 : BlockWriter.FULL_BYTES)) {
+        target.accept(block.seal(0, full.file().bucket(), compressor));
       }
     }
   }

@@ -90,7 +90,8 @@ final class Migration {
   }
 
   private static void copyGroup(OldStore old, OldStore.Group group, StateStore target) {
-    try (BlockCompressor compressor = new BlockCompressor()) {
+    BlockCompressor compressor = BlockCompressor.PLAIN;
+    try {
       GroupCopy copy = new GroupCopy(group, target, compressor);
       for (long bucket : group.buckets().stream().sorted().toList()) {
         old.forEachRow(group, bucket, (key, value) -> copy.add(bucket, key, value));

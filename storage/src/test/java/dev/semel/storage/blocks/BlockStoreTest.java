@@ -152,12 +152,11 @@ class BlockStoreTest {
   void aFileEndsBeforeItHasMoreBlocksThanItsIndexCanNumber() throws Exception {
     StoreRig rig = new StoreRig(FileAppender.MOST_FILE_BYTES, PLENTY);
     List<Block> blocks = new ArrayList<>();
-    try (BlockCompressor compressor = new BlockCompressor()) {
-      BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
-      for (int number = 1; number <= OpenIndex.MOST_FRAMES + 1; number++) {
-        writer.add(key(number), key(-number));
-        blocks.add(writer.seal(number, BUCKET, compressor));
-      }
+    BlockCompressor compressor = BlockCompressor.PLAIN;
+    BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
+    for (int number = 1; number <= OpenIndex.MOST_FRAMES + 1; number++) {
+      writer.add(key(number), key(-number));
+      blocks.add(writer.seal(number, BUCKET, compressor));
     }
     rig.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), blocks, 0));
 
@@ -170,16 +169,15 @@ class BlockStoreTest {
   void aRecordThatIsRewrittenAllTheTimeTakesLittleDiskAndReplicasStayAlike() throws Exception {
     List<Block> blocks = new ArrayList<>(blocks(0, 100));
     byte[] value = new byte[2_000];
-    try (BlockCompressor compressor = new BlockCompressor()) {
-      BlockWriter writer = new BlockWriter(new RowHash(9, -1));
-      writer.add(key(0), null);
-      for (int version = 0; version < 1_000; version++) {
-        new Random(version).nextBytes(value);
-        writer.add(key(1), value);
-        // Each command also leaves a small row of its own.
-        writer.add(key(-1 - version), new byte[1]);
-        blocks.add(writer.seal(version, BUCKET, compressor));
-      }
+    BlockCompressor compressor = BlockCompressor.PLAIN;
+    BlockWriter writer = new BlockWriter(new RowHash(9, -1));
+    writer.add(key(0), null);
+    for (int version = 0; version < 1_000; version++) {
+      new Random(version).nextBytes(value);
+      writer.add(key(1), value);
+      // Each command also leaves a small row of its own.
+      writer.add(key(-1 - version), new byte[1]);
+      blocks.add(writer.seal(version, BUCKET, compressor));
     }
     StoreRig atOnce = new StoreRig(FILE_BYTES, PLENTY);
     atOnce.store.write(0, Model.checkpoint(1), new GroupChanges(List.of(), blocks, 0));
@@ -200,12 +198,11 @@ class BlockStoreTest {
   void theOpenIndexesOfManyLifetimesShareTheirMemory() throws Exception {
     StoreRig rig = new StoreRig(FileAppender.MOST_FILE_BYTES, PLENTY);
     List<Block> blocks = new ArrayList<>();
-    try (BlockCompressor compressor = new BlockCompressor()) {
-      BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
-      for (int later = 19; later > 0; later--) {
-        writer.add(key(-later), key(0));
-        blocks.add(writer.seal(0, BUCKET + later, compressor));
-      }
+    BlockCompressor compressor = BlockCompressor.PLAIN;
+    BlockWriter writer = new BlockWriter(RowHash.UNKEYED);
+    for (int later = 19; later > 0; later--) {
+      writer.add(key(-later), key(0));
+      blocks.add(writer.seal(0, BUCKET + later, compressor));
     }
     // These 6,000 keys are over a twentieth of what the latest bucket's index could take.
     blocks.addAll(blocks(0, 300));
@@ -323,17 +320,16 @@ class BlockStoreTest {
 
   private static List<Block> blocks(int from, int until) {
     List<Block> blocks = new ArrayList<>();
-    try (BlockCompressor compressor = new BlockCompressor()) {
-      BlockWriter writer = new BlockWriter(new RowHash(9, -1));
-      for (int op = from; op < until; op++) {
-        Random random = new Random(op);
-        for (int i = 0; i < ROWS_A_BLOCK; i++) {
-          byte[] value = new byte[30];
-          random.nextBytes(value);
-          writer.add(key(op * ROWS_A_BLOCK + i), value);
-        }
-        blocks.add(writer.seal(op, BUCKET, compressor));
+    BlockCompressor compressor = BlockCompressor.PLAIN;
+    BlockWriter writer = new BlockWriter(new RowHash(9, -1));
+    for (int op = from; op < until; op++) {
+      Random random = new Random(op);
+      for (int i = 0; i < ROWS_A_BLOCK; i++) {
+        byte[] value = new byte[30];
+        random.nextBytes(value);
+        writer.add(key(op * ROWS_A_BLOCK + i), value);
       }
+      blocks.add(writer.seal(op, BUCKET, compressor));
     }
     return blocks;
   }
