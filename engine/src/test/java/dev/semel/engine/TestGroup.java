@@ -30,7 +30,7 @@ final class TestGroup {
   final Random random;
   final MemoryRows rows = new MemoryRows();
   private final List<Runnable> tasks = new ArrayList<>();
-  private final Runnable flush = () -> this.primary.flush();
+  private boolean flushQueued;
   final FakeServices services = new FakeServices(tasks::add, this::runningMillis);
   final Shop shop = new Shop();
   final List<Entry> log = new ArrayList<>();
@@ -182,9 +182,14 @@ final class TestGroup {
   /** The tasks that are ready, with a flush among them if the primary wants one. */
   List<Runnable> tasks() {
     Urgency urgency = primary.flushWanted();
-    if (urgency != null && !tasks.contains(flush)) {
+    if (urgency != null && !flushQueued) {
       flushRequests.add(urgency);
-      tasks.add(flush);
+      flushQueued = true;
+      tasks.add(
+          () -> {
+            flushQueued = false;
+            primary.flush();
+          });
     }
     return tasks;
   }

@@ -43,7 +43,6 @@ final class GroupLoop implements Loop {
   /** The groups to be sealed at the end of this turn. */
   private final ArrayDeque<Resident> unsealed = new ArrayDeque<>();
 
-  private final Runnable endTurn = () -> run(this::endTurn);
   private boolean endRequested;
 
   /** Whether a task of the host is running, so that another must wait for it to return. */
@@ -149,7 +148,7 @@ final class GroupLoop implements Loop {
   private void requestEndOfTurn() {
     if (!endRequested) {
       endRequested = true;
-      worker.atEndOfTurn(endTurn);
+      worker.atEndOfTurn(() -> run(this::endTurn));
     }
   }
 

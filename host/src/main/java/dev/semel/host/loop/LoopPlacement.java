@@ -13,11 +13,14 @@ final class LoopPlacement {
   /** Stands for the loop of a group that this node does not lead. */
   static final int NOT_LED = -1;
 
+  /** The node uses the fewest loops that keeps each busy for less than this share of its time. */
+  private static final double FULL_SHARE = 0.75;
+
   /**
-   * The node uses the fewest loops that keeps each busy for less than this share of its time. Every
-   * loop adds work of its own, so a node that has just spread has no cause to gather again.
+   * The work that goes away with a loop, as a share of a loop's time, because the others then have
+   * larger batches. It is half of what was measured, so a node that has just spread stays so.
    */
-  private static final double FULL_SHARE = 0.65;
+  private static final double OVERHEAD_SHARE = 0.15;
 
   /** How long one loop fewer must have been enough before the groups gather. */
   private static final long CALM_NANOS = SECONDS.toNanos(3);
@@ -61,11 +64,15 @@ final class LoopPlacement {
     for (int group = 0; group < tasks.length; group++) {
       tasks[group] = loopOf[group] == NOT_LED ? 0 : tasks[group] * shareFading + newTasks[group];
     }
-    calmNanos = work < FULL_SHARE * (loopsInUse - 1) ? calmNanos + periodNanos : 0;
+    calmNanos =
+        loopsInUse > 1 && work - OVERHEAD_SHARE < FULL_SHARE * (loopsInUse - 1)
+            ? calmNanos + periodNanos
+            : 0;
     if (work > FULL_SHARE * loopsInUse && loopsInUse < loops) {
       loopsInUse++;
     } else if (calmNanos >= CALM_NANOS) {
       loopsInUse--;
+      work -= OVERHEAD_SHARE;
       calmNanos = 0;
     }
     return loopsInUse == 1 ? gathered(loopOf) : spread(loopOf);

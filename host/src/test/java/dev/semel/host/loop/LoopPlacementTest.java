@@ -12,7 +12,7 @@ class LoopPlacementTest {
   private static final int GROUPS = 13;
 
   /** The share of its time that a loop in use spends on its turns, whatever they hold. */
-  private static final double OVERHEAD = 0.1;
+  private static final double OVERHEAD = 0.25;
 
   private final LoopPlacement placement = new LoopPlacement(3, GROUPS);
   private final SplittableRandom random = new SplittableRandom(1);
