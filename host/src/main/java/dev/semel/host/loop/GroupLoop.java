@@ -28,8 +28,6 @@ final class GroupLoop implements Loop {
   /** How long a loop that has no group rests between two ticks. */
   private static final long EMPTY_REST_NANOS = SECONDS.toNanos(1);
 
-  private static final long SEAL_NANOS = 4_900_000;
-
   final int index;
   final RunClock clock;
   final LoopOutput output;
@@ -46,7 +44,6 @@ final class GroupLoop implements Loop {
   private final ArrayDeque<Resident> unsealed = new ArrayDeque<>();
 
   private boolean endRequested;
-  private long sealedNanos;
 
   /** Whether a task of the host is running, so that another must wait for it to return. */
   private boolean inTask;
@@ -60,7 +57,6 @@ final class GroupLoop implements Loop {
       Lifecycle lifecycle,
       LongSupplier nanoTime) {
     this.index = index;
-    sealedNanos = nanoTime.getAsLong();
     this.worker = worker;
     this.sender = sender;
     this.lifecycle = lifecycle;
@@ -158,10 +154,7 @@ final class GroupLoop implements Loop {
 
   private void endTurn() {
     output.releaseDurable();
-    long nowNanos = nanoTime.getAsLong();
-    boolean due = !unsealed.isEmpty() && nowNanos - sealedNanos >= SEAL_NANOS;
-    sealedNanos = due ? nowNanos : sealedNanos;
-    for (int waiting = due ? unsealed.size() : 0; waiting > 0; waiting--) {
+    for (int waiting = unsealed.size(); waiting > 0; waiting--) {
       unsealed.remove().seal();
     }
     output.flush();
