@@ -18,7 +18,7 @@ One table of 8-byte cells points into pages of packed rows. An absent row costs 
 | How do cells go when a page does? | Leaving them to be swept, which needs page numbers that never repeat | Each page lists its rows' hashes. A first pass reads their cells, so the misses overlap. |
 | How does a waiting handler keep its rows? | A map of pinned rows, which every look-up had to ask | It pins the oldest page that it needs in each queue. Queues drop pages in order, so that also keeps whatever is written later. |
 | The rows inherited from the log? | Copying them in, on the loop, at a take-over | They stay in their own table until a checkpoint covers them. |
-| The second spelling of an idempotency key? | One hash for both spellings, which would let a client make keys collide | Both keys are hashed, and then both are looked up, so that the misses can overlap. |
+| The second spelling of an idempotency key? | One hash for both spellings, which would let a client make keys collide | It is looked for only while the store has rows of 1.0.0, which it knows by their hash, or the primary has inherited rows. Overlapping the two look-ups was not enough: the store's filters add three misses to each. |
 
 The node's primaries share one budget. While it is not spent, a recent row stays for 3 s. Once it is, stored rows go at once, and a
 primary that still holds more than its share refuses commands until a checkpoint comes.
@@ -42,6 +42,9 @@ run. So each run gets a small object of its own, and the table behind it is reus
 
 In five nodes' profiles, the index took 4.6 µs an order where the tables had taken 9.1. Encoding the client's answer when it is
 decided took 0.5, where encoding it after the commit had taken 2.2.
+
+A take-over of 200,000 outcomes, with 100,000 rows read from the real store and 400,000 new effects, took 1.1 to 1.6 s of the loop's
+CPU and 1.5 to 1.7 s in all, in four runs on the busy machine. That is one primary in one process, with a service that answers at once.
 
 ## Wrong guesses
 

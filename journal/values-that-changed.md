@@ -11,7 +11,8 @@ refusing and repairing, and applications written for 1.0.0 had to keep working.
 | `"k"` and `k` were two idempotency keys | Unquoting at the door, which loses the quoted receipts of 1.0.0 | A receipt is stored under the bare key, and looked for under both. |
 
 The second look-up is paid by every new command. It could stop once the last receipt of 1.0.0 has expired, but a group does
-not know when it was upgraded, and a wrong guess is a double charge.
+not know when it was upgraded, and a wrong guess is a double charge. The store of blocks does know, so it now stops: see
+[rows in memory](rows-in-memory.md).
 
 Trying other values found more of the kind. An object with only private fields was stored as `{}`, a stored
 `ZonedDateTime` lost its region, an input took `"NaN"` for a number, and the answer `1 299` bound as 1. All are fixed. A record

@@ -23,6 +23,7 @@ import java.util.function.Function;
 final class MemoryRows implements Rows {
   final TreeMap<byte[], Row> rows = new TreeMap<>(Arrays::compareUnsigned);
   BooleanSupplier cold = () -> false;
+  boolean hasVersion1Rows;
 
   /** How many rows all scans have returned. */
   int scanned;
@@ -85,6 +86,11 @@ final class MemoryRows implements Rows {
             .map(Row::key)
             .toList();
     return new KeyPage(keys, keys.size() < limit ? null : RowKey.after(keys.getLast()));
+  }
+
+  @Override
+  public boolean mayHoldVersion1Rows() {
+    return hasVersion1Rows;
   }
 
   @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
 import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import dev.semel.engine.request.GroupRequest;
@@ -153,11 +154,34 @@ class ValuesTest {
     Row bare = group.rows.rows.remove(ann.idempotencyRecord("k"));
     byte[] quoted = ann.idempotencyRecord("\"k\"");
     group.rows.rows.put(quoted, new Row(quoted, bare.value(), bare.bucket()));
+    group.rows.hasVersion1Rows = true;
     group.rows.cold = () -> true;
     group.newView();
+    letInheritedRowsGo();
 
     assertThat(body(group.ask(withKey(command, "k")))).isEqualTo("1");
     assertThat(body(group.ask(withKey(command, "\"k\"")))).isEqualTo("1");
+  }
+
+  @Test
+  void withNoRowOfTheFirstReleaseLeftOnlyOneSpellingIsLookedFor() {
+    GroupRequest.Command command = app.command(_ -> ++runs);
+    letInheritedRowsGo();
+    group.rows.cold = () -> true;
+    long fetched = group.engine.counters().get(Event.ROW_FETCHED);
+
+    group.ask(withKey(command, "\"k\""));
+
+    assertThat(body(group.ask(withKey(command, "k")))).isEqualTo("1");
+    assertThat(group.engine.counters().get(Event.ROW_FETCHED)).isEqualTo(fetched + 1);
+  }
+
+  private void letInheritedRowsGo() {
+    group.ask(app.query((_, _) -> 0));
+    group.checkpoint();
+    for (int tick = 0; tick < 400; tick++) {
+      group.tick();
+    }
   }
 
   private static GroupRequest.Command withKey(GroupRequest.Command command, String idempotencyKey) {

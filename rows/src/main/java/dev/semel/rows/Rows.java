@@ -18,6 +18,14 @@ public interface Rows {
   /** The row with this key, or null. */
   @Nullable Row get(byte[] key);
 
+  /**
+   * False only if no row with a lifetime that release 1.0.0 wrote is left. Those are the rows that
+   * are hashed with {@link RowHash#UNKEYED}. It never waits for a disk.
+   */
+  default boolean mayHoldVersion1Rows() {
+    return true;
+  }
+
   /** The first {@code limit} permanent rows with {@code from <= key < until}, in key order. */
   List<Row> scan(byte[] from, byte[] until, int limit);
 

@@ -92,7 +92,10 @@ final class Commands {
       this.then = then;
       this.appKey = appKey;
       this.body = ValueJson.normalize(request.body());
-      this.spellings = IdempotencyKeys.spellings(request.idempotencyKey());
+      this.spellings =
+          context.pending().mayHoldVersion1Rows()
+              ? IdempotencyKeys.spellings(request.idempotencyKey())
+              : List.of(IdempotencyKeys.name(request.idempotencyKey()));
     }
 
     @Override
@@ -127,11 +130,14 @@ final class Commands {
      * spelling of the key, so the spelling that the client sent is tried first.
      */
     private byte @Nullable [] storedRecord(List<RowRef> refs) {
+      if (refs.size() == 1) {
+        return context.pending().read(refs.getFirst());
+      }
       int asSent = spellings.indexOf(request.idempotencyKey());
       byte[] idempotencyRecord = context.pending().read(refs.get(asSent));
       return idempotencyRecord != null
           ? idempotencyRecord
-          : context.pending().read(refs.get(refs.size() - 1 - asSent));
+          : context.pending().read(refs.get(1 - asSent));
     }
 
     private List<RowRef> findRecords() {

@@ -13,17 +13,25 @@ final class IdempotencyKeys {
 
   private IdempotencyKeys() {}
 
-  /**
-   * The names that a key's idempotency record may have. A new record takes the first, which is the
-   * bare one. Release 1.0.0 stored each under the spelling that it was sent in.
-   */
-  static List<String> spellings(String key) {
+  /** The name under which a key's idempotency record is stored: the bare one. */
+  static String name(String key) {
     if (!isQuoted(key)) {
-      return List.of(key, '"' + key.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+      return key;
     }
     String bare = ESCAPE.matcher(key.substring(1, key.length() - 1)).replaceAll("$1");
     // A key that is itself in quotes has no bare spelling: that would be read as another key.
-    return isQuoted(bare) ? List.of(key) : List.of(bare, key);
+    return isQuoted(bare) ? key : bare;
+  }
+
+  /**
+   * The names that a record of release 1.0.0 may have, which stored each under the spelling that it
+   * was sent in. The first is {@link #name}.
+   */
+  static List<String> spellings(String key) {
+    String name = name(key);
+    return isQuoted(name)
+        ? List.of(name)
+        : List.of(name, '"' + name.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
   }
 
   private static boolean isQuoted(String key) {

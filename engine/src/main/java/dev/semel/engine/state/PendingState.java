@@ -39,6 +39,7 @@ public final class PendingState {
   private long countedBytes;
 
   private boolean full;
+  private boolean version1Rows = true;
 
   /** The pin of the work that is now running after a wait. Its next wait takes that over. */
   private RowIndex.@Nullable Pin resumedPin;
@@ -134,6 +135,11 @@ public final class PendingState {
     return full;
   }
 
+  /** False only if no row with a lifetime that release 1.0.0 wrote is left. */
+  public boolean mayHoldVersion1Rows() {
+    return version1Rows;
+  }
+
   public void onCheckpoint(long op) {
     checkpointOp = op;
   }
@@ -144,6 +150,7 @@ public final class PendingState {
     if (checkpointOp >= inheritedOp && now - startNanos >= keepNanos) {
       inherited = null;
     }
+    version1Rows = inherited != null || context.rows().mayHoldVersion1Rows();
     // While the inherited rows are kept, dropping a later write would uncover one of them.
     long storedOp = inherited == null ? checkpointOp : Math.min(checkpointOp, inheritedOp);
     long share = budget.shareBytes();

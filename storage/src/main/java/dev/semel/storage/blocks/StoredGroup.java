@@ -4,6 +4,7 @@ import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.storage.CorruptStore;
 import dev.semel.vsr.log.Checkpoint;
@@ -154,6 +155,12 @@ final class StoredGroup implements Rows {
   @Override
   public @Nullable Row get(byte[] key) {
     return read(seen -> seen == null ? null : find(seen, key), row -> row == null);
+  }
+
+  @Override
+  public boolean mayHoldVersion1Rows() {
+    GroupState seen = state;
+    return seen != null && seen.rowHashes().contains(RowHash.UNKEYED);
   }
 
   @Override

@@ -109,6 +109,20 @@ class StoreFolderTest {
   }
 
   @Test
+  void onlyAMigratedStoreAndItsCopiesSayThatTheyHoldRowsOfTheFirstRelease() throws Exception {
+    OldLayout.write(folder.resolve("old"), List.of(Model.at(6, 9)));
+    try (StoreFolder migrated = StoreFolder.open(folder.resolve("old"), SMALL);
+        StoreFolder fresh = StoreFolder.open(folder.resolve("new"), SMALL)) {
+      new Model(3).write(fresh.store(), 0, 3);
+      assertThat(fresh.store().rows(0).mayHoldVersion1Rows()).isFalse();
+      assertThat(migrated.store().rows(0).mayHoldVersion1Rows()).isTrue();
+
+      Model.copy(migrated.store(), fresh.store(), 0);
+      assertThat(fresh.store().rows(0).mayHoldVersion1Rows()).isTrue();
+    }
+  }
+
+  @Test
   void aMigrationThatWouldFillTheDiskDoesNotBegin() throws Exception {
     OldLayout.write(folder, List.of(Model.at(6, 9)));
 

@@ -29,6 +29,11 @@ record FaultyRows(Rows real, FaultInjector injector) implements Rows {
   }
 
   @Override
+  public boolean mayHoldVersion1Rows() {
+    return real.mayHoldVersion1Rows();
+  }
+
+  @Override
   public List<Row> scan(byte[] from, byte[] until, int limit) {
     return real.scan(from, until, limit);
   }
