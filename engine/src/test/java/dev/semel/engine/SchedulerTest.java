@@ -104,6 +104,23 @@ class SchedulerTest {
   }
 
   @Test
+  void aTakeOverClosesAcceptedEffectsThatLieBehindUnsentOnes() {
+    group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
+    pay.instead = body -> body.startsWith("unsent") ? FakeServices.REFUSED : null;
+    pay.delayMillis = _ -> 60_000;
+    group.newView();
+    IntStream.range(0, 3 * WINDOW).forEach(i -> order("ann", "unsent" + i));
+    IntStream.range(0, 50).forEach(i -> order("ann", "taken" + i));
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.checkpoint();
+
+    group.newView().runSeconds(1);
+
+    assertThat(group.engine.counters().get(Event.EFFECT_RECOVERED)).isEqualTo(50);
+    assertThat(group.report("pay").open()).isEqualTo(3 * WINDOW);
+  }
+
+  @Test
   void keysTakeTurnsInABacklog() {
     group.newView().ask(new GroupRequest.SetPaused("pay", true));
     IntStream.range(0, 500).forEach(i -> order("noisy", "n" + i));

@@ -38,7 +38,7 @@ import java.util.function.Supplier;
  * operator.
  */
 final class EffectLoader {
-  /** Loading pauses while the take-over holds this many windows of effects. */
+  /** A take-over keeps at most this many windows of inherited effects in memory. */
   private static final int WINDOWS_IN_TAKE_OVER = 8;
 
   /** Stuck effects are loaded at this pace, so that a great many do not flood their service. */
@@ -150,11 +150,17 @@ final class EffectLoader {
       long[] due = scheduler.stuck().due(Math.min(STUCK_PER_STEP, 4 * window), nowNanos);
       readSpilled(due, this::admitStuck, () -> {});
     } else if (scheduler.hasBacklog()
-        && ready.oldCount() < window
-        && takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window
+        && hasRoomForBacklog(window)
         && memory.hasRoomForRead(ready.oldCount() + takeOver.size() == 0)) {
       loadBacklog(window, nowNanos);
     }
+  }
+
+  /** Effects that a receiver may have taken are closed with no call, so they wait for no others. */
+  private boolean hasRoomForBacklog(int window) {
+    return (kind == Kind.FENCED && !inherited.isEmpty())
+        ? ready.oldCount() + takeOver.size() < (long) WINDOWS_IN_TAKE_OVER * window
+        : ready.oldCount() < window;
   }
 
   private void loadBacklog(int limit, long nowNanos) {

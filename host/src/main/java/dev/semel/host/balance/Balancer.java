@@ -3,6 +3,7 @@ package dev.semel.host.balance;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
+import dev.semel.engine.report.DestinationReport;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.ClusterHealth.Exit;
@@ -41,10 +42,10 @@ public final class Balancer {
    */
   private static final double LEAST_GAIN_IF_CROWDED = 2;
 
-  /** Closing fewer inherited effects than this takes too little time to look like a load. */
-  private static final long MANY_INHERITED = 1024;
+  /** Inheriting this many effects takes a loop about a third of a second. */
+  private static final long BURST_EFFECTS = 32_768;
 
-  /** Inherited effects that are older wait for their service, and may do so for days. */
+  /** Effects that are older wait for their service, and may do so for days. */
   private static final long STUCK_SECONDS = 60;
 
   /** A group that this node leads, and the requests a second that it is offered. */
@@ -166,7 +167,7 @@ public final class Balancer {
     double lowestPeak = Double.POSITIVE_INFINITY;
     Choice best = null;
     for (Led group : kept) {
-      if (hasReplicaCatchingUp(group.status()) || isTakingOver(group.status())) {
+      if (hasReplicaCatchingUp(group.status()) || isWorkingOffABurst(group.status())) {
         continue;
       }
       double ownAfter = spreadingCost(own.plus(-1, -group.offered()), own.capacity());
@@ -236,14 +237,16 @@ public final class Balancer {
   }
 
   /**
-   * Whether the group is still closing many effects that it inherited. That fills its loop for a
-   * moment, and a move would only make the next primary begin the same work again.
+   * Whether the group has a great many recent effects open, as during a take-over and just after
+   * it. They fill its loop for a moment, and a move would only add the work of inheriting them.
    */
-  private static boolean isTakingOver(GroupStatus group) {
+  private static boolean isWorkingOffABurst(GroupStatus group) {
     return group.report() != null
         && group.report().destinations().stream()
-            .anyMatch(
-                it -> it.inDoubt() >= MANY_INHERITED && it.oldestOpenSeconds() < STUCK_SECONDS);
+                .filter(destination -> destination.oldestOpenSeconds() < STUCK_SECONDS)
+                .mapToLong(DestinationReport::open)
+                .sum()
+            >= BURST_EFFECTS;
   }
 
   /**

@@ -126,7 +126,7 @@ class BalancerTest {
   }
 
   @Test
-  void aGroupStaysWhileItClosesWhatItInheritedUnlessThatIsStuck() {
+  void aGroupWithAGreatManyOpenEffectsStaysUnlessTheyAreStuck() {
     node(1, 49);
     node(2, 3);
     report = inheriting(100_000, 10);
