@@ -106,9 +106,6 @@ public class MemoryOrderedStore implements OrderedStore {
       public void commit() {
         apply(edits);
       }
-
-      @Override
-      public void close() {}
     };
   }
 

@@ -51,7 +51,7 @@ public interface OrderedStore extends AutoCloseable {
   }
 
   /** Changes that take effect in order, and all at once. Use it from one thread. */
-  interface Batch extends AutoCloseable {
+  interface Batch {
     void put(byte[] key, byte[] value);
 
     void delete(byte[] key);
@@ -59,8 +59,5 @@ public interface OrderedStore extends AutoCloseable {
     void deleteRange(byte[] from, byte[] until);
 
     void commit();
-
-    @Override
-    void close();
   }
 }

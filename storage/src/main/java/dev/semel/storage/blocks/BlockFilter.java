@@ -13,6 +13,10 @@ final class BlockFilter {
   private final char[][] keyMaps;
   private final long[][] openIndexes;
 
+  /** A sum of cells, as in {@link OpenIndex}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetched;
+
   BlockFilter(List<Bucket> buckets, List<RowHash> rowHashes) {
     List<char[]> maps = new ArrayList<>();
     List<long[]> tables = new ArrayList<>();
@@ -34,6 +38,14 @@ final class BlockFilter {
   boolean mayName(byte[] key) {
     for (RowHash rowHash : rowHashes) {
       long hash = ShortHash.of(rowHash.of(key));
+      long sum = 0;
+      for (long[] cells : openIndexes) {
+        sum += cells[ShortHash.slot(hash, cells.length)];
+      }
+      for (char[] marks : keyMaps) {
+        sum += marks[ShortHash.slot(hash, marks.length)];
+      }
+      prefetched = sum;
       for (long[] cells : openIndexes) {
         if (OpenIndex.lastEntry(cells, hash) != 0) {
           return true;

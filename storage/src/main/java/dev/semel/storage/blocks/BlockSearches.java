@@ -4,8 +4,13 @@ import java.util.ArrayDeque;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Lends each reading thread a {@link BlockSearch}, and frees them all at the end. */
+/**
+ * Lends a {@link BlockSearch} to each thread that reads one group. A search that stays with its
+ * group seldom has to load another dictionary.
+ */
 final class BlockSearches implements AutoCloseable {
+  private static final int MOST_IDLE = 2;
+
   private final BlockFolder folder;
   private final ArrayDeque<BlockSearch> idle = new ArrayDeque<>();
   private boolean closed;
@@ -35,9 +40,10 @@ final class BlockSearches implements AutoCloseable {
   }
 
   private synchronized void giveBack(BlockSearch search) {
-    idle.push(search);
-    if (closed) {
-      close();
+    if (closed || idle.size() == MOST_IDLE) {
+      search.close();
+    } else {
+      idle.push(search);
     }
   }
 }

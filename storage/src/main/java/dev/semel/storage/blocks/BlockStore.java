@@ -67,7 +67,6 @@ public final class BlockStore implements StateStore {
   private final OrderedStore ordered;
   private final BlockFolder folder;
   private final PermanentRows permanent;
-  private final BlockSearches searches;
   private final SpareFiles spares;
   private final KeyMapBudget keyMaps;
   private final Scrubber scrubber;
@@ -89,7 +88,6 @@ public final class BlockStore implements StateStore {
     lastFlush = stored;
     folder = new BlockFolder(disk);
     permanent = new PermanentRows(ordered);
-    searches = new BlockSearches(folder);
     spares = new SpareFiles(folder);
     keyMaps = new KeyMapBudget(settings.keyMapBytes());
     Map<Integer, GroupState> states = new TreeMap<>();
@@ -243,7 +241,7 @@ public final class BlockStore implements StateStore {
   @Override
   public void close() {
     closed = true;
-    searches.close();
+    groups.values().forEach(StoredGroup::close);
   }
 
   /**
@@ -319,7 +317,7 @@ public final class BlockStore implements StateStore {
   }
 
   private StoredGroup newGroup(int number, @Nullable GroupState state) {
-    return new StoredGroup(number, state, folder, permanent, searches);
+    return new StoredGroup(number, state, folder, permanent);
   }
 
   private void change(Runnable work) {

@@ -10,6 +10,8 @@ final class FileAppender {
   /** Each piece is synced as it is written, so that a sync of the log never waits behind more. */
   private static final int PIECE_BYTES = 896 << 10;
 
+  private static final int DICTIONARY_ROOM = 3 << 10;
+
   /** With the limit on bytes, these bound an open file's index at about 2 MB. */
   private static final int MOST_KEYS = 96_000;
 
@@ -33,7 +35,8 @@ final class FileAppender {
     this.folder = folder;
     this.start = start;
     this.index = index;
-    unwritten = new ByteWriter((int) Math.min(expectedBytes, PIECE_BYTES * 9 / 8));
+    unwritten =
+        new ByteWriter((int) Math.min(expectedBytes + DICTIONARY_ROOM, PIECE_BYTES * 9 / 8));
     written = start.length();
     digest = start.digest();
     dictionary = index.dictionary();

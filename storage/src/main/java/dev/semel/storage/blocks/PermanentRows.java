@@ -103,35 +103,32 @@ final class PermanentRows {
 
   /** Writes rows that no group's record refers to yet. */
   void add(int generation, List<Change> changes) {
-    try (OrderedStore.Batch batch = store.newBatch()) {
-      addTo(batch, generation, changes);
-      batch.commit();
-    }
+    OrderedStore.Batch batch = store.newBatch();
+    addTo(batch, generation, changes);
+    batch.commit();
   }
 
   void discard(int generation) {
-    try (OrderedStore.Batch batch = store.newBatch()) {
-      delete(generation, batch);
-      batch.commit();
-    }
+    OrderedStore.Batch batch = store.newBatch();
+    delete(generation, batch);
+    batch.commit();
   }
 
   /** Moves a group from one state to the next, atomically. Null stands for no group. */
   void commit(
       int group, @Nullable GroupState before, @Nullable GroupState after, List<Change> changes) {
     byte[] recordKey = stored(RECORDS, ByteBuffer.allocate(Integer.BYTES).putInt(group).array());
-    try (OrderedStore.Batch batch = store.newBatch()) {
-      if (before != null && (after == null || after.generation() != before.generation())) {
-        delete(before.generation(), batch);
-      }
-      if (after == null) {
-        batch.delete(recordKey);
-      } else {
-        batch.put(recordKey, after.toRecord());
-        addTo(batch, after.generation(), changes);
-      }
-      batch.commit();
+    OrderedStore.Batch batch = store.newBatch();
+    if (before != null && (after == null || after.generation() != before.generation())) {
+      delete(before.generation(), batch);
     }
+    if (after == null) {
+      batch.delete(recordKey);
+    } else {
+      batch.put(recordKey, after.toRecord());
+      addTo(batch, after.generation(), changes);
+    }
+    batch.commit();
   }
 
   /** The least generation above this one that has rows, or {@link #RECORDS} if there is none. */

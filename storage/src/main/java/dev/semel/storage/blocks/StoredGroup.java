@@ -47,21 +47,21 @@ final class StoredGroup implements Rows {
   private volatile boolean peeked;
 
   StoredGroup(
-      int number,
-      @Nullable GroupState stored,
-      BlockFolder folder,
-      PermanentRows permanent,
-      BlockSearches searches) {
+      int number, @Nullable GroupState stored, BlockFolder folder, PermanentRows permanent) {
     this.number = number;
     this.folder = folder;
     this.permanent = permanent;
-    this.searches = searches;
+    searches = new BlockSearches(folder);
     state = stored;
     committed = stored;
   }
 
   @Nullable GroupState committed() {
     return committed;
+  }
+
+  void close() {
+    searches.close();
   }
 
   /** Whether the group has been peeked at since the last call. */
@@ -140,14 +140,14 @@ final class StoredGroup implements Rows {
     if (seen == null) {
       return null;
     }
-    if (mayBePermanent(key)) {
-      Row row = permanent.peek(seen.generation(), key);
-      if (row != null) {
-        return row;
-      }
-    }
+    // Both filters are asked before either answer is used, so that their cache misses overlap.
+    boolean mayBePermanent = mayBePermanent(key);
     BlockFilter blocks = seen.blockFilter();
     boolean mayBeInBlock = blocks == null ? !seen.buckets().isEmpty() : blocks.mayName(key);
+    Row row = mayBePermanent ? permanent.peek(seen.generation(), key) : null;
+    if (row != null) {
+      return row;
+    }
     return mayBeInBlock || state != seen ? NOT_IN_MEMORY : null;
   }
 

@@ -1,7 +1,10 @@
 package dev.semel.storage.rocks;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.storage.FileCheck;
 import dev.semel.storage.OrderedStore;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -211,41 +214,46 @@ final class RocksOrderedStore implements OrderedStore {
     }
   }
 
+  /**
+   * Writes RocksDB's own form of a batch, which is also that of its log and so does not change: a
+   * sequence number, a count, and tagged records. A native call for each row would cost as much as
+   * storing the row does.
+   */
   private final class RocksBatch implements Batch {
-    private final WriteBatch batch = new WriteBatch();
+    private static final int DELETE = 0x0;
+    private static final int PUT = 0x1;
+    private static final int DELETE_RANGE = 0xF;
+
+    private final ByteWriter records = new ByteWriter().int64(0).int32(0);
+    private int count;
 
     @Override
     public void put(byte[] key, byte[] value) {
-      edit(() -> batch.put(key, value));
+      begin(PUT).bytes(key).bytes(value);
     }
 
     @Override
     public void delete(byte[] key) {
-      edit(() -> batch.delete(key));
+      begin(DELETE).bytes(key);
     }
 
     @Override
     public void deleteRange(byte[] from, byte[] until) {
-      edit(() -> batch.deleteRange(from, until));
+      begin(DELETE_RANGE).bytes(from).bytes(until);
     }
 
     @Override
     public void commit() {
-      run(() -> db.write(tuning.writes, batch));
-    }
-
-    @Override
-    public void close() {
-      batch.close();
-    }
-
-    /** A batch is apart from the database until its commit, so this takes no lock. */
-    private void edit(Step step) {
-      try {
-        step.run();
-      } catch (RocksDBException failure) {
-        throw RocksFailures.translate(failure);
+      byte[] bytes = records.toArray();
+      ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
+      try (WriteBatch batch = new WriteBatch(bytes)) {
+        run(() -> db.write(tuning.writes, batch));
       }
+    }
+
+    private ByteWriter begin(int tag) {
+      count++;
+      return records.int8(tag);
     }
   }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Prices one replica's store, with rows of Larkfield's number and size: {@code StoreBench PART
@@ -51,6 +52,7 @@ final class StoreBench {
       write(store, args[0], 1, rounds / 4, orders);
       double nanos = write(store, args[0], rounds / 4 + 1, rounds, orders);
       System.out.printf("%s: %.2f us an order%n", args[0], nanos / 1e3 / rounds / GROUPS / orders);
+      peek(store);
       copy(store, empty.store());
     } finally {
       Folders.delete(folder);
@@ -69,13 +71,33 @@ final class StoreBench {
                 .map(rank -> (int) (rank * 7_919L % CUSTOMERS))
                 .limit(part.equals("blocks") ? 0 : orders);
         GroupChanges changes =
-            new GroupChanges(customers(buyers), blocks(part.equals("permanent") ? 0 : orders), 0);
+            new GroupChanges(
+                customers(buyers), blocks(part.equals("permanent") ? 0 : orders, op), 0);
         nanos -= threadNanos();
         store.write(group, Model.checkpoint(op), changes);
       }
       store.flush();
     }
     return nanos + processNanos();
+  }
+
+  /** Asks for absent keys. The caches are emptied now and then, as other work does on a loop. */
+  private static void peek(StateStore store) {
+    long[] other = new long[16 << 20];
+    long nanos = 0;
+    int passes = 600;
+    for (int pass = -200; pass < passes; pass++) {
+      for (int i = 0; i < other.length; i += 8) {
+        other[i]++;
+      }
+      List<byte[]> keys = Stream.generate(() -> randomBytes(40)).limit(16 * GROUPS).toList();
+      long begun = System.nanoTime();
+      for (int i = 0; i < keys.size(); i++) {
+        other[0] += store.rows(i % GROUPS).peek(keys.get(i)) == null ? 0 : 1;
+      }
+      nanos += pass < 0 ? 0 : System.nanoTime() - begun;
+    }
+    System.out.printf("peek: %d ns an absent key%n", nanos / passes / (16 * GROUPS));
   }
 
   private static void copy(StateStore from, StateStore to) {
@@ -109,9 +131,11 @@ final class StoreBench {
   }
 
   /** The store never opens these, so their payloads are noise. Half of the hashes come twice. */
-  private static List<Block> blocks(int orders) {
+  private static List<Block> blocks(int orders, int op) {
     List<Block> blocks = new ArrayList<>();
     for (int first = 0; first < orders; first += ORDERS_A_BLOCK) {
+      // A bucket lasts four rounds, as at a retention of 60 s. The last one gets a few rewrites.
+      long bucket = BUCKET + op / 4 - (first % 100 == 0 ? 1 : 0);
       int keys = 6 * ORDERS_A_BLOCK;
       int payload = ORDER_BYTES * ORDERS_A_BLOCK;
       byte[] bytes = randomBytes(keys * Long.BYTES + payload);
@@ -120,7 +144,7 @@ final class StoreBench {
         System.arraycopy(blocks.getLast().bytes(), half, bytes, 0, half);
       }
       blocks.add(
-          new Block(0, BUCKET, HASH, NO_DICTIONARY, bytes, 0, keys, keys * Long.BYTES, payload));
+          new Block(0, bucket, HASH, NO_DICTIONARY, bytes, 0, keys, keys * Long.BYTES, payload));
     }
     return blocks;
   }
