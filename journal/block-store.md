@@ -32,6 +32,25 @@ Each figure is one run of 1.3 or 4.8 million orders on an 8-core virtual machine
 The three changes of the second row were not run apart. In profiles before and after, of the same 1.6 million orders on a busy machine, the key maps fell from 0.58 to 0.32 µs an order, the open index
 from 0.53 to 0.31, the sort from 0.62 to 0.20, and writing and syncing from 1.14 to 0.52.
 
+A profile of five nodes at 30,000 orders a second, on a busy machine, then gave this, in µs an order for all five:
+
+| | Writing | | Reading |
+|---|---|---|---|
+| Blocks: indexes and maps 4.3, writes and syncs 2.7, framing and the rest 3.2 | 10.2 | Absent and cached keys, on the loops | 9.7 |
+| RocksDB: batches 3.6, flushes and compactions 3.4, filters 1.9 | 8.9 | Opening blocks, of which loading dictionaries 2.4 | 10.8 |
+| Applying entries, in the engine | 10.5 | Waking the readers, and the rest of their threads | 7.6 |
+
+That is under half of the 63 µs that writing took, and six times the 5 of a throwaway prototype that only appended blocks and noted their hashes. **Reading gained nothing on the 26 µs before,** as far as profiles of different runs can say. Three changes followed:
+
+| Change | Before | After |
+|---|---|---|
+| A batch is laid out in Java, with one native call (`StoreBench permanent`, one run each) | 1.47 µs an order | 1.26 |
+| A peek loads a cell of every table before it looks at any (`StoreBench both`, cold caches, two runs each) | 1,283 and 1,326 ns | 1,129 and 1,088 |
+| Each group keeps its own readers, which then seldom load a dictionary | | Not measured by itself |
+
+The whole of `StoreBench both` could not tell them apart: 3.9 and 3.4 µs before, 2.7 and 3.8 after. Backups could skip their hash tables and key maps, for about 2.5 µs. That was not done, since a new primary would then
+send every command to a reader until it had built them.
+
 At 162 orders a second with seven days' retention, 32,495 orders took 16.4 MB of blocks on a node, or **505 bytes each**. No file had been sealed yet. An index adds 9 bytes for each row written, about 55 an order.
 
 ## The two trade-offs
