@@ -218,6 +218,7 @@ public final class Host implements AutoCloseable {
     while (in.hasMore()) {
       groupLoops.deliver(channel, readGroup(in), from, MessageCodec.read(in));
     }
+    groupLoops.afterFrame(channel);
   }
 
   private void deliverSnapshotMessage(Member from, ByteReader in) {

@@ -28,7 +28,7 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
    * The time between two turns of a busy worker. A command waits for four turns, half of this on
    * average for each: on its way in, at a backup before and after the sync, and for the commit.
    */
-  private static final Duration TURN_INTERVAL = Duration.ofNanos(2_500_000);
+  private static final Duration TURN_INTERVAL = Duration.ofMillis(2);
 
   static Threads start(int workers) {
     return new Threads(

@@ -121,7 +121,7 @@ public final class GroupLoops {
   /** Gives a group a message that came on the channel of one of its sender's loops. */
   public void deliver(int channel, int group, Member from, Message message) {
     Group local = groups[group];
-    GroupLoop reader = groupLoops.get(Math.floorMod(channel, groupLoops.size()));
+    GroupLoop reader = readerOf(channel);
     local.executor.dispatch(
         () -> {
           local.onMessage(from, message);
@@ -129,6 +129,21 @@ public final class GroupLoops {
             local.executor.moveTo(reader);
           }
         });
+  }
+
+  /**
+   * Hands the log what a frame on this channel has brought. The sync can then begin while the loop
+   * goes on with the rest of its turn.
+   */
+  public void afterFrame(int channel) {
+    GroupLoop reader = readerOf(channel);
+    if (reader.isFree()) {
+      reader.run(reader.output::flushChunk);
+    }
+  }
+
+  private GroupLoop readerOf(int channel) {
+    return groupLoops.get(Math.floorMod(channel, groupLoops.size()));
   }
 
   /** From the log's writer. */

@@ -103,7 +103,7 @@ final class LoopOutput {
     frames.clear();
   }
 
-  private void flushChunk() {
+  void flushChunk() {
     if (waiters.isEmpty()) {
       return;
     }
