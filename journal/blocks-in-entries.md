@@ -25,7 +25,7 @@ The machine was busy with other work, so times vary by a quarter and only runs m
 | Bytes of payload that the store keeps, at peak / at 162 a second | | 337 / 437 |
 
 With the default lifetimes an order and its idempotency record fall into two buckets, and so two blocks. That added 1 byte at
-peak and 38 at 162 a second. Five starved nodes, whose entries were therefore large, sent 602 bytes an order to each backup.
+peak and 38 at 162 a second. Five nodes sent each backup 654 to 663 bytes an order at 30,000 orders a second, and 609 at 70,000.
 At low rates the log is above 700 bytes an order, where it is also a few hundred kilobytes a second.
 
 A wrong guess: an order was thought to write three rows with a lifetime. It writes six, since its progress is rewritten after
@@ -50,6 +50,17 @@ Compression alone, over the same blocks, for 13 groups in turn with the cache di
 
 The smaller table may be worth 1 or 2 µs, but the binding can set it only on a context that digests its own dictionary, so it excludes the shared context.
 
+That harness flattered it. Five nodes at 30,000 orders a second spent 37 µs an order in the compressor, and 16 at 70,000. A group
+seals every few milliseconds, and by then its dictionary's tables have left the cache. With a sleep of 0.2 ms between entries the harness agreed:
+
+| µs an order | About 1 order an entry | About 4 |
+|---|---|---|
+| A context and a dictionary for each group | 35.0 | 18.3 |
+| One context for the thread | 25.0 | 16.6 |
+| **And one dictionary for the node** | 17.5 | 11.5 |
+
+So every primary on a node logs the newest dictionary that any of them has trained.
+
 Permanent rows are not compressed when they are a small part of an entry, as in Larkfield, so that no replica starts zstd for them.
 They are coalesced in a `TreeMap`. The packed table and radix sort that had served for all rows seemed no quicker for these few (1.8 µs against 1.5, in separate runs), and their 400 lines went.
 
@@ -66,9 +77,13 @@ About a second's orders have an effect open, so every checkpoint finds some. The
 
 At twice the peak, with a checkpoint every 2 s, the first and the third were 2.76 against 2.29 µs, and 1.61 against 0.69 changes.
 A change to RocksDB costs about 1.5 µs. So looking ahead would save the five replicas about 5 µs an order at peak, and 9 at twice that.
-The guess had been 10 and 18.
+The guess had been 10 and 18. A profile of five nodes at 70,000 orders a second lay between: of 175 µs an order, unpacking took 5.2,
+making effects' rows 1.5, and RocksDB 10 for all its changes, so about 9 could be saved.
 
-It was built as the commit "Leave out of a checkpoint the effects that later entries close", and reverted. A disk that is copied just
+Checkpoints every 8 s were tried on those five nodes, in turn with 4 s, one run each, on too few cores to hold the rate. The store's writers
+took 26.5 µs against 29.3, the collector 6.1 against 4.1, and the nodes in all 186 against 175. They would also double the log that a new primary applies, so 4 s stayed.
+
+Looking ahead was built as the commit "Leave out of a checkpoint the effects that later entries close", and reverted. A disk that is copied just
 after it has installed a snapshot lacks the entries that close those effects. If a restore goes on from that copy, they are open and have no rows.
 A replay point has the same gap. With the first option a checkpoint is exactly the log up to its op, the simulator
 checks that at every write, and the outbox did not change.
