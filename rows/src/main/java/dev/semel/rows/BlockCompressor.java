@@ -83,16 +83,21 @@ public final class BlockCompressor {
     int plainBytes = rows.size() + tail.size();
     if (plainBytes >= LEAST_BYTES) {
       Workspace space = WORKSPACE.get();
-      if (digested != null) {
-        space.context.loadDict(digested);
+      int split;
+      int end;
+      try {
+        if (digested != null) {
+          space.context.loadDict(digested);
+        }
+        space.context.setPledgedSrcSize(plainBytes);
+        // Rows are only flushed even if no tail follows, so that every payload is read alike.
+        split = rows.size() == 0 ? 0 : feed(space, rows, EndDirective.FLUSH, 0);
+        end = feed(space, tail, EndDirective.END, split);
+      } finally {
+        // A dictionary cannot be freed while a context refers to it.
+        space.context.loadDict(NO_DICTIONARY);
+        Reference.reachabilityFence(this);
       }
-      space.context.setPledgedSrcSize(plainBytes);
-      // Rows are only flushed even if no tail follows, so that every payload is read alike.
-      int split = rows.size() == 0 ? 0 : feed(space, rows, EndDirective.FLUSH, 0);
-      int end = feed(space, tail, EndDirective.END, split);
-      // A dictionary cannot be closed while a context refers to it.
-      space.context.loadDict(NO_DICTIONARY);
-      Reference.reachabilityFence(this);
       if (end < plainBytes) {
         part(rows.size(), true, space.frame, 0, split, out);
         tail(tail.size(), true, space.frame, split, end - split, out);
