@@ -9,7 +9,7 @@ group's loop was fixed at start, from where its primary was meant to be, so loop
 ## One pace
 
 A loop ends each turn with one seal, one chunk and one frame a peer, and then sleeps until its next turn is due. The interval rises from
-nothing at a quarter busy to 2.5 ms at half busy. The host has no pace of its own.
+nothing at a quarter busy to 2 ms at half busy. The host has no pace of its own.
 
 At 1,000 orders a second the rule was changed every 9 s within one run, on 18 cores. The compilers were still at work, so
 costs fall down the table. Cores are those of five nodes' loops.
@@ -31,14 +31,19 @@ At 35,000 orders a second the rule was changed every 8 s, twice over, on a slow 
 | | Loops in use | Cores | Median wait, ms | p99 |
 |---|---|---|---|---|
 | A turn every 1.25 ms | 3; 2 to 3 | 7.5; 6.2 | 9.9; 9.0 | 18; 14 |
-| **Every 2.5 ms** | 3; 2 to 3 | 6.5; 4.4 | 13.9; 12.4 | 28; 19 |
+| Every 2.5 ms | 3; 2 to 3 | 6.5; 4.4 | 13.9; 12.4 | 28; 19 |
 | Every 4 ms | 2 to 3; 2 | 5.3; 4.7 | 17.2; 16.8 | 29; 25 |
 | Every 1 ms, with a seal every 5 | 3; 2 to 3 | 6.1; 5.8 | 12.5; 11.0 | 23; 18 |
-| The ramp | 2; 2 | 5.1; 5.3 | 13.6; 13.1 | 23; 20 |
+| The ramp to 2.5 ms | 2; 2 | 5.1; 5.3 | 13.6; 13.1 | 23; 20 |
 | The ramp, made to spread | 3; 3 | 6.6; 6.9 | 11.1; 11.8 | 18; 18 |
 
-2.5 ms is the longest interval that leaves room under a p99 of 25 ms. A separate pace for seals is no clear gain, so it was reverted: see the commit
+A separate pace for seals is no clear gain, so it was reverted: see the commit
 "Poll every millisecond and seal every five". The number of loops matters as much as the pace. A third loop added 30% to the work.
+
+2.5 ms was chosen from that table, and was too long: at 80,000 a second on 32 cores the median was 14.7 ms and the p99 26.9. A command waits for four
+turns to begin, and then for their work. So the interval became 2 ms, and a backup now appends a frame's entries as soon as it has read them.
+In the same runs three loops a node were full at 110,000 a second, with seven cores idle, so a node with ten cores or more may use a fourth. That was not timed.
+
 
 ## Moving a group
 

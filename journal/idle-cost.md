@@ -27,12 +27,17 @@ The first three rows followed a warm-up of 25 to 40 s, and the later ones 200 s,
 | An outcome waits up to 50 ms for its seal | A client that waits for it makes it prompt. An effect that follows another leaves about 20 ms later than before. |
 | The control loop ticks with its heartbeats | Its timer is never later than the first peer's timeout, and a closed connection or urgent news wakes it. A late sync or late ticks bring back the 10 ms. |
 
-The last row ran while the machine was slower by half, and shows no gain. Five nodes took 0.61 and 0.96 cores in all in the last two rows, so the aim is not met.
-Of the 0.61, the compilers had 0.09, the JVM's own timers 0.06 and the lab's fault injector 0.02. Each node still syncs about 70 times a second: once for
-each order, four times for its outcomes, and up to 20 times for its peers' durable positions.
+The last row ran while the machine was slower by half, and shows no gain. The old and the new code then ran in turn there, after 180 to 200 s of warm-up:
 
-At 1,000 orders a second, after 180 s, they took 2.4 cores there with a median wait of 4.8 ms. On 18 cores of a larger machine they took 2.0, at 4.7 ms.
-The aim of 1.6 is not met either.
+| Five nodes | 10 a second: cores | 1,000 a second: cores | Median wait, ms |
+|---|---|---|---|
+| Before | 1.38 | 3.73 | 6.2 |
+| After | 0.96 | 2.55 | 4.8 |
+| After, in an earlier run | 0.61 | 2.40 | 4.8 |
+
+The median meets its aim. The aims of 0.4 and 1.6 cores are not met. Of the 0.61, the compilers had 0.09, the JVM's own timers 0.06 and the lab's
+fault injector 0.02. Each node still syncs about 70 times a second: once for each order, about four times for its outcomes, and up to 20 times for its
+peers' durable positions. On 18 cores of a larger machine, 1,000 orders a second took 2.0 cores at a median of 4.7 ms.
 
 ## Wrong guesses
 
