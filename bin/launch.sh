@@ -73,6 +73,16 @@ build_if_stale() {
   rm -f "$lock"
 }
 
+# Sets java_options to those of a node.
+use_node_options() {
+  local collector=g1
+  find_java java
+  if "$JAVA_HOME/bin/java" -XX:+UseShenandoahGC -Xmx32m -version >/dev/null 2>&1; then
+    collector=shenandoah
+  fi
+  java_options=("@$root/bin/node-$collector.options" "@$root/bin/node-jvm.options")
+}
+
 # launch MODULE MAIN_CLASS [ARGUMENT...]
 # Becomes the JVM. Options come from the array java_options, then from SEMEL_JAVA_OPTS, which wins.
 launch() {

@@ -51,7 +51,7 @@
         <directory>../bin</directory>
         <targetPath>dev/semel/cli/local</targetPath>
         <includes>
-          <include>node-jvm.options</include>
+          <include>node-*.options</include>
         </includes>
       </resource>
     </resources>

@@ -2,9 +2,11 @@ package dev.semel.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +22,10 @@ import java.util.stream.Stream;
  */
 public final class JavaProcess implements AutoCloseable {
   /** What {@code bin/semel node} uses, followed by {@code SEMEL_JAVA_OPTS}. */
-  public static final List<String> NODE_OPTIONS = thenTheUsers(shippedOptions());
+  public static final List<String> NODE_OPTIONS =
+      thenTheUsers(
+          Stream.of(hasShenandoah() ? "shenandoah" : "g1", "jvm")
+              .flatMap(JavaProcess::shippedOptions));
 
   /** For several nodes on a laptop: a heap that takes memory only as it needs it. */
   public static final List<String> DEV_OPTIONS =
@@ -115,8 +120,19 @@ public final class JavaProcess implements AutoCloseable {
         .toList();
   }
 
-  private static Stream<String> shippedOptions() {
-    try (InputStream in = JavaProcess.class.getResourceAsStream("node-jvm.options")) {
+  /** A JDK that was built without that collector does not know its options either. */
+  private static boolean hasShenandoah() {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .getVMOption("ShenandoahGCMode");
+      return true;
+    } catch (IllegalArgumentException unknownOption) {
+      return false;
+    }
+  }
+
+  private static Stream<String> shippedOptions(String name) {
+    try (InputStream in = JavaProcess.class.getResourceAsStream("node-" + name + ".options")) {
       return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8).lines();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
