@@ -120,7 +120,7 @@ class EntrySizeTest {
     ByteWriter body = new ByteWriter().int8(1).varint(0).varint(0);
     ByteWriter mutations = new ByteWriter().int8(0).bytes(ANN.prefix());
     for (int i = 0; i < 80; i++) {
-      mutations.int8(1).text("rp" + i).varint(0).varint(i % 2 * 64).bytes(new byte[PAGE_BYTES]);
+      mutations.int8(1).text("rp" + i).varint(0).varint(i % 2 * 64L).bytes(new byte[PAGE_BYTES]);
     }
     try (ZstdCompressCtx zstd = new ZstdCompressCtx().setMagicless(true)) {
       byte[] compressed = zstd.compress(mutations.toArray());

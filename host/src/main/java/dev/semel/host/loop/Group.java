@@ -333,7 +333,7 @@ public final class Group
     Checkpoint reached = log.checkpointAt(cut);
     CompletableFuture<Runnable> written = new CompletableFuture<>();
     storeQueue.add(
-        () -> StoreWrites.write(context.ports.store(), number, from, entries),
+        () -> StoreWrites.write(context.ports.store(), number, from, reached, entries),
         () -> written.complete(() -> onCheckpoint(replica, reached)));
     return written;
   }

@@ -11,14 +11,16 @@ public final class StoreWrites {
   private StoreWrites() {}
 
   /**
-   * Writes the entries that follow a checkpoint. It takes several writes if they unpack to much, so
+   * Writes the entries between two checkpoints. It takes several writes if they unpack to much, so
    * that memory is bounded however well they were compressed.
    */
-  public static void write(StateStore store, int group, Checkpoint from, List<Entry> entries) {
+  public static void write(
+      StateStore store, int group, Checkpoint from, Checkpoint to, List<Entry> entries) {
     Checkpoint reached = from;
     for (List<Entry> left = entries; !left.isEmpty(); ) {
       Engine.Applied applied = Engine.apply(store.rows(group), left);
-      reached = reached.after(left.subList(0, applied.count()));
+      reached =
+          applied.count() == left.size() ? to : reached.after(left.subList(0, applied.count()));
       store.write(group, reached, applied.changes());
       left = left.subList(applied.count(), left.size());
     }
