@@ -80,7 +80,8 @@ take under 250 KB instead of over 2 MB. Counting repeated hashes would need no b
 | A permanent row? | A Bloom filter for each group | 1.6 to 4.8 bytes a key |
 
 All groups have these while they fit in 512 MiB, so a new primary finds them ready. Beyond that, groups that were asked in the last minute take the room of the others,
-and a new primary reads the files' indexes, off its loop, until its maps are built. Tests cover that with a small budget; it was not run at 100 million orders.
+and a new primary reads the files' indexes, off its loop, until its maps are built. One group of 4.7 million keys in 53 files, its share of 100 million orders, was tried three times on an overloaded machine, with the files in the page cache.
+Without maps an absent key took 126 to 531 µs. The maps were ready after 0.4 to 1.8 s, and were then wrong for one absent key in 5,000. A whole node of that size was not run.
 
 **A wrong guess: RocksDB's own filters would do for permanent keys.** The first version asked RocksDB for every absent key, four times an order. On a loop with cold caches that was 2,200 of 56,455 samples of five nodes, twice as many as the writes to RocksDB.
 The filter that 1.0.0 had for this came back, in a smaller form.
@@ -120,3 +121,4 @@ and a fifth of what `dd` then synced on that disk. Other work shared the disk, a
 
 The old rows are copied into a new store beside the old one, through the ordinary write call, and replacing the catalog commits that. Converting in place would need less disk, but would leave a layout that neither release
 could read after a crash. A crash makes the copy begin again, which costs time and nothing else. A test kills real processes at four points of it.
+A store that release 1.0.0 wrote under Larkfield's load went from 45.5 MB to 33.2 MB. No larger one was tried.
