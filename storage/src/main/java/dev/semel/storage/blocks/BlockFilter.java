@@ -1,6 +1,8 @@
 package dev.semel.storage.blocks;
 
 import dev.semel.rows.RowHash;
+import dev.semel.storage.blockfile.OpenIndex;
+import dev.semel.storage.blockfile.ShortHash;
 import java.util.ArrayList;
 import java.util.List;
 

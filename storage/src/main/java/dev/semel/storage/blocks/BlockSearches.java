@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.storage.blockfile.BlockFolder;
 import java.util.ArrayDeque;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

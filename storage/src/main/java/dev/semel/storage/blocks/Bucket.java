@@ -1,5 +1,8 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.storage.blockfile.BlockFile;
+import dev.semel.storage.blockfile.IndexedFile;
+import dev.semel.storage.blockfile.SortedIndex;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,12 @@
 package dev.semel.storage.blocks;
 
 import dev.semel.rows.Block;
+import dev.semel.storage.blockfile.BlockFile;
+import dev.semel.storage.blockfile.BlockFolder;
+import dev.semel.storage.blockfile.FileAppender;
+import dev.semel.storage.blockfile.IndexedFile;
+import dev.semel.storage.blockfile.OpenIndex;
+import dev.semel.storage.blockfile.ShortHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

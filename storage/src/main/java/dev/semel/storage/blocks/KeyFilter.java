@@ -1,6 +1,7 @@
 package dev.semel.storage.blocks;
 
 import dev.semel.rows.KeyHash;
+import dev.semel.storage.blockfile.OpenIndex;
 
 /**
  * A Bloom filter of a group's permanent keys. A key sets bits in one word, so a probe costs one

@@ -1,5 +1,8 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.storage.blockfile.OpenIndex;
+import dev.semel.storage.blockfile.ShortHash;
+
 /**
  * Says which of a bucket's sealed files may hold a hash, in about four bytes a key, so that a
  * primary knows a key to be absent without reading anything. It is a hash table of 16 bits of each

@@ -2,6 +2,9 @@ package dev.semel.storage.blocks;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.storage.blockfile.BlockFile;
+import dev.semel.storage.blockfile.BlockFolder;
+import dev.semel.storage.blockfile.IndexedFile;
 import java.util.ArrayDeque;
 import java.util.List;
 

@@ -7,6 +7,7 @@ import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.storage.CorruptStore;
+import dev.semel.storage.blockfile.BlockFolder;
 import dev.semel.vsr.log.Checkpoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;

@@ -18,6 +18,8 @@ import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.MemoryOrderedStore;
 import dev.semel.storage.Model;
 import dev.semel.storage.StateStore;
+import dev.semel.storage.blockfile.FileAppender;
+import dev.semel.storage.blockfile.OpenIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,8 +12,8 @@ import java.util.function.IntConsumer;
  * below it the number of a frame that lists it, from 1. A hash table holds each hash's last entry.
  * The earlier ones matter only if two keys collide, and lie in a list.
  */
-final class OpenIndex implements FileIndex {
-  static final int MOST_FRAMES = Character.MAX_VALUE;
+public final class OpenIndex implements FileIndex {
+  public static final int MOST_FRAMES = Character.MAX_VALUE;
 
   private static final VarHandle CELLS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int FIRST_CELLS = 16;
@@ -32,7 +32,7 @@ final class OpenIndex implements FileIndex {
   private long prefetched;
 
   /** Reads an open file's frames again, as after a restart. */
-  static OpenIndex of(BlockFolder folder, BlockFile file) {
+  public static OpenIndex of(BlockFolder folder, BlockFile file) {
     OpenIndex index = new OpenIndex();
     for (FrameCursor frames = new FrameCursor(folder, file); frames.hasNext(); ) {
       index.add(frames.offset(), frames.next());
@@ -40,7 +40,7 @@ final class OpenIndex implements FileIndex {
     return index;
   }
 
-  synchronized void add(int offset, Frame frame) {
+  public synchronized void add(int offset, Frame frame) {
     if (frame.isDictionary()) {
       dictionaries = Arrays.copyOf(dictionaries, dictionaries.length + 1);
       dictionaries[dictionaries.length - 1] = offset;
@@ -65,7 +65,7 @@ final class OpenIndex implements FileIndex {
     }
   }
 
-  synchronized int keys() {
+  public synchronized int keys() {
     return keys;
   }
 
@@ -77,7 +77,7 @@ final class OpenIndex implements FileIndex {
     return frameOffsets.size();
   }
 
-  synchronized int[] blockOffsets() {
+  public synchronized int[] blockOffsets() {
     return frameOffsets.toIntArray();
   }
 
@@ -90,7 +90,7 @@ final class OpenIndex implements FileIndex {
    * The table as it is now, for {@link #lastEntry} without a lock. A reader is sure to see a hash
    * only if it has read a volatile value, such as the group's state, that was written after it.
    */
-  long[] cells() {
+  public long[] cells() {
     return cells;
   }
 
@@ -129,7 +129,7 @@ final class OpenIndex implements FileIndex {
   }
 
   /** The bytes of the file's {@link SortedIndex}. */
-  synchronized byte[] sorted() {
+  public synchronized byte[] sorted() {
     long[] entries = allEntries();
     Arrays.sort(entries);
     int[] offsets = new int[entries.length];
@@ -152,7 +152,7 @@ final class OpenIndex implements FileIndex {
   }
 
   /** Zero if the table does not hold the hash. */
-  static long lastEntry(long[] table, long hash) {
+  public static long lastEntry(long[] table, long hash) {
     for (int at = ShortHash.slot(hash, table.length); ; at = next(at, table)) {
       long cell = (long) CELLS.getOpaque(table, at);
       if (cell == 0 || hashOf(cell) == hash) {

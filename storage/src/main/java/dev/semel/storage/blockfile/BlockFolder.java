@@ -1,4 +1,4 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import dev.semel.base.Invariant;
 import dev.semel.rows.RowHash;
@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * files that it uses. One that nobody holds is deleted, but only once a later flush has made it
  * certain that no crash brings back a checkpoint that lists it. Thread-safe.
  */
-final class BlockFolder {
+public final class BlockFolder {
   private interface Call<T> {
     T run() throws IOException;
   }
@@ -33,7 +33,7 @@ final class BlockFolder {
   }
 
   /** One file on the disk. */
-  static final class Usage {
+  public static final class Usage {
     private final long id;
     private long bytes;
     private int holders;
@@ -52,7 +52,7 @@ final class BlockFolder {
   private volatile long bytes;
 
   /** Starts with no file held. Call {@link #releaseUnheld} once the groups hold theirs. */
-  BlockFolder(Disk disk) {
+  public BlockFolder(Disk disk) {
     this.disk = disk;
     long found = 0;
     for (String name : call(disk::list)) {
@@ -71,12 +71,12 @@ final class BlockFolder {
     return new CorruptStore("the state store's file " + file.name() + " " + what);
   }
 
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 
   /** Makes an empty file, which the caller holds. Its name is durable after {@link #syncNames}. */
-  BlockFile create(long bucket, RowHash rowHash) {
+  public BlockFile create(long bucket, RowHash rowHash) {
     BlockFile file;
     synchronized (this) {
       file = BlockFile.empty(nextId++, bucket, rowHash);
@@ -87,7 +87,7 @@ final class BlockFolder {
     return file;
   }
 
-  byte[] read(BlockFile file, int offset, int length) {
+  public byte[] read(BlockFile file, int offset, int length) {
     return call(
         () -> {
           try {
@@ -99,7 +99,7 @@ final class BlockFolder {
   }
 
   /** Writes the first {@code length} bytes, and makes them durable. */
-  void write(long id, int offset, byte[] contents, int length) {
+  public void write(long id, int offset, byte[] contents, int length) {
     String name = BlockFile.nameOf(id);
     change(() -> disk.write(name, offset, contents, length));
     await(done -> disk.sync(name, done));
@@ -109,12 +109,12 @@ final class BlockFolder {
     }
   }
 
-  void syncNames() {
+  public void syncNames() {
     await(disk::syncFolder);
   }
 
   /** Replaces a small file atomically and durably. One thread at a time may call. */
-  void replace(String name, byte[] contents) {
+  public void replace(String name, byte[] contents) {
     String next = name + ".next";
     change(
         () -> {
@@ -131,7 +131,7 @@ final class BlockFolder {
     syncNames();
   }
 
-  synchronized void hold(List<BlockFile> held) {
+  public synchronized void hold(List<BlockFile> held) {
     for (BlockFile file : held) {
       Usage usage = files.get(file.id());
       if (usage == null || usage.bytes < file.bytes()) {
@@ -142,7 +142,7 @@ final class BlockFolder {
   }
 
   /** Holds a file unless it is on its way out, and returns whether it did. */
-  synchronized boolean tryHold(BlockFile file) {
+  public synchronized boolean tryHold(BlockFile file) {
     Usage usage = files.get(file.id());
     if (usage == null || usage.holders == 0) {
       return false;
@@ -151,7 +151,7 @@ final class BlockFolder {
     return true;
   }
 
-  synchronized void release(List<BlockFile> held) {
+  public synchronized void release(List<BlockFile> held) {
     for (BlockFile file : held) {
       Usage usage = files.get(file.id());
       if (--usage.holders == 0) {
@@ -160,23 +160,23 @@ final class BlockFolder {
     }
   }
 
-  synchronized void releaseUnheld() {
+  public synchronized void releaseUnheld() {
     files.values().stream().filter(usage -> usage.holders == 0).forEach(released::add);
   }
 
   /** The files that were released since the last call. A flush takes them before it syncs. */
-  synchronized List<Usage> takeReleased() {
+  public synchronized List<Usage> takeReleased() {
     List<Usage> taken = List.copyOf(released);
     released.clear();
     return taken;
   }
 
-  synchronized void allowDeleting(List<Usage> taken) {
+  public synchronized void allowDeleting(List<Usage> taken) {
     garbage.addAll(taken);
   }
 
   /** Deletes garbage until about this much is freed. One thread at a time may call. */
-  void deleteGarbage(long mostBytes) {
+  public void deleteGarbage(long mostBytes) {
     for (long freed = 0; freed < mostBytes; ) {
       Usage usage;
       synchronized (this) {

@@ -1,4 +1,4 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import dev.semel.rows.RowHash;
 import java.lang.invoke.MethodHandles;
@@ -9,8 +9,8 @@ import java.nio.ByteOrder;
  * The 48 bits of a {@link RowHash} that the store keeps: 16 that depend only on the key's family,
  * and then 32 that depend on the whole key. They lie in a long as a signed number.
  */
-final class ShortHash {
-  static final int BYTES = 6;
+public final class ShortHash {
+  public static final int BYTES = 6;
 
   private static final long MEMBER_BITS = 0xFFFF_FFFFL;
   private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -22,29 +22,29 @@ final class ShortHash {
 
   private ShortHash() {}
 
-  static long of(long rowHash) {
+  public static long of(long rowHash) {
     return (rowHash >> 48) << Integer.SIZE | (rowHash & MEMBER_BITS);
   }
 
-  static long leastOfFamily(long hash) {
+  public static long leastOfFamily(long hash) {
     return hash & ~MEMBER_BITS;
   }
 
-  static long greatestOfFamily(long hash) {
+  public static long greatestOfFamily(long hash) {
     return hash | MEMBER_BITS;
   }
 
   /** Spreads hashes evenly over {@code [0, count)}, even if most of them are of one family. */
-  static int slot(long hash, int count) {
+  public static int slot(long hash, int count) {
     return (int) ((((hash * ODD) >>> Integer.SIZE) * count) >>> Integer.SIZE);
   }
 
-  static long read(byte[] array, int offset) {
+  public static long read(byte[] array, int offset) {
     return (long) (short) SHORT.get(array, offset) << Integer.SIZE
         | Integer.toUnsignedLong((int) INT.get(array, offset + Short.BYTES));
   }
 
-  static void write(long hash, byte[] array, int offset) {
+  public static void write(long hash, byte[] array, int offset) {
     SHORT.set(array, offset, (short) (hash >> Integer.SIZE));
     INT.set(array, offset + Short.BYTES, (int) hash);
   }

@@ -1,4 +1,4 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
@@ -11,13 +11,14 @@ import java.util.Arrays;
  * and a checksum of all that. A frame with no hashes holds the dictionary of the frames after it.
  * It lies at {@code [start, end)} of an array.
  */
-record Frame(byte[] array, int start, int end, int keyCount, int payloadOffset, int payloadLength) {
+public record Frame(
+    byte[] array, int start, int end, int keyCount, int payloadOffset, int payloadLength) {
   /** The two varints that start a frame take no more than this. */
   static final int MOST_HEADER_BYTES = 10;
 
   private static final long ODD = 0xD6E8FEB86659FD93L;
 
-  static Frame write(Block block, ByteWriter out) {
+  public static Frame write(Block block, ByteWriter out) {
     byte[] hashes = new byte[block.keyCount() * ShortHash.BYTES];
     for (int i = 0; i < block.keyCount(); i++) {
       ShortHash.write(ShortHash.of(block.hash(i)), hashes, i * ShortHash.BYTES);
@@ -46,7 +47,7 @@ record Frame(byte[] array, int start, int end, int keyCount, int payloadOffset, 
   }
 
   /** Throws {@link ByteReader.Malformed} unless a whole and sound frame starts there. */
-  static Frame at(byte[] array, int start) {
+  public static Frame at(byte[] array, int start) {
     ByteReader in = new ByteReader(array, start, array.length - start);
     int keyCount = in.varint32();
     int payloadLength = in.varint32();
@@ -58,11 +59,11 @@ record Frame(byte[] array, int start, int end, int keyCount, int payloadOffset, 
     return new Frame(array, start, in.position(), keyCount, payloadOffset, payloadLength);
   }
 
-  int length() {
+  public int length() {
     return end - start;
   }
 
-  boolean isDictionary() {
+  public boolean isDictionary() {
     return keyCount == 0;
   }
 
@@ -74,7 +75,7 @@ record Frame(byte[] array, int start, int end, int keyCount, int payloadOffset, 
     return hashes;
   }
 
-  byte[] payload() {
+  public byte[] payload() {
     return Arrays.copyOfRange(array, payloadOffset, payloadOffset + payloadLength);
   }
 

@@ -1,4 +1,4 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import dev.semel.base.ByteReader;
 import dev.semel.storage.ChecksummedFile;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * it. The entries are sorted by both, and cut into pages. A summary comes first, with each page's
  * first entry. It is read once and kept, so a look-up reads one page.
  */
-final class SortedIndex implements FileIndex {
+public final class SortedIndex implements FileIndex {
   /** No frame starts at or after this offset, since an entry has three bytes for it. */
   static final int OFFSET_LIMIT = 1 << 24;
 
@@ -59,12 +59,12 @@ final class SortedIndex implements FileIndex {
   private final BlockFile file;
   private volatile @Nullable Summary kept;
 
-  SortedIndex(BlockFolder folder, BlockFile file) {
+  public SortedIndex(BlockFolder folder, BlockFile file) {
     this.folder = folder;
     this.file = file;
   }
 
-  static byte[] encode(long[] hashes, int[] offsets, int[] dictionaries) {
+  public static byte[] encode(long[] hashes, int[] offsets, int[] dictionaries) {
     int pages = pagesFor(hashes.length);
     int summaryBytes = (int) summaryBytes(hashes.length, dictionaries.length);
     ByteBuffer out =
@@ -124,7 +124,7 @@ final class SortedIndex implements FileIndex {
    * Gives the different hashes of each page. It reads the whole index from the disk, and so checks
    * it.
    */
-  void forEachPage(Consumer<long[]> action) {
+  public void forEachPage(Consumer<long[]> action) {
     Summary summary = readSummary();
     long[] previous = {Long.MIN_VALUE};
     scan(

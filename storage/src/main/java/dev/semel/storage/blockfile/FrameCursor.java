@@ -1,9 +1,9 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import dev.semel.base.ByteReader;
 
 /** Reads a file's frames in order, and checks each. For one thread. */
-final class FrameCursor {
+public final class FrameCursor {
   private static final int SCAN_BYTES = 256 << 10;
 
   /** Most blocks are smaller than this. */
@@ -20,7 +20,7 @@ final class FrameCursor {
   private int offset;
   private long digest;
 
-  FrameCursor(BlockFolder folder, BlockFile file) {
+  public FrameCursor(BlockFolder folder, BlockFile file) {
     this(folder, file, 0, SCAN_BYTES);
   }
 
@@ -32,25 +32,25 @@ final class FrameCursor {
     bufferOffset = offset;
   }
 
-  static Frame readOne(BlockFolder folder, BlockFile file, int offset) {
+  public static Frame readOne(BlockFolder folder, BlockFile file, int offset) {
     return new FrameCursor(folder, file, offset, SINGLE_BYTES).read();
   }
 
   /** Where the next frame starts. */
-  int offset() {
+  public int offset() {
     return offset;
   }
 
   /** The digest of the frames that have been read. */
-  long digest() {
+  public long digest() {
     return digest;
   }
 
-  boolean hasNext() {
+  public boolean hasNext() {
     return offset < file.length();
   }
 
-  Frame next() {
+  public Frame next() {
     Frame frame = read();
     offset += frame.length();
     digest = frame.digestAfter(digest);

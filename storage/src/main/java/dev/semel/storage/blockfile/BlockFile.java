@@ -1,4 +1,4 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
@@ -13,7 +13,7 @@ import dev.semel.rows.RowHash;
  * @param keys how many different hashes its blocks list
  * @param indexBytes 0 while the file is open
  */
-record BlockFile(
+public record BlockFile(
     long id, long bucket, RowHash rowHash, int length, long digest, int keys, int indexBytes) {
   private static final String SUFFIX = ".blocks";
 
@@ -26,7 +26,7 @@ record BlockFile(
   }
 
   /** The ID in a file's name, or -1 if it is not a block file's. */
-  static long idOf(String name) {
+  public static long idOf(String name) {
     return name.matches("[0-9]{1,18}\\" + SUFFIX)
         ? Long.parseLong(name, 0, name.length() - SUFFIX.length(), 10)
         : -1;
@@ -36,26 +36,26 @@ record BlockFile(
     return nameOf(id);
   }
 
-  boolean isSealed() {
+  public boolean isSealed() {
     return indexBytes > 0;
   }
 
-  long bytes() {
+  public long bytes() {
     return (long) length + indexBytes;
   }
 
   /** The same file under another ID, which makes equal files of two nodes equal objects. */
-  BlockFile withId(long other) {
+  public BlockFile withId(long other) {
     return new BlockFile(other, bucket, rowHash, length, digest, keys, indexBytes);
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     // The mask is nearly always all ones, so its complement takes one byte.
     out.varint(id).varint(bucket).int64(rowHash.secret()).varint(~rowHash.mask());
     out.varint(length).int64(digest).varint(keys).varint(indexBytes);
   }
 
-  static BlockFile readFrom(ByteReader in) {
+  public static BlockFile readFrom(ByteReader in) {
     return new BlockFile(
         in.varint(),
         in.varint(),

@@ -1,9 +1,9 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import java.util.function.IntConsumer;
 
 /** Finds a file's frames by the {@link ShortHash} of a key in them. Any thread may call. */
-sealed interface FileIndex permits OpenIndex, SortedIndex {
+public sealed interface FileIndex permits OpenIndex, SortedIndex {
   int ABSENT = -1;
 
   /** The offset of the last frame before {@code limit} that lists a hash, or {@link #ABSENT}. */

@@ -1,4 +1,4 @@
-package dev.semel.storage.blocks;
+package dev.semel.storage.blockfile;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.rows.Block;
@@ -6,7 +6,7 @@ import dev.semel.rows.RowHash;
 import java.util.Arrays;
 
 /** Adds frames to an open file, for one checkpoint or one install. For one thread at a time. */
-final class FileAppender {
+public final class FileAppender {
   /** Each piece is synced as it is written, so that a sync of the log never waits behind more. */
   private static final int PIECE_BYTES = 896 << 10;
 
@@ -18,7 +18,7 @@ final class FileAppender {
   private static final int MOST_ENTRIES = 2 * MOST_KEYS;
 
   /** Room for a dictionary, which may come before a file's last block. */
-  static final int MOST_FILE_BYTES = SortedIndex.OFFSET_LIMIT - (1 << 20);
+  public static final int MOST_FILE_BYTES = SortedIndex.OFFSET_LIMIT - (1 << 20);
 
   private final BlockFolder folder;
   private final BlockFile start;
@@ -31,7 +31,7 @@ final class FileAppender {
   private byte[] dictionary;
 
   /** Goes on from where a file ends. {@code expectedBytes} only sizes the buffer. */
-  FileAppender(BlockFolder folder, BlockFile start, OpenIndex index, long expectedBytes) {
+  public FileAppender(BlockFolder folder, BlockFile start, OpenIndex index, long expectedBytes) {
     this.folder = folder;
     this.start = start;
     this.index = index;
@@ -42,11 +42,11 @@ final class FileAppender {
     dictionary = index.dictionary();
   }
 
-  RowHash rowHash() {
+  public RowHash rowHash() {
     return start.rowHash();
   }
 
-  void add(Block block) {
+  public void add(Block block) {
     if (!Arrays.equals(dictionary, block.dictionary())) {
       note(length(), Frame.writeDictionary(block.dictionary(), unwritten));
     }
@@ -55,7 +55,7 @@ final class FileAppender {
   }
 
   /** Copies a frame of another file. */
-  void add(Frame frame) {
+  public void add(Frame frame) {
     int offset = length();
     unwritten.raw(frame.array(), frame.start(), frame.length());
     note(offset, frame);
@@ -66,7 +66,7 @@ final class FileAppender {
    *
    * @param share the index may take only this fraction of its usual memory: 2 for a half
    */
-  boolean isFull(int fileBytes, int share) {
+  public boolean isFull(int fileBytes, int share) {
     return length() >= fileBytes
         || index.keys() >= MOST_KEYS / share
         || index.entries() >= MOST_ENTRIES / share
@@ -74,13 +74,13 @@ final class FileAppender {
   }
 
   /** Makes the frames durable, and leaves the file open. */
-  IndexedFile finish() {
+  public IndexedFile finish() {
     writePiece();
     return new IndexedFile(describe(0), index);
   }
 
   /** Makes the frames durable, with the index after them. */
-  IndexedFile seal() {
+  public IndexedFile seal() {
     byte[] sorted = index.sorted();
     BlockFile file = describe(sorted.length);
     for (int at = 0, length; at < sorted.length; at += length) {
