@@ -32,14 +32,15 @@ One call that hangs for its timeout would make a plain ring as long as all the c
 ## What it gained
 
 Samples of all five nodes at 30,000 orders a second, in the outbox, the sender and the HTTP client, with the frames that they read and
-write. They are single runs on a machine whose other cores were overloaded, so none held its rate, and the steps were not taken in turn.
+write. They are single runs on a machine whose other cores were overloaded, so none held its rate, and they were not taken in turn.
 
 | | µs an order |
 |---|---:|
 | Before | 44.3 |
 | Slots in every layer, and the new reader of HTTP/2 headers | 29.4 |
+| The path and body in the slot, and both arrays of a slot read together; on loops with shorter turns | 29.8 |
 
-By the frames that disappeared, the counting maps had cost 3.1 µs, the pending requests and the wheel 1.7, the host's wrappers 1.7, the ready
+The last step shows no gain. By the frames that disappeared, the counting maps had cost 3.1 µs, the pending requests and the wheel 1.7, the host's wrappers 1.7, the ready
 queues 3.0, and Netty's reader about 3.
 
 **The aim of 10 µs is not met.** What is left is mostly cache misses. At this rate each of a node's 64 queues is touched once in 2 ms, so nearly
