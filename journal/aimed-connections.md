@@ -28,7 +28,15 @@ The price is a connection for each loop and node from each client thread, which 
 
 ## What it gains
 
-`GatewayTest` shows that only a group's first requests hop. The gain in CPU was not measured by itself: the change arrived together
-with the paced turn, under which a hop seldom wakes a thread, but waits for the next turn each way.
+`GatewayTest` shows that only a group's first requests hop. One run each, in turn, at 50,000 orders a second on 18 cores of a busy machine:
+
+| Client | Loops, µs an order | All threads | Median wait | p99 |
+|---|---|---|---|---|
+| Sends everything to the first loop | 147.5 | 228 | 16.1 ms | 40 ms |
+| Follows the header | 138.9 | 228 | 15.2 ms | 408 ms |
+
+The loops' gain is 6% at most, and the totals are equal. The second run had a stall of 2 s, whose cause was not traced, and 13 µs more
+in the compilers. The gain is smaller than was expected, because under paced turns a hop seldom wakes a thread. It waits for the next turn instead.
+
 In one run of `bin/larkfield ways --rate 10000`, an order's median was 7.6 ms through the Java client, and 9.9 ms over HTTP/1.1 at the
 primary, which hops. HTTP/1.1's own cost is in that difference too. Before either change the two were equal.
