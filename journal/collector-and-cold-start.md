@@ -35,7 +35,7 @@ Three nodes on 8 slow cores were offered 2,000 orders a second from the first mo
 |---|---|---|---|---|
 | The AOT cache, with ZGC | 62 | 1,896 | 59 and 56; 1,185 and 2,014 | With G1 it cut the compilers to 37 s from 54, in a run that other work disturbed |
 | One optimising compiler, not three | 44 | 95 | 54; 275 | Five nodes climbing to 45,000 a second recovered after 30 s, not 19 |
-| Compilers at low priority | 55 | 713 | 61; 1,562 | Those five nodes were still compiling at full rate: 81 µs an order, and a p99 of 1.3 s |
+| Compilers at low priority | 55 | 713 | 61; 1,562 | Five such nodes were still compiling at full rate: 81 µs an order and a p99 of 1.3 s, against 13 µs and 19 ms just after, on a host that had grown quieter |
 | Less inlining | 31 | 145 | 54; 275 | The loops took 36 s of CPU, not 26 |
 | No uncommon traps | 49 | 262 | 54; 275 | |
 | Less profiling while the compiler is behind | 62 | 497 | 54; 275 | |
