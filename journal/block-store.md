@@ -116,6 +116,8 @@ Permanent rows are still sent whole. For 9 million customers that is about 190 M
 
 A node of five on one machine was wiped under 6,000 large orders a second. It took its 64 groups, about 485 MB, in 4.1 s from a cold start, with a clean audit. That is 120 MB/s, where 1.0.0 reached 55 on other machines,
 and a fifth of what `dd` then synced on that disk. Other work shared the disk, and all transfers stood still together four times, for half of that time; between those pauses they ran at 240 MB/s. The pauses were not traced.
+A second run, with 1,018 MB, took 6.2 s: 165 MB/s, a third of it from other members, against 722 MB/s for `dd`. The clients' p99 rose from 25 ms to as much as 457 ms in single seconds around its end, which was not traced either.
+**So 70% of the disk's speed is not reached.** It is more than a network of 130 MB/s carries, but no run crossed a real network. Larger chunks, or two in flight for each transfer, are the next thing to try.
 
 ## Migration
 
