@@ -46,12 +46,6 @@ final class Admission {
    */
   private static final int FEW_UNANSWERED = 32;
 
-  /**
-   * That number doubles for each this much that the lateness is below its most. With a sharp edge
-   * instead, a loop would admit everything and nothing by turns.
-   */
-  private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(100);
-
   /** How many requests the typical group's rate is averaged over. */
   private static final int TYPICAL_OVER = 64;
 
@@ -63,9 +57,6 @@ final class Admission {
 
   /** The time for which requests have been late, less what idle time has undone. */
   private long latenessNanos;
-
-  /** It begins when the lateness passes {@link #OVERLOAD_NANOS}, and ends when none is left. */
-  private boolean overloaded;
 
   private long lastRequestNanos;
   private long lastIdleNanos;
@@ -93,7 +84,7 @@ final class Admission {
     long silentNanos = unanswered.get() == 0 ? 0 : nowNanos - answeredNanos;
     observe(queueingNanos, silentNanos > STALL_NANOS, busyNanos, nowNanos);
     typicalPerSecond += (groupPerSecond - typicalPerSecond) / TYPICAL_OVER;
-    if (overloaded && (unanswered.get() >= unrefusedInHand() || !prompt)) {
+    if (isOverloaded() && (unanswered.get() >= FEW_UNANSWERED || !prompt)) {
       // A loop is also punctual while its backups are behind and nothing commits. What it admitted
       // meanwhile would all come due at once, and put the other nodes further behind in turn.
       long delayNanos = Math.max(queueingNanos, silentNanos);
@@ -115,8 +106,7 @@ final class Admission {
   }
 
   private void observe(long queueingNanos, boolean stalled, long busyNanos, long nowNanos) {
-    boolean late =
-        queueingNanos > (latenessNanos > OVERLOAD_NANOS ? OVERLOAD_LATE_NANOS : LATE_NANOS);
+    boolean late = queueingNanos > (isOverloaded() ? OVERLOAD_LATE_NANOS : LATE_NANOS);
     // The time before the first late request does not count, because it may have been a pause.
     long lateNanos = late && lastWasLate ? Math.min(nowNanos - lastRequestNanos, queueingNanos) : 0;
     long idleNanos = nowNanos - busyNanos;
@@ -125,11 +115,9 @@ final class Admission {
     lastRequestNanos = nowNanos;
     lastIdleNanos = idleNanos;
     lastWasLate = late;
-    overloaded = latenessNanos > (overloaded ? 0 : OVERLOAD_NANOS);
   }
 
-  private double unrefusedInHand() {
-    double doublings = (double) (MOST_LATENESS_NANOS - latenessNanos) / DOUBLING_NANOS;
-    return FEW_UNANSWERED * Math.pow(2, doublings);
+  private boolean isOverloaded() {
+    return latenessNanos > OVERLOAD_NANOS;
   }
 }

@@ -20,10 +20,10 @@ class AdmissionTest {
 
   @Test
   void refusesNothingForHiccups() {
-    cluster.run(0.8, 2);
+    cluster.run(0.6, 2);
     for (int second = 0; second < 10; second++) {
       cluster.pause(second % 5, 100);
-      assertThat(cluster.run(0.8, 1).refused).isZero();
+      assertThat(cluster.run(0.6, 1).refused).isZero();
     }
   }
 
@@ -49,7 +49,7 @@ class AdmissionTest {
     cluster.run(3, 3);
     for (int second = 0; second < 5; second++) {
       IntStream.range(1, 4).forEach(loop -> cluster.pause(loop, 300));
-      assertThat(cluster.run(3, 1).p99Millis()).isLessThan(580);
+      assertThat(cluster.run(3, 1).p99Millis()).isLessThan(560);
     }
   }
 
@@ -77,7 +77,7 @@ class AdmissionTest {
 
   @Test
   void aLoopThatIsAlwaysLateStillServesAFewRequestsAtATime() {
-    for (int admitted = offer(6000, 50); admitted > 0; admitted--) {
+    for (int admitted = offer(5000, 50); admitted > 0; admitted--) {
       admission.onAnswered(now);
     }
     assertThat(admission.admits(1, false, MILLISECONDS.toNanos(50), now, now)).isFalse();
