@@ -44,9 +44,24 @@ An order costs the model's loops 1 ms, so the 32 requests that a loop may always
 
 ## What went wrong on real machines
 
-Both faults showed on a machine with six runnable threads to a core, and in no model until we added its noise.
+The first two faults showed on a machine with six runnable threads to a core, and in no model until we added its noise.
 
 - **An overload never ended.** Punctual time undid lateness, and a noisy host is seldom punctual by so tight a limit. `overload` refused for 59 s after the
   load fell, at 2,000 orders a second of 4,000. Now only idle time undoes lateness, four to one. Eight to one forgot the overload in each stall, and the model's p99 rose to 3.5 s.
 - **At 100 orders a second, two thirds were refused.** The loops were late from ticks and waits for a core, which no refusal saves. The floor was one request
   in hand for each group. It is now 32 for the loop. That is the one old rule that we had to bring back, in a new form.
+- **A stall made a loop forget the overload.** It was idle while its backups were in long turns, so its lateness drained, and it took 1,800 requests. A 429 then took 512 ms.
+  Idle time no longer counts once nothing has been answered for 40 ms. In the model, with three loops paused for 300 ms each second, the p99 fell from 600 to 890 ms to 520.
+
+## The sharp edge stays
+
+In the real scenario a loop still swings between admitting everything and only its 32, about once a second, and is about 80% busy. Admitted commands wait 100 ms and more.
+We built the other side: the number in hand doubles for each 100 ms that the lateness is below its most ("Ease admission in and out of an overload", reverted).
+
+| | Refused in the model, in ten pauses of 200 ms at 80% load | `overload` at full size | Refusals ended after |
+|---|---|---|---|
+| **One threshold** | 513 | Passed two runs of two | 1 and 1 s |
+| Eased | 74 | Passed none of three | 3, 9 and 14 s |
+
+These were single runs on 14 cores that other work kept at a load of 45 to 90, and two of the three failed runs had the worst of it. So they do not show that
+easing is worse. They gave us no reason to add it. In the two that passed, about 4,400 orders a second settled under the overload, as before it.

@@ -27,7 +27,7 @@ is stopping, drained or unwell gives up everything. A disk is slow only if it is
 | The worker loops' lag | Not built. A hot group makes it long on any node, and would go round the cluster for ever. |
 | Loop time alone | In the simulator, a node that is too slow sheds a group every 3 to 4 s. That is kept for nodes that are merely slow. |
 | The control loop's mean lag, over 4 ms | **Our wrong guess.** Beside eight busy loops on one core, a thread that mostly sleeps waited 1.9 to 2.3 ms on Linux 6.18. On a busy virtual machine, `starved-node` took 21 s. |
-| **Over a third of its ticks late, while the process uses under one core, and four times the peers' lag** | Chosen |
+| **Over a third of its ticks late, while the process uses under one core, and four times the peers' lag** | Chosen. With three busy loops at 100 orders a second, one run moved the groups in 1.9 s. Another kept them, with no wait over 16 ms. |
 
 Ticks at a fixed period hid starvation from two simulated nodes of five, whose ticks all fell in the quarter of each 20 ms in which they ran. A
 container's processor quota has a fixed period too, so the heartbeats' period now varies.
@@ -59,4 +59,6 @@ Applying the log, which we had suspected, is done during the notice. The slowest
 method handles and classes being linked before the view opened, most of them on the way to the fence. Three nodes also gave that node a group within 60 ms, which put three such
 starts on one loop. Now only the lowest of the nodes that announce together goes ahead. The linking remains.
 
-In the simulator, syncs of 500 ms at one node cost no client 100 ms: the hand-over needs nothing from the slow disk.
+In `starved-node` at 5,000 orders a second, the groups were elsewhere after 2.0 s. That node stood still for over 300 ms, so they failed over before it could hand them over.
+
+In `slow-disk` the longest wait was 177 ms, in one run that we did not trace. In the simulator, syncs of 500 ms at one node cost no client 100 ms: the hand-over needs nothing from the slow disk.

@@ -1,5 +1,7 @@
 # Hand-overs that customers do not notice
 
+The balancer described here has been [replaced](balance-by-loop-time.md).
+
 `rolling-restart` allows a wait of 150 ms and had 224. `grow` allows 50 ms at p99 and had 224 too. Up to [the second round](#the-second-round),
 figures are from single runs on one of two 32-core machines, the second of them slower, with nothing else running.
 

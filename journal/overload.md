@@ -1,5 +1,7 @@
 # Refusing work that a loop has no time for
 
+This is the first design. [Admission by queueing delay](admission-by-delay.md) has replaced it.
+
 The `overload` scenario slows the nodes' loops until 5,000 orders a second fill them, and then offers about
 21,000, with retries. Bounds on memory and disk did not notice: a saturated loop leaves its backlog in sockets.
 
