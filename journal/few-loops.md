@@ -42,7 +42,11 @@ A separate pace for seals is no clear gain, so it was reverted: see the commit
 
 2.5 ms was chosen from that table, and was too long: at 80,000 a second on 32 cores the median was 14.7 ms and the p99 26.9. A command waits for four
 turns to begin, and then for their work. So the interval became 2 ms, and a backup now appends a frame's entries as soon as it has read them.
-In the same runs three loops a node were full at 110,000 a second, with seven cores idle, so a node with ten cores or more may use a fourth. That was not timed.
+In the same runs three loops a node were full at 110,000 a second, with seven cores idle, so a node with ten cores or more may use a fourth.
+
+None of those three changes is shown to gain. One run at 45,000 a second, on 18 busy cores, was too noisy. Medians at 2.5 ms were 14.4 and 18.9 ms without
+the early append, and 23.9 and 15.0 with it. At 2 ms they were 16.1 without it, and 19.7, 16.3, 13.4 and 14.1 with it. The nodes mostly used three loops of their four.
+Made to use all four, their loops took 8.1 cores, between runs of 7.4 and 7.5.
 
 
 ## Moving a group
