@@ -49,6 +49,8 @@ the early append, and 23.9 and 15.0 with it. At 2 ms they were 16.1 without it, 
 Made to use all four, their loops took 8.1 cores, between runs of 7.4 and 7.5.
 
 
+The runs at 35,000 and 45,000 a second were stopped before their audits, so they only compare settings.
+
 ## Moving a group
 
 | Option | |
