@@ -46,6 +46,10 @@ decided took 0.5, where encoding it after the commit had taken 2.2.
 A take-over of 200,000 outcomes, with 100,000 rows read from the real store and 400,000 new effects, took 1.1 to 1.6 s of the loop's
 CPU and 1.5 to 1.7 s in all, in four runs on the busy machine. That is one primary in one process, with a service that answers at once.
 
+With all orders on one key, the index, the handlers, JSON and the code around them took about 18 µs an order, of 56 on the loop. That
+run settled 17,100 of 20,000 orders a second, and one with a single group 12,300 of 35,000. The largest item left here is 3.5 µs of cache
+misses in the index. They could overlap only if an outcome said beforehand which rows its handler will read.
+
 ## Wrong guesses
 
 - That the exception which abandons a run would dominate a take-over with cold rows. It does not show in that profile. Compression and
