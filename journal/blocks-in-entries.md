@@ -59,7 +59,9 @@ seals every few milliseconds, and by then its dictionary's tables have left the 
 | One context for the thread | 25.0 | 16.6 |
 | **And one dictionary for the node** | 17.5 | 11.5 |
 
-So every primary on a node logs the newest dictionary that any of them has trained.
+So every primary on a node logs the newest dictionary that any of them has trained. On five nodes at 45,000 orders a second,
+one profiled run each, in turn, that took the compressor from 26.7 µs an order to 17.0, and the nodes from 262 to 245. Bytes to a backup were 640 and 634.
+The p99 wait was 80 ms without it and 100 with it, on a busy machine. The aim of 9 to 12 µs is missed.
 
 Permanent rows are not compressed when they are a small part of an entry, as in Larkfield, so that no replica starts zstd for them.
 They are coalesced in a `TreeMap`. The packed table and radix sort that had served for all rows seemed no quicker for these few (1.8 µs against 1.5, in separate runs), and their 400 lines went.
@@ -138,6 +140,8 @@ and some records are larger than a block. Each write, snapshot and boot is read 
 | 20c | A new primary misses a tombstone | 28 | A deleted record returns |
 | 21a | Keys are not compared | 3 | A look-up differs from the blocks |
 | 21b | A search ends at a collision | 3 | The same |
+
+With the new store and workload, mistake 6, a read with no confirmation round, is first caught at seed 1,987, where it had been 227.
 
 Seed 400,730 failed by the check's own mistake. A failed delete halts a node at its store's next write, and the check excused a halt
 only while the drive was still failing. It now excuses only a process that was given a failure.
