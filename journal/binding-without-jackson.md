@@ -36,6 +36,9 @@ Measured as in [rows in memory](rows-in-memory.md), in µs of CPU an order for a
 The plain application costs 7 to 11 µs more than the tuned one. Stop points are 1 of that, so they stay a read of one flag. Compiling them
 out would save it, but the first hang would then throw away the compiled code of every loop.
 
+On five nodes at 30,000 orders a second, one run of each in turn, the plain application cost 288 µs an order and the tuned one 331. The
+tuned run had five hand-overs and was still compiling, so this shows only that the difference is below the noise. Their loops took 182 and 190.
+
 ## What is left
 
 A record with a `Map`, a `double`, a `BigDecimal`, a time or a `UUID` anywhere in it goes to Jackson whole, at the old cost.
