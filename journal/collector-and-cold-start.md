@@ -24,7 +24,10 @@ And a cold node's compilers take a core for tens of seconds. All figures are fro
 - **ZGC** had no huge pages, since Linux gives shared memory none by default. With them, the one node took 174 µs, at a p99 of 20.0.
 - **Parallel** is the cheapest, but collects the old generation in one pause, which on a full heap may outlast the heartbeats. It was not run further.
 
-No node passed 4.9 GB resident with the default heap, or 1.6 GB with a heap of 1 GB. The crash was not seen again, and its cause is still unknown.
+With Shenandoah and 1 GB heaps, five nodes passed `chaos --scenario outage`, whose backlog is two million effects. The collector took 50 µs an order,
+and 16 of the run's 70 view changes were not counted as hand-overs. That run had no control with the default heap.
+
+No node passed 5 GB resident with the default heap, or 1.8 GB with a heap of 1 GB. The crash was not seen again, and its cause is still unknown.
 Low rates were compared only in the cold starts.
 
 ## The cold start
