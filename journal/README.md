@@ -8,6 +8,8 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [Why chronon is slow, and what Semel does instead](why-chronon-is-slow.md)
 - [How a view change meets effects in flight](view-changes-and-effects.md)
 - [What the log holds](what-the-log-holds.md)
+- [Entries that a backup does not unpack](blocks-in-entries.md)
+- [Upgrades that roll](feature-levels.md)
 - [A layout and a vocabulary that a newcomer can read](layout-and-names.md)
 
 ## Replication and the cluster
@@ -21,14 +23,24 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [How a caller finds the primary](finding-the-primary.md)
 - [Hand-overs that customers do not notice](hand-overs.md)
 - [One turn for each loop, and idle groups that rest](one-turn.md)
+- [Few loops, one pace, and groups that move](few-loops.md)
+- [What a nearly idle cluster costs](idle-cost.md)
+- [Serving a request on its group's loop](aimed-connections.md)
 - [One budget of memory and file descriptors](memory-budget.md)
 - [Refusing work that a loop has no time for](overload.md)
+- [Admission by queueing delay](admission-by-delay.md)
+- [Balance by loop time, and health by comparison](balance-by-loop-time.md)
+- [A flood must not starve health checks](floods.md)
+- [Retries that cannot multiply the load](client-retries.md)
 
 ## Storage
 
 - [The shared log](shared-log.md)
+- [What a sync costs the log writer](log-writer-cost.md)
 - [Freeing a log that 64 groups share](checkpoint-rounds.md)
 - [The state store](state-store.md)
+- [A store that keeps blocks as they are](block-store.md)
+- [One index for a primary's rows](rows-in-memory.md)
 - [Expiry without deletes](expiry.md)
 
 ## Effects and applications
@@ -51,8 +63,14 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [Stuck effects, one rate and bytes](stuck-effects-and-limits.md)
 - [Effects that became unknown for no reason](needless-unknowns.md)
 - [Calls from prepared headers](prepared-calls.md)
+- [Calls as slots](calls-as-slots.md)
+- [One scheduler for retries and backlog](one-scheduler.md)
+- [Reading HTTP/2 in one array](reading-http2.md)
 - [Every handler on its loop](handlers-on-the-loop.md)
+- [Leaving a stuck handler behind](handlers-left-behind.md)
+- [Binding plain records without Jackson](binding-without-jackson.md)
 - [One hot group, and 200,000 effects in doubt](one-hot-group.md)
+- [Closing 200,000 inherited effects](closing-a-large-take-over.md)
 
 ## Measuring and checking
 
@@ -62,6 +80,8 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [What the code assumes of Netty, RocksDB, HTTP and files](assumptions.md)
 - [An audit that follows the run](audit.md)
 - [A load that is not what is measured](load.md)
+- [A cheaper lab](cheaper-lab.md)
+- [The collector, and a cold start](collector-and-cold-start.md)
 - [The baseline](baseline.md)
 - [On separate machines](separate-machines.md)
 - [From 10,000 orders a second to 50,000, and why not 80,000](speed.md)
