@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.ParentCommand;
 
 @Command(
     name = "dev",
@@ -21,6 +22,9 @@ import picocli.CommandLine.Mixin;
       "Its data is kept, and the next run in the same folder carries on with the same nodes."
     })
 final class DevCommand implements Callable<Integer> {
+  /** The root command, whose class each node is started with. */
+  @ParentCommand private Object semel;
+
   @Mixin private DevFile options;
   @Mixin private Output output;
   private volatile boolean stopping;
@@ -31,7 +35,7 @@ final class DevCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     try (var _ = DataFolder.open(options.folder());
         LocalCluster cluster =
-            new LocalCluster(options.folder(), Semel.class, JavaProcess.DEV_OPTIONS)) {
+            new LocalCluster(options.folder(), semel.getClass(), JavaProcess.DEV_OPTIONS)) {
       options.write(cluster.config());
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster), "stop"));
       ClusterMap map = cluster.startAll().map();

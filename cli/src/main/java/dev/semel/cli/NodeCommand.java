@@ -3,8 +3,10 @@ package dev.semel.cli;
 import dev.semel.server.Halt;
 import dev.semel.server.Node;
 import dev.semel.server.NodeOptions;
+import dev.semel.server.Ports;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -19,7 +21,7 @@ import picocli.CommandLine.ParentCommand;
       "It exits with 70 if a write fails or its state is inconsistent; start it again."
     })
 final class NodeCommand implements Callable<Integer> {
-  @ParentCommand private Semel semel;
+  @ParentCommand private Supplier<Ports> ports;
   @Mixin private ConfigOption config;
 
   @Option(
@@ -45,7 +47,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Node node = Node.start(new NodeOptions(config.read(), id, data, bind, insecure), semel.ports());
+    Node node = Node.start(new NodeOptions(config.read(), id, data, bind, insecure), ports.get());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
     Thread.sleep(Long.MAX_VALUE);
     return 0;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,7 +36,7 @@ import picocli.CommandLine.ScopeType;
       HandlersCommand.class,
       CheckReceiverCommand.class,
     })
-public final class Semel {
+public final class Semel implements Supplier<Ports> {
   public static final String VERSION = "Semel 1.0.0";
 
   private final Ports ports;
@@ -63,7 +64,9 @@ public final class Semel {
         .setExecutionExceptionHandler(Semel::explain);
   }
 
-  Ports ports() {
+  /** The ports that a node started by this command uses. */
+  @Override
+  public Ports get() {
     return ports;
   }
 

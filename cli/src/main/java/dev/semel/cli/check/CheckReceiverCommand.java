@@ -107,7 +107,7 @@ public final class CheckReceiverCommand implements Callable<Integer> {
           token != null
               ? run(ReceiverChecks.TOKEN, probe)
               : skip(ReceiverChecks.TOKEN, "--token-file"));
-      ReceiverChecks.Check memory = ReceiverChecks.acrossRestart(this::awaitRestart);
+      Check memory = ReceiverChecks.acrossRestart(this::awaitRestart);
       findings.add(restart ? run(memory, probe) : skip(memory, "--restart"));
     } catch (ProtocolViolation e) {
       findings.add(
@@ -137,7 +137,7 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     }
   }
 
-  private static Finding run(ReceiverChecks.Check check, ProbeSender probe) {
+  private static Finding run(Check check, ProbeSender probe) {
     try {
       check.test().accept(probe.inNewCluster());
       return new Finding(check.name(), Verdict.PASSED, "");
@@ -146,11 +146,11 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     }
   }
 
-  private static Finding skip(ReceiverChecks.Check check, String option) {
+  private static Finding skip(Check check, String option) {
     return new Finding(check.name(), Verdict.SKIPPED, "needs " + option);
   }
 
-  private static Finding missing(ReceiverChecks.MissingPart missing) {
+  private static Finding missing(MissingPart missing) {
     return new Finding(missing.part(), Verdict.MISSING, missing.cost());
   }
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -17,11 +16,6 @@ import java.util.function.Supplier;
  * new cluster.
  */
 final class ReceiverChecks {
-  record Check(String name, Consumer<ProbeSender> test) {}
-
-  /** A part of the protocol that a receiver may leave out, and the cost of doing so. */
-  record MissingPart(String part, String cost) {}
-
   static final List<Check> ALWAYS =
       List.of(
           new Check("an effect is accepted once", ReceiverChecks::acceptsOnce),

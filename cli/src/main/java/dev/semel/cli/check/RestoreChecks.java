@@ -2,8 +2,6 @@ package dev.semel.cli.check;
 
 import static dev.semel.cli.check.ProtocolViolation.expectEqual;
 
-import dev.semel.cli.check.ReceiverChecks.Check;
-import dev.semel.cli.check.ReceiverChecks.MissingPart;
 import java.util.List;
 
 /**

@@ -40,12 +40,6 @@ class ArchitectureTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.semel");
 
-  /**
-   * Each of these is a debt. The test fails if one grows, and also if one is paid and stays here.
-   */
-  private static final List<String> KNOWN_CYCLES =
-      List.of("DevCommand NodeCommand Semel", "LeaseChecks ReceiverChecks");
-
   private static final Pattern IMPURE_TYPE =
       Pattern.compile(
           """
@@ -134,9 +128,9 @@ class ArchitectureTest {
   }
 
   @Test
-  void classesFormNoCycleButTheKnownOnes() {
+  void classesFormNoCycle() {
     JavaClasses product = SEMEL.that(resideOutsideOfPackage("dev.semel.lab.."));
-    assertThat(new ClassGraph(product).cycles()).containsExactlyInAnyOrderElementsOf(KNOWN_CYCLES);
+    assertThat(new ClassGraph(product).cycles()).isEmpty();
   }
 
   /**
