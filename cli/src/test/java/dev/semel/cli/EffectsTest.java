@@ -13,11 +13,30 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code semel effects} and {@code semel destinations}. */
 class EffectsTest extends OnHarness {
+  /**
+   * A node that an earlier test restarted soon gets groups back, and a new primary judges open
+   * effects afresh. A node that stays short of processor time gets none, so the wait has an end.
+   */
+  @BeforeEach
+  void awaitBalance() throws Exception {
+    long giveUpNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    nodes.cluster.await(
+        status -> {
+          LongSummaryStatistics led =
+              status.answers().keySet().stream().mapToLong(status::ledBy).summaryStatistics();
+          return status.healthy()
+              && (led.getMax() - led.getMin() <= 1 || System.nanoTime() - giveUpNanos > 0);
+        });
+  }
+
   @Test
   void anUnknownEffectIsListedShownAndResolvedOnce(@TempDir Path folder) throws Exception {
     String id = nodes.emit("resolved%1B", "it", "/lost-once");

@@ -105,7 +105,8 @@ public final class Balancer {
 
   /** A node's load, which counts for much more once it exceeds the given capacity. */
   private static double cost(NodeLoad load, long capacity) {
-    double saturation = load.offered() / Math.max(1.0, (double) capacity);
+    // A node that is full with a mere trickle is not full because of it.
+    double saturation = load.offered() / Math.max(IDLE_WEIGHT, (double) capacity);
     return (load.offered() + IDLE_WEIGHT * load.groups())
         * Math.pow(Math.max(1, saturation), STEEPNESS);
   }
@@ -164,6 +165,8 @@ public final class Balancer {
     NodeLoad own = load(health.self());
     double worthwhile =
         spreadingCost(own, own.capacity()) / (crowded ? LEAST_GAIN_IF_CROWDED : LEAST_GAIN);
+    // A trickle of requests must not tip the balance between nodes whose groups are nearly idle.
+    worthwhile = Math.min(worthwhile, spreadingCost(own, own.capacity()) - IDLE_WEIGHT * 3 / 4);
     double lowestPeak = Double.POSITIVE_INFINITY;
     Choice best = null;
     for (Led group : kept) {

@@ -33,6 +33,7 @@ class BalancerTest {
   private @Nullable Exit exit;
   private @Nullable List<Integer> assigned;
   private int behind;
+  private long rate = RATE;
   private @Nullable PrimaryReport report;
 
   @Test
@@ -51,6 +52,19 @@ class BalancerTest {
     node(1, 33);
     node(2, 31);
     assertThat(targets()).isEmpty();
+  }
+
+  @Test
+  void aTrickleMovesNothingEvenFromANodeThatIsFull() {
+    rate = 0;
+    node(2, 1);
+    rate = 10;
+    node(1, 2);
+    assertThat(targets()).isEmpty();
+    node(1, 2, 5, AMPLE, false);
+    assertThat(targets()).isEmpty();
+    node(1, 3);
+    assertThat(targets()).isEqualTo(Map.of(2, 1L));
   }
 
   @Test
@@ -163,7 +177,7 @@ class BalancerTest {
   }
 
   private void node(int id, int groups, long capacity, long warmFor, boolean stable) {
-    NodeLoad load = new NodeLoad(groups, groups * RATE, capacity, warmFor);
+    NodeLoad load = new NodeLoad(groups, groups * rate, capacity, warmFor);
     NodeHealth health =
         new NodeHealth(
             0, 0, false, true, stable, true, false, 2, load, List.of(), List.of(), List.of());
@@ -186,6 +200,6 @@ class BalancerTest {
     List<Member> caughtUp = members.stream().filter(member -> member.node() != behind).toList();
     GroupStatus.State state = GroupStatus.State.PRIMARY;
     return new Led(
-        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, 0, report, null), RATE);
+        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, 0, report, null), rate);
   }
 }
