@@ -59,6 +59,9 @@ Applying the log, which we had suspected, is done during the notice. The slowest
 method handles and classes being linked before the view opened, most of them on the way to the fence. Three nodes also gave that node a group within 60 ms, which put three such
 starts on one loop. Now only the lowest of the nodes that announce together goes ahead. The linking remains.
 
+On a quiet machine the returns cost 105 to 151 ms, where 150 are allowed. In one trace, 20 ms of a first hand-over passed between the fence calls and their replies, on connections that the loop had
+yet to open. Each loop now opens them as soon as the service answers a probe. We have not measured that on a quiet machine.
+
 In `starved-node` at 5,000 orders a second, the groups were elsewhere after 2.0 s. That node stood still for over 300 ms, so they failed over before it could hand them over.
 
 In `slow-disk` the longest wait was 177 ms, in one run that we did not trace. In the simulator, syncs of 500 ms at one node cost no client 100 ms: the hand-over needs nothing from the slow disk.

@@ -52,7 +52,10 @@ public final class Destinations implements AutoCloseable {
 
   /** Starts to probe the destinations and to follow changes to their secret files. Call it once. */
   public void watch(EventLoop loop) {
-    endpoints.forEach(endpoint -> probes.add(new HealthProbe(endpoint, loop)));
+    for (Endpoint endpoint : endpoints) {
+      Runnable connect = () -> senders.forEach(sender -> sender.connectOnce(endpoint));
+      probes.add(new HealthProbe(endpoint, loop, connect));
+    }
     probes.forEach(HealthProbe::start);
   }
 

@@ -3,6 +3,7 @@ package dev.semel.server.destinations;
 import dev.semel.base.LogLimiter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpClient;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,11 +34,14 @@ final class HealthProbe {
 
   private final Endpoint endpoint;
   private final List<HttpClient> clients;
+  private final Runnable onAnswered;
   private final Thread thread;
   private volatile boolean reachable;
   private final LogLimiter secretsErrors = LogLimiter.onChange();
 
-  HealthProbe(Endpoint endpoint, EventLoop loop) {
+  /** {@code onAnswered} runs on the probe's thread each time that a fenced destination answers. */
+  HealthProbe(Endpoint endpoint, EventLoop loop, Runnable onAnswered) {
+    this.onAnswered = onAnswered;
     this.endpoint = endpoint;
     clients = endpoint.controlClients(loop);
     thread = Thread.ofVirtual().name("probe-" + name()).unstarted(this::watch);
@@ -78,7 +83,7 @@ final class HealthProbe {
     try {
       for (int i = 0; i < clients.size(); i++) {
         if (endpoint.settings.fenced()) {
-          ask(clients.get(i), endpoint.settings.urls.get(i));
+          ask(clients.get(i), endpoint.settings.urls.get(i)).get();
         } else {
           connect(endpoint.settings.urls.get(i));
         }
@@ -87,6 +92,9 @@ final class HealthProbe {
         LOG.info("Destination {} can be reached from this node", name());
       }
       reachable = true;
+      if (endpoint.settings.fenced()) {
+        onAnswered.run();
+      }
     } catch (IOException | ExecutionException e) {
       if ((reachable || first) && !thread.isInterrupted()) {
         Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
@@ -97,10 +105,9 @@ final class HealthProbe {
   }
 
   /** Any reply will do. The request has no view, so no receiver can act on it. */
-  private static void ask(HttpClient client, URI url)
-      throws ExecutionException, InterruptedException {
+  static CompletableFuture<HttpResponse> ask(HttpClient client, URI url) {
     String target = url.getRawPath() + FencedMessages.FENCE_PATH;
-    client.send(HttpRequest.get(target, new Headers()), PROBE_TIMEOUT_MILLIS).get();
+    return client.send(HttpRequest.get(target, new Headers()), PROBE_TIMEOUT_MILLIS);
   }
 
   /**

@@ -61,6 +61,14 @@ final class HttpSender implements Sender {
     client(channel).closed(ranges, acceptedAbove, then);
   }
 
+  /**
+   * Opens the connections for fence calls ahead of need, because clients wait for a new primary's
+   * fence. Only the destination's probe may call it, from its own thread.
+   */
+  void connectOnce(Endpoint endpoint) {
+    Objects.requireNonNull(routes.get(endpoint.settings.name())).connectOnce();
+  }
+
   void close() {
     routes.values().forEach(Route::close);
   }
@@ -97,10 +105,20 @@ final class HttpSender implements Sender {
      */
     private final List<HttpClient> controlClients;
 
+    private boolean connected;
+
     Route(EventLoop loop, Endpoint endpoint) {
       this.endpoint = endpoint;
       effectClients = endpoint.effectClients(loop);
       controlClients = endpoint.controlClients(loop);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // After a failure, the first fence connects.
+    void connectOnce() {
+      for (int i = 0; i < controlClients.size() && !connected; i++) {
+        HealthProbe.ask(controlClients.get(i), endpoint.settings.urls.get(i));
+      }
+      connected = true;
     }
 
     void close() {

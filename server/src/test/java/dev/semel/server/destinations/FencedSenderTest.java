@@ -256,6 +256,18 @@ class FencedSenderTest {
         .containsExactly("HTTP 502", "HTTP 503", "HTTP 502", "HTTP 503");
   }
 
+  /** The probe alone would take a hundred seconds to make so many requests. */
+  @Test
+  @Timeout(60)
+  void everySenderConnectsForItsFencesOnceTheServiceAnswers() throws InterruptedException {
+    rig.addSenders(100);
+    rig.watch();
+    while (rig.requests.size() <= 100) {
+      Thread.sleep(10);
+    }
+    assertThat(rig.requests).noneMatch(it -> it.headers().contains("semel-view"));
+  }
+
   @Test
   @Timeout(60)
   void reachFollowsTheServiceWithoutAnyEffect() throws InterruptedException {

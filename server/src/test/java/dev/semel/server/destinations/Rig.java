@@ -92,6 +92,12 @@ final class Rig implements AutoCloseable {
     return new HttpClient(loop, URI.create(url), new ClientOptions());
   }
 
+  void addSenders(int count) {
+    for (int i = 0; i < count; i++) {
+      destinations.sender(loop);
+    }
+  }
+
   void watch() {
     destinations.watch(loop);
   }
