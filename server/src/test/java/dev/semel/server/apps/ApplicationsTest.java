@@ -134,11 +134,14 @@ class ApplicationsTest {
       assertThat(warningsAtHalt.get())
           .containsExactly(
               "the command initialize of blocker is barred on one key; see `semel handlers list`");
+      assertThat(bars.find("command initialize of blocker", "key")).isNotNull();
     }
 
     // This halt is a pretence, so the run goes on once it has the lock.
     assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
     assertThat(bars.warnings()).as("a run that ends takes its bar back").isEmpty();
+    assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
+    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
   }
 
   @Test

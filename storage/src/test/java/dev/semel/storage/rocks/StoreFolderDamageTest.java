@@ -12,6 +12,7 @@ import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Model;
 import dev.semel.storage.NewerFormat;
 import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.blocks.FlushRecord;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -61,19 +62,22 @@ class StoreFolderDamageTest {
     Random random = new Random(1);
     int reported = 0;
     for (Path file : vitalFiles()) {
-      for (int i = 0; i < 6; i++) {
+      for (int i = 0; i < 12; i++) {
         Path data = copy();
         byte[] bytes = Files.readAllBytes(data.resolve(file));
         bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
         Files.write(data.resolve(file), bytes);
-        try (StoreFolder opened = open(data)) {
+        try (StoreFolder opened = open(data);
+            StoreFolder other = open(folder.resolve("other" + copies))) {
           model.check(opened.store(), 0);
+          Model.copy(opened.store(), other.store(), 0);
+          model.check(other.store(), 0);
         } catch (DamagedDisk | CorruptStore damage) {
           reported++;
         }
       }
     }
-    assertThat(reported).isGreaterThan(vitalFiles().size() * 3);
+    assertThat(reported).isGreaterThan(vitalFiles().size() * 6);
   }
 
   @Test
@@ -83,10 +87,8 @@ class StoreFolderDamageTest {
       Files.delete(missing.resolve(file));
       assertThatThrownBy(() -> open(missing), "%s", file).isInstanceOf(DamagedDisk.class);
 
-      if (!isManifest(file)) {
-        Path cut = copyCutShort(file, Files.size(intact.resolve(file)) * 3 / 4);
-        assertThatThrownBy(() -> open(cut), "%s", file).isInstanceOf(DamagedDisk.class);
-      }
+      Path cut = copyCutShort(file, Files.size(intact.resolve(file)) * 3 / 4);
+      assertThatThrownBy(() -> open(cut), "%s", file).isInstanceOf(DamagedDisk.class);
     }
   }
 
@@ -159,6 +161,7 @@ class StoreFolderDamageTest {
   }
 
   @Test
+  @Timeout(60)
   void rotThatSetsInWhileTheStoreIsOpenIsFoundWithoutARead() throws Exception {
     Path data = withLargeTables();
     try (StoreFolder opened = StoreFolder.open(data, RESTLESS)) {
@@ -194,6 +197,26 @@ class StoreFolderDamageTest {
         .isInstanceOf(NewerFormat.class)
         .hasMessageContaining("catalog has format version " + (StoreFolder.VERSION + 1));
     assertThat(vitalFiles()).isEqualTo(files);
+  }
+
+  @Test
+  void decodesAnyFlushRecordWithAValidChecksumOrCallsItDamaged() throws Exception {
+    byte[] file = Files.readAllBytes(intact.resolve(StoreFolder.BLOCKS).resolve(FlushRecord.NAME));
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 20_000; i++) {
+      byte[] body = Arrays.copyOfRange(file, 1, 2 + random.nextInt(file.length));
+      body[random.nextInt(body.length)] = (byte) random.nextInt();
+      try {
+        byte[] again =
+            FlushRecord.decode(ChecksummedFile.wrap(1, out -> out.raw(body, 0, body.length)))
+                .encode();
+        assertThat(FlushRecord.decode(again).encode()).isEqualTo(again);
+      } catch (DamagedDisk damaged) {
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1, 19_999);
   }
 
   @Test

@@ -3,19 +3,32 @@ package dev.semel.storage.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.BlockWriter;
+import dev.semel.rows.Change;
+import dev.semel.rows.GroupChanges;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import dev.semel.storage.Model;
 import dev.semel.storage.PooledFileDisk;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.blocks.BlockStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,14 +88,83 @@ class StoreFolderTest {
   }
 
   @Test
+  void aReaderNeverSeesPartOfACheckpoint() throws Exception {
+    int keys = 50;
+    try (StoreFolder opened = StoreFolder.open(folder, SMALL)) {
+      StateStore store = opened.store();
+      moveAll(store, keys, 1);
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int op = 2; op <= 151; op++) {
+                  moveAll(store, keys, op);
+                  store.flush();
+                }
+              });
+      try {
+        long latest = 0;
+        for (int i = 0; !writer.isDone(); i = (i + 7) % keys) {
+          long seen = ByteBuffer.wrap(store.rows(0).get(Model.key(i)).value()).getLong();
+          assertThat(seen).isGreaterThanOrEqualTo(latest);
+          latest = seen;
+          assertThat(store.rows(0).scan(new byte[0], new byte[] {-1}, keys).size()).isIn(0, keys);
+        }
+      } finally {
+        writer.join();
+      }
+    }
+  }
+
+  /** Gives each key the op as its value, and moves it on among two buckets and permanent rows. */
+  private static void moveAll(StateStore store, int keys, long op) {
+    TreeMap<byte[], Change> permanent = new TreeMap<>(Arrays::compareUnsigned);
+    List<Block> blocks = new ArrayList<>();
+    for (long at = op - 1; at <= op; at++) {
+      long bucket = at % 3 == 0 ? Row.PERMANENT : at % 3 * 64;
+      byte[] value = at == op ? ByteBuffer.allocate(Long.BYTES).putLong(op).array() : null;
+      Stream<byte[]> all = IntStream.range(0, keys).mapToObj(Model::key);
+      if (bucket == Row.PERMANENT) {
+        all.forEach(key -> permanent.put(key, new Change(key, value, bucket)));
+      } else {
+        BlockWriter block = new BlockWriter(new RowHash(1, -1));
+        all.forEach(key -> block.add(key, value));
+        blocks.add(block.seal(op, bucket, new BlockCompressor(new byte[0])));
+      }
+    }
+    blocks.sort(Comparator.comparingLong(Block::bucket));
+    store.write(
+        0, Model.checkpoint(op), new GroupChanges(List.copyOf(permanent.values()), blocks, 0));
+  }
+
+  @Test
+  void aSecondOpenOfTheFolderIsRefusedAndIsNotDamage() throws Exception {
+    try (StoreFolder _ = StoreFolder.open(folder, SMALL)) {
+      assertThatThrownBy(() -> StoreFolder.open(folder, SMALL))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("LOCK");
+    }
+  }
+
+  @Test
   void aClosedStoreThrowsAndDoesNotCrashTheProcess() throws Exception {
     StoreFolder opened = StoreFolder.open(folder, SMALL);
     new Model(2).write(opened.store(), 0, 3);
     Rows rows = opened.store().rows(0);
     StateStore.Snapshot snapshot = opened.store().openSnapshot(0, new byte[1], false);
+    CountDownLatch reading = new CountDownLatch(1);
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              while (true) {
+                IntStream.range(0, Model.KEYS).forEach(number -> rows.get(Model.key(number)));
+                reading.countDown();
+              }
+            });
+    reading.await();
 
     opened.close();
 
+    assertThatThrownBy(reader::join).hasCauseInstanceOf(IllegalStateException.class);
     assertThatThrownBy(() -> rows.get(new byte[1])).isInstanceOf(IllegalStateException.class);
     assertThatThrownBy(() -> snapshot.next(1 << 20)).isInstanceOf(IllegalStateException.class);
     assertThatThrownBy(opened.store()::flush).isInstanceOf(IllegalStateException.class);

@@ -15,6 +15,7 @@ import dev.semel.host.port.Network;
 import dev.semel.host.port.WorkerLoop;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.simulator.history.Event;
+import dev.semel.simulator.world.Drive;
 import dev.semel.simulator.world.FakeProcess;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Violation;
@@ -153,7 +154,7 @@ public final class NodeProcess implements HostListener {
       return;
     }
     if ((cause instanceof IOException || cause instanceof UncheckedIOException)
-        && machine.drive().hasFailed(fakeProcess)) {
+        && Drive.caused(cause)) {
       machine.restartLater();
     } else {
       cluster.history.fail(Violation.of(cause));

@@ -1,6 +1,8 @@
 package dev.semel.simulator.world;
 
 import java.io.IOException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The hardware under a machine's log and state store: how fast it is, and how it fails. */
@@ -13,7 +15,6 @@ public final class Drive {
   private long stalledUntilNanos;
   private boolean nearlyFull;
   private boolean failing;
-  private @Nullable FakeProcess lastFailed;
   private int callsUntilTrap;
   private @Nullable Runnable trap;
 
@@ -49,9 +50,10 @@ public final class Drive {
     return failing;
   }
 
-  /** Whether a write of this process has failed. The store may report that only at its next. */
-  public boolean hasFailed(FakeProcess fakeProcess) {
-    return fakeProcess.equals(lastFailed);
+  /** Whether an error comes from a failed write. The store may report one long afterwards. */
+  public static boolean caused(Throwable error) {
+    return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+        .anyMatch(WriteFailure.class::isInstance);
   }
 
   /** Runs {@code action} inside a later call that changes something, before that call acts. */
@@ -75,8 +77,15 @@ public final class Drive {
       fakeProcess.checkAlive();
     }
     if (failing) {
-      lastFailed = fakeProcess;
-      throw new IOException("no space left on device");
+      throw new WriteFailure();
+    }
+  }
+
+  private static final class WriteFailure extends IOException {
+    private static final long serialVersionUID = 1;
+
+    WriteFailure() {
+      super("no space left on device");
     }
   }
 }
