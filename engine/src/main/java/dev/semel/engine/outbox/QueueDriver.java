@@ -106,8 +106,7 @@ final class QueueDriver {
         && !destinationState.record().paused()
         && acknowledgements.hasRoom()
         && protocol.maySend(nowNanos)
-        && context.maySend().getAsBoolean()
-        && (!context.recovering().getAsBoolean() || ready.oldCount() > 0);
+        && context.maySend().getAsBoolean();
   }
 
   boolean needsPromptTicks() {
