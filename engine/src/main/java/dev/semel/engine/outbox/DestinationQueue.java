@@ -43,9 +43,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DestinationQueue {
   /**
-   * A take-over counts as finished when fewer inherited effects than this are open, since some may
-   * be stuck for good. The receiver has had to keep all their outcomes, so the next report of
-   * closed effects is then brought forward.
+   * A take-over counts as finished when fewer inherited effects than this remain to be checked,
+   * since some may be in progress for good. The receiver has had to keep all their outcomes, so the
+   * next report of closed effects is then brought forward.
    */
   private static final int STRAGGLERS = 1024;
 
@@ -321,7 +321,7 @@ public final class DestinationQueue {
   private void countClosed(OpenEffect effect) {
     if (effect.sequence <= inheritedThrough) {
       loader.onInheritedClosed();
-      if (fence != null && loader.inheritedOpen() < STRAGGLERS) {
+      if (fence != null && scheduler.inherited().isEmpty() && driver.inTakeOver() < STRAGGLERS) {
         fence.reports().expedite();
       }
     }
