@@ -72,7 +72,7 @@ final class LoopPlacement {
       loopsInUse++;
     } else if (calmNanos >= CALM_NANOS) {
       loopsInUse--;
-      work -= OVERHEAD_SHARE;
+      work = Math.max(0, work - OVERHEAD_SHARE);
       calmNanos = 0;
     }
     return loopsInUse == 1 ? gathered(loopOf) : spread(loopOf);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LoopPlacementTest {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
@@ -29,6 +30,20 @@ class LoopPlacementTest {
     runSeconds(60);
 
     assertThat(moves).isZero();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void groupsGatherWhenTheWorkStopsAltogether() {
+    Arrays.fill(demand, 0.15);
+    runSeconds(2);
+    long[] tasks = new long[GROUPS];
+    Arrays.fill(tasks, 1);
+    for (int period = 0; period < 100; period++) {
+      loopOf = placement.review(PERIOD_NANOS, 0, tasks, loopOf);
+    }
+
+    assertThat(loopOf).containsOnly(0);
   }
 
   @Test
