@@ -85,7 +85,7 @@ public final class Simulation {
             new StoredState(logs),
             new FeatureLevels(world, cluster, logs),
             new LogBeforeStore(world, cluster),
-            new AcknowledgementsKept(logs),
+            new AcknowledgementsKept(world, logs),
             new Durability(),
             new Linearizability(),
             new PromptRefusal(world),

@@ -4,6 +4,7 @@ import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message;
@@ -20,15 +21,25 @@ import java.util.TreeMap;
  * in nearly every run.
  *
  * <p>Only acknowledgements from the view of the commit on are binding. Before that, a rival primary
- * may rightly overwrite an entry that a later one brings back.
+ * may rightly overwrite an entry that a later one brings back. A turn sends its peers' frames in
+ * any order, so a report from an earlier view may also leave just after a view's first
+ * acknowledgements, at the same instant.
  */
 public final class AcknowledgementsKept implements Checker {
   private record GroupMember(int group, int epoch, Member member) {}
 
+  /** The highest op that a member has acknowledged in one view, and when it began to. */
+  private record Acknowledged(long op, long sinceNanos) {
+    Acknowledged and(Acknowledged later) {
+      return new Acknowledged(Math.max(op, later.op), sinceNanos);
+    }
+  }
+
+  private final World world;
   private final CommittedLogs logs;
 
-  /** The highest op acknowledged in each view. */
-  private final Map<GroupMember, NavigableMap<Long, Long>> acknowledged = new HashMap<>();
+  /** By view. */
+  private final Map<GroupMember, NavigableMap<Long, Acknowledged>> acknowledged = new HashMap<>();
 
   /** For each group, the highest view that is known to have had a primary. */
   private final Map<Integer, Long> latestViews = new HashMap<>();
@@ -36,7 +47,8 @@ public final class AcknowledgementsKept implements Checker {
   /** For each group, what its latest view was as each op committed. */
   private final Map<Integer, List<Long>> commitViews = new HashMap<>();
 
-  public AcknowledgementsKept(CommittedLogs logs) {
+  public AcknowledgementsKept(World world, CommittedLogs logs) {
+    this.world = world;
     this.logs = logs;
   }
 
@@ -52,7 +64,7 @@ public final class AcknowledgementsKept implements Checker {
         case Message.Prepare prepare -> latestViews.merge(sent.group(), prepare.view(), Math::max);
         case Message.PrepareOk ok -> {
           latestViews.merge(sent.group(), ok.view(), Math::max);
-          opsOf(sent).merge(ok.view(), ok.op(), Math::max);
+          opsOf(sent).merge(ok.view(), new Acknowledged(ok.op(), world.now()), Acknowledged::and);
         }
         case Message.PrepareNack nack -> check(sent, nack.end().op());
         case Message.DoViewChange report -> check(sent, report.op());
@@ -70,13 +82,17 @@ public final class AcknowledgementsKept implements Checker {
     // A learner has no vote, so it may discard its log.
     if (before.members().epoch() == Members.epochOf(sent.message().view())
         && before.members().contains(sent.member())
-        && opsOf(sent).tailMap(views.get((int) lastOp)).values().stream()
-            .anyMatch(op -> op > lastOp)) {
+        && opsOf(sent).tailMap(views.get((int) lastOp)).entrySet().stream()
+            .filter(
+                view ->
+                    view.getKey() <= sent.message().view()
+                        || view.getValue().sinceNanos() < world.now())
+            .anyMatch(view -> view.getValue().op() > lastOp)) {
       throw new Violation("an acknowledged entry is kept", sent + " lacks op " + (lastOp + 1));
     }
   }
 
-  private NavigableMap<Long, Long> opsOf(Event.MessageSent sent) {
+  private NavigableMap<Long, Acknowledged> opsOf(Event.MessageSent sent) {
     GroupMember member =
         new GroupMember(sent.group(), Members.epochOf(sent.message().view()), sent.member());
     return acknowledged.computeIfAbsent(member, _ -> new TreeMap<>());
