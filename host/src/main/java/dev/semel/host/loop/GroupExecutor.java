@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Methods that do not say "from any thread" must be called from one of the group's tasks.
  */
 final class GroupExecutor implements Executor {
+  /** Queued tasks run for this long at a time, so that the loop's sockets and ticks get a turn. */
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private record Task(Runnable action, @Nullable Runnable ifEnded) {}
 
   private record Waiter(long ticket, LongConsumer whenDurable) {}
@@ -88,8 +92,7 @@ final class GroupExecutor implements Executor {
   void dispatch(Runnable task, @Nullable Runnable ifEnded) {
     GroupLoop present = holder;
     if (present != null && present.isFree()) {
-      runQueued(present);
-      if (present.equals(holder)) {
+      if (runQueued(present) && present.equals(holder)) {
         run(task, ifEnded);
         return;
       }
@@ -162,6 +165,10 @@ final class GroupExecutor implements Executor {
 
   private void post(Task task) {
     mailbox.add(task);
+    requestDrain();
+  }
+
+  private void requestDrain() {
     if (!drainComing.getAndSet(true)) {
       GroupLoop present = loop;
       present.executeAlways(() -> drain(present));
@@ -170,17 +177,33 @@ final class GroupExecutor implements Executor {
 
   /** If the group is not on this loop, it does nothing, because every arrival drains too. */
   private void drain(GroupLoop current) {
-    if (current.equals(holder)) {
+    if (!current.equals(holder)) {
+      return;
+    }
+    if (runQueued(current)) {
       drainComing.set(false);
-      runQueued(current);
+      if (!mailbox.isEmpty()) {
+        requestDrain();
+      }
+    } else {
+      current.atEndOfTurn(() -> drain(current));
     }
   }
 
-  private void runQueued(GroupLoop current) {
+  /** Returns false if the slice of time ended before the tasks did. */
+  private boolean runQueued(GroupLoop current) {
+    if (mailbox.isEmpty()) {
+      return true;
+    }
+    long endNanos = current.nanoTime() + SLICE_NANOS;
     while (current.equals(holder) && !mailbox.isEmpty()) {
+      if (current.nanoTime() - endNanos > 0) {
+        return false;
+      }
       Task task = mailbox.remove();
       run(task.action(), task.ifEnded());
     }
+    return true;
   }
 
   private void run(Runnable task, @Nullable Runnable ifEnded) {

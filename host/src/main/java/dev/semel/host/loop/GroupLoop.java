@@ -82,6 +82,15 @@ final class GroupLoop implements Loop {
     worker.execute(task);
   }
 
+  /** Like {@link #executeAlways}, but the loop first handles the rest of this turn's input. */
+  void atEndOfTurn(Runnable task) {
+    worker.atEndOfTurn(task);
+  }
+
+  long nanoTime() {
+    return nanoTime.getAsLong();
+  }
+
   /** From any thread: whether the caller is on this loop, and outside any task of the host. */
   boolean isFree() {
     return worker.isCurrent() && !inTask;

@@ -72,6 +72,19 @@ class GroupExecutorTest implements Resident.Work {
   }
 
   @Test
+  void longTasksThatQueueOthersLetTheLoopDoItsOtherWork() {
+    executor.execute(
+        () -> {
+          nanos += MILLISECONDS.toNanos(100);
+          executor.execute(() -> note("rerun"));
+          first.execute(() -> note("heartbeat"));
+        });
+    first.drain();
+
+    assertThat(ran).containsExactly("heartbeat on 0", "rerun on 0");
+  }
+
+  @Test
   void aRequestForAGroupOnItsWayIsAnsweredIfTheHostEnds() {
     executor.execute(() -> executor.moveTo(second.groups));
     first.drain();
