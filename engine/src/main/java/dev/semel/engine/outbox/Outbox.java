@@ -60,8 +60,8 @@ public final class Outbox {
   private boolean recoveredSinceTick;
 
   /**
-   * Whether the last slice of a take-over left outcomes waiting. No call starts meanwhile, because
-   * those outcomes are owed already, and each call would bring another.
+   * Whether the last slice of a take-over left outcomes waiting. New effects wait meanwhile,
+   * because those outcomes are owed already, and each call would bring another.
    */
   private boolean recovering;
 
@@ -88,7 +88,8 @@ public final class Outbox {
             metadata.restoredCommandId(),
             commands,
             counts,
-            () -> opened && !recovering && view.primaryLog().inContact(),
+            () -> opened && view.primaryLog().inContact(),
+            () -> recovering,
             this::onOutcome,
             this::onClosed);
     // Each destination has its own part, so that one's backlog cannot slow another.

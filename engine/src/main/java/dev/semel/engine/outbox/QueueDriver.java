@@ -106,7 +106,8 @@ final class QueueDriver {
         && !destinationState.record().paused()
         && acknowledgements.hasRoom()
         && protocol.maySend(nowNanos)
-        && context.maySend().getAsBoolean();
+        && context.maySend().getAsBoolean()
+        && (!context.recovering().getAsBoolean() || ready.oldCount() > 0);
   }
 
   boolean needsPromptTicks() {

@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
  * What the queues of one outbox share.
  *
  * @param restoredCommandId the commands up to this one ran before the log was last restored
- * @param maySend whether the view is opened, its majority is in contact, and no take-over goes
- *     first
+ * @param maySend whether the view is opened and its majority is in contact
+ * @param recovering whether outcomes that a take-over has found wait for their handlers
  * @param onOutcome takes an effect's answer, and sees to it that the effect is closed or postponed
  */
 public record OutboxContext(
@@ -24,6 +24,7 @@ public record OutboxContext(
     OpenCommands commands,
     EffectCounts counts,
     BooleanSupplier maySend,
+    BooleanSupplier recovering,
     BiConsumer<OpenEffect, ServiceAnswer> onOutcome,
     ClosedListener onClosed) {
   /** Hears of each effect once its acknowledgement is in the open entry. */
