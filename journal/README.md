@@ -77,6 +77,7 @@ from when it was written. [Performance](../docs/performance.md) has the current 
 - [A simulator that can fail](simulator.md)
 - [A check from outside](outside-check.md)
 - [Checking true outcomes under faults](checking-true-outcomes.md)
+- [Checking the new data path and store under faults](checking-the-rewrite.md)
 - [What the code assumes of Netty, RocksDB, HTTP and files](assumptions.md)
 - [An audit that follows the run](audit.md)
 - [A load that is not what is measured](load.md)

@@ -3,7 +3,7 @@
 Release 1.0.0 passed [three checks from outside](outside-check.md) and could still charge twice. Those checks had honest third parties, and no
 gateway or operator. So the fixes were judged by a new check that has both, by the lab's scenarios, and by the simulator.
 
-**No audit found a wrong result in the final code. Five scenarios missed a time limit**, and three of those may be regressions.
+These runs came before [the rewrite](checking-the-rewrite.md). **No audit found a wrong result in that code. Five scenarios missed a time limit**, and three of those may be regressions.
 
 ## The check from outside
 

@@ -30,10 +30,19 @@ to 5.6 or 6.0. Its trace showed another fault: loading stopped while a window of
 They are now checked first.
 
 With that, heaps of 4 GB, and that commit still in place, three runs took **2.5, 2.4 and 2.6 s**. The final code took **4.8 s** on 18 cores of a machine whose
-other cores were overloaded, where 1.2 s passed before clients were served again. It has not been timed on a quiet machine. Earlier stages took 6.7, 8.7 and 5.7 s on the busy one.
+other cores were overloaded, where 1.2 s passed before clients were served again. Earlier stages took 6.7, 8.7 and 5.7 s on the busy one.
 
 The price is that the group's other calls wait for those seconds, and that long turns make its node refuse new orders. A usual take-over has a few thousand
 outcomes, in slices of 512.
+
+## On quiet machines it still takes 3.6 s
+
+Three runs on 32 quiet cores took 3.8, 3.7 and 3.6 s, just after a whole number of the one-second reports of closed effects. That report was brought forward only
+when few inherited effects were open, and the unsent ones counted too. It now goes as soon as few remain to be checked. In turn, that took 3.6, 3.7 and 3.8 s, against
+3.9, 4.5 and 3.6. **So the guess was mostly wrong, and the limit is still missed.**
+
+We also tried the reverted commit again, a rehearsal of 4,000 keys at start, and six compiler threads. The small machines gave 3.3 to 10.7 s, and no variant
+was better on all of them. On the large one, the commit took 7.3 s against 5.3, in one pair. None was kept.
 
 ## The balancer undid it
 
