@@ -42,6 +42,9 @@ public final class Balancer {
    */
   private static final double LEAST_GAIN_IF_CROWDED = 2;
 
+  /** A trickle of requests must not tip the balance between nodes whose groups are nearly idle. */
+  private static final double LEAST_SAVING = IDLE_WEIGHT * 3 / 4;
+
   /** Inheriting this many effects takes a loop about a third of a second. */
   private static final long BURST_EFFECTS = 32_768;
 
@@ -163,10 +166,9 @@ public final class Balancer {
 
   private @Nullable Choice bestChoice() {
     NodeLoad own = load(health.self());
-    double worthwhile =
-        spreadingCost(own, own.capacity()) / (crowded ? LEAST_GAIN_IF_CROWDED : LEAST_GAIN);
-    // A trickle of requests must not tip the balance between nodes whose groups are nearly idle.
-    worthwhile = Math.min(worthwhile, spreadingCost(own, own.capacity()) - IDLE_WEIGHT * 3 / 4);
+    double ownCost = spreadingCost(own, own.capacity());
+    double leastGain = crowded ? LEAST_GAIN_IF_CROWDED : LEAST_GAIN;
+    double worthwhile = Math.min(ownCost / leastGain, ownCost - LEAST_SAVING);
     double lowestPeak = Double.POSITIVE_INFINITY;
     Choice best = null;
     for (Led group : kept) {
