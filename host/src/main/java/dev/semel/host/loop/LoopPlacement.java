@@ -1,7 +1,9 @@
 package dev.semel.host.loop;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.base.MovingAverage;
 import java.util.Arrays;
 
 /**
@@ -29,7 +31,7 @@ final class LoopPlacement {
   private static final double EVEN_SHARE = 0.1;
 
   /** How far back the node's work looks. It is short, so that a surge soon gets more loops. */
-  private static final double WORK_MEMORY_NANOS = 0.5e9;
+  private static final long WORK_MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** How far back a group's share of the work looks. It is long, so that chance moves nothing. */
   private static final double SHARE_MEMORY_NANOS = 2e9;
@@ -40,7 +42,7 @@ final class LoopPlacement {
   private final double[] tasks;
 
   /** How many loops' whole time the node's work takes. */
-  private double work;
+  private final MovingAverage work = new MovingAverage(WORK_MEMORY_NANOS);
 
   private int loopsInUse = 1;
   private long calmNanos;
@@ -58,21 +60,20 @@ final class LoopPlacement {
    * @param loopOf each group's present loop, or {@link #NOT_LED}
    */
   int[] review(long periodNanos, long busyNanos, long[] newTasks, int[] loopOf) {
-    double fading = Math.exp(-periodNanos / WORK_MEMORY_NANOS);
-    work = work * fading + (1 - fading) * busyNanos / periodNanos;
+    work.add((double) busyNanos / periodNanos, periodNanos);
     double shareFading = Math.exp(-periodNanos / SHARE_MEMORY_NANOS);
     for (int group = 0; group < tasks.length; group++) {
       tasks[group] = loopOf[group] == NOT_LED ? 0 : tasks[group] * shareFading + newTasks[group];
     }
     calmNanos =
-        loopsInUse > 1 && work - OVERHEAD_SHARE < FULL_SHARE * (loopsInUse - 1)
+        loopsInUse > 1 && work.value() - OVERHEAD_SHARE < FULL_SHARE * (loopsInUse - 1)
             ? calmNanos + periodNanos
             : 0;
-    if (work > FULL_SHARE * loopsInUse && loopsInUse < loops) {
+    if (work.value() > FULL_SHARE * loopsInUse && loopsInUse < loops) {
       loopsInUse++;
     } else if (calmNanos >= CALM_NANOS) {
       loopsInUse--;
-      work = Math.max(0, work - OVERHEAD_SHARE);
+      work.set(Math.max(0, work.value() - OVERHEAD_SHARE));
       calmNanos = 0;
     }
     return loopsInUse == 1 ? gathered(loopOf) : spread(loopOf);
@@ -85,7 +86,7 @@ final class LoopPlacement {
   }
 
   private int[] spread(int[] loopOf) {
-    double workATask = work / Math.max(1, Arrays.stream(tasks).sum());
+    double workATask = work.value() / Math.max(1, Arrays.stream(tasks).sum());
     double[] loads = new double[loopsInUse];
     int[] wanted = loopOf.clone();
     for (int group = 0; group < wanted.length; group++) {
