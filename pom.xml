@@ -142,6 +142,13 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
+    <!-- For @ExpectedToFail, which marks the test of a known issue. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

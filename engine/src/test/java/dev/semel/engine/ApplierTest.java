@@ -248,14 +248,14 @@ class ApplierTest {
 
   @Test
   void aNewerFormatIsRefusedByName() {
-    Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, new byte[] {4, 0, 0});
+    Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, new byte[] {99, 0, 0});
     assertThatThrownBy(() -> store(List.of(List.of(entry))))
-        .hasMessageContaining("an entry has format 4");
+        .hasMessageContaining("an entry has format 99");
 
     MemoryRows rows = store(List.of(log));
-    rows.rows.firstEntry().getValue().value()[0] = 4;
+    rows.rows.firstEntry().getValue().value()[0] = 99;
     assertThatThrownBy(() -> Engine.apply(rows, List.of()))
-        .hasMessageContaining("the stored state has format 4");
+        .hasMessageContaining("the stored state has format 99");
   }
 
   @Test

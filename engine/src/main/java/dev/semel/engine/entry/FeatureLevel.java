@@ -17,8 +17,11 @@ public final class FeatureLevel {
    */
   public static final int THIRD = 3;
 
+  /** All that decides an effect's fate is in the log, and a fingerprint is a true hash. */
+  public static final int FOURTH = 4;
+
   /** The highest that this release supports. */
-  public static final int HIGHEST = THIRD;
+  public static final int HIGHEST = FOURTH;
 
   private FeatureLevel() {}
 

@@ -92,9 +92,9 @@ public final class Machine implements FakeClient.NodeEndpoint {
     return featureLevel;
   }
 
-  /** Has its first process be of the release before this one. */
-  public void startOnEarlierRelease() {
-    featureLevel = Engine.FEATURE_LEVEL - 1;
+  /** Has its first process be of an earlier release, which supports this feature level. */
+  public void startOnEarlierRelease(int level) {
+    featureLevel = level;
   }
 
   /** Has its next process be of this release. */

@@ -1,10 +1,11 @@
 package dev.semel.simulator.fault;
 
+import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.simulator.cluster.Machine;
 import java.util.function.BooleanSupplier;
 
 /**
- * Starts the machines at the feature level before this one, and upgrades each at a time of its own.
+ * Starts the machines at an earlier feature level, and upgrades each at a time of its own.
  */
 final class RollingUpgrade {
   private final FaultContext context;
@@ -18,7 +19,8 @@ final class RollingUpgrade {
 
   /** Must run before any machine starts. */
   void prepare() {
-    context.cluster.machines().forEach(Machine::startOnEarlierRelease);
+    int level = context.prng.between(FeatureLevel.FIRST, FeatureLevel.HIGHEST - 1);
+    context.cluster.machines().forEach(machine -> machine.startOnEarlierRelease(level));
   }
 
   void begin() {
