@@ -57,6 +57,10 @@ public final class JdbcReceiver {
       try {
         Answer known = decideWithoutService(call, tables, transaction);
         if (known != null) {
+          if (reportsWhatIsStored(known)) {
+            tables.makeCommitWait(call.source());
+            transaction.commit();
+          }
           return known;
         }
       } catch (SQLException e) {
@@ -98,7 +102,7 @@ public final class JdbcReceiver {
       } else if (call instanceof Call.Effect effect) {
         return effect.acknowledged() > gate.highest() ? Refusal.RESTORED : take(effect, tables);
       } else {
-        return control(call, gate, tables, transaction);
+        return control(call, gate, tables);
       }
       transaction.commit();
     }
@@ -124,8 +128,12 @@ public final class JdbcReceiver {
     return call.lease() == null || effectState.leased() ? null : Refusal.LEASE_EXPIRED;
   }
 
-  private static Answer control(
-      Call call, JdbcTables.Gate gate, JdbcTables tables, JdbcTransaction transaction)
+  /** A refusal settles no effect, and its transaction is rolled back. */
+  private static boolean reportsWhatIsStored(Answer answer) {
+    return !(answer instanceof Refusal || answer instanceof Answer.StaleView);
+  }
+
+  private static Answer control(Call call, JdbcTables.Gate gate, JdbcTables tables)
       throws SQLException {
     if (call instanceof Call.Taken taken) {
       return tables.page(taken);
@@ -135,7 +143,6 @@ public final class JdbcReceiver {
         return Refusal.RESTORED;
       }
       tables.close(closed.source(), closed.ranges());
-      transaction.commit();
     }
     return new Answer.Position(gate.identity(), gate.highest(), gate.now());
   }

@@ -15,6 +15,7 @@ final class JdbcTables {
   /**
    * What every call is checked against.
    *
+   * @param fence the highest view that the group has shown, or -1 if it has no row yet
    * @param leaseEndMillis the end of the latest lease that the call's view has shown, or 0
    */
   record Gate(String identity, long fence, long highest, ClockTime now, long leaseEndMillis) {}
@@ -130,7 +131,7 @@ final class JdbcTables {
   /** Advisory locks queue fairly, whereas a row's sharers could keep a fence waiting for ever. */
   Gate shareGate(Source source, long view) throws SQLException {
     lock("pg_advisory_xact_lock_shared", lockKey(source));
-    String fence = "coalesce((SELECT view FROM semel_fence WHERE cluster = ? AND grp = ?), 0)";
+    String fence = "coalesce((SELECT view FROM semel_fence WHERE cluster = ? AND grp = ?), -1)";
     return one(
         "SELECT identity, %s, %s, %s, %s, %s FROM semel_store"
             .formatted(fence, HIGHEST, CLOCK, NOW_MILLIS, LEASE_END_MILLIS),
@@ -160,6 +161,19 @@ final class JdbcTables {
         source.cluster(),
         source.group(),
         view);
+  }
+
+  /**
+   * A restart of the database shows commits that its synchronous standby still lacks. Locking a row
+   * writes to the database's log, so that this transaction's commit waits until the standby has
+   * that, and with it all that the transaction has read. This lock excludes no other call.
+   */
+  void makeCommitWait(Source source) throws SQLException {
+    query(
+        "SELECT FROM semel_fence WHERE cluster = ? AND grp = ? FOR KEY SHARE",
+        ResultSet::next,
+        source.cluster(),
+        source.group());
   }
 
   /** The view must be the fence, and the lease must be on the server's clock. */

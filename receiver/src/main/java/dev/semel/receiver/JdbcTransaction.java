@@ -2,40 +2,65 @@ package dev.semel.receiver;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /**
  * Runs transactions on a connection of the service's, and leaves it as it was found. Many pools
  * reset nothing, and PgBouncer shares a session between clients, so auto-commit is put back and
  * every other setting is made for one transaction only.
+ *
+ * <p>No statement gets a name in the session, since behind PgBouncer that name may stand for
+ * another client's statement. The driver's own {@code commit} and {@code rollback} use names that
+ * the service may have given them before, so both are sent as text.
  */
 final class JdbcTransaction implements AutoCloseable {
+  private static final String NOTICE = "00000";
+
   private final Connection connection;
+  private final PGConnection driver;
   private final boolean foundAutoCommit;
+  private final int foundPrepareThreshold;
+  private boolean open;
 
   JdbcTransaction(Connection connection) throws SQLException {
     this.connection = connection;
+    this.driver = connection.unwrap(PGConnection.class);
     this.foundAutoCommit = connection.getAutoCommit();
+    this.foundPrepareThreshold = driver.getPrepareThreshold();
     if (foundAutoCommit) {
       connection.setAutoCommit(false);
     } else {
       requireNoOpenTransaction(connection);
     }
+    driver.setPrepareThreshold(0);
   }
 
   /** Each statement must see what committed while the one before it waited for a lock. */
   void begin() throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    open = true;
+    execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+  }
+
+  /**
+   * If its wait for a synchronous standby is cancelled, a commit succeeds with only a warning. Any
+   * warning therefore fails the call, and the sender's repeat learns what was committed.
+   */
+  void commit() throws SQLException {
+    SQLWarning first = execute("COMMIT");
+    open = false;
+    for (SQLWarning each = first; each != null; each = each.getNextWarning()) {
+      if (!NOTICE.equals(each.getSQLState())) {
+        throw new SQLException("the commit may not be durable: " + each.getMessage(), each);
+      }
     }
   }
 
-  void commit() throws SQLException {
-    connection.commit();
-  }
-
   void rollback() throws SQLException {
-    connection.rollback();
+    execute("ROLLBACK");
+    open = false;
   }
 
   /**
@@ -45,9 +70,10 @@ final class JdbcTransaction implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     try {
-      if (!connection.getAutoCommit()) {
-        connection.rollback();
+      if (open) {
+        rollback();
       }
+      driver.setPrepareThreshold(foundPrepareThreshold);
       connection.setAutoCommit(foundAutoCommit);
     } catch (SQLException | RuntimeException e) {
       try {
@@ -56,6 +82,13 @@ final class JdbcTransaction implements AutoCloseable {
         e.addSuppressed(abortFailure);
       }
       throw e;
+    }
+  }
+
+  private @Nullable SQLWarning execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+      return statement.getWarnings();
     }
   }
 

@@ -12,6 +12,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -47,13 +48,13 @@ class JdbcPoolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,never", "false,never", "true,conservative", "true,always"})
+  @CsvSource({"true,never", "false,never", "true,conservative", "true,always", "true,always&cleanupSavepoints=true"})
   void everyPathLeavesTheConnectionAsItWas(boolean autoCommit, String autosave) throws Exception {
     DataSource pool = pool("&autosave=" + autosave);
     sql(real, "SET default_transaction_isolation = serializable; SET lock_timeout = '7min'");
     real.setAutoCommit(autoCommit);
     String found = state();
-    assertThat(found).isEqualTo(autoCommit + " IDLE serializable 7min off");
+    assertThat(found).isEqualTo(autoCommit + " IDLE serializable 7min off 5");
 
     JdbcReceiver receiver = JdbcReceiver.open(pool);
     assertThat(state()).isEqualTo(found);
@@ -104,11 +105,51 @@ class JdbcPoolTest {
   void aConnectionThatCannotRollBackIsDestroyedAndCommitsNothing() throws Exception {
     JdbcReceiver receiver = JdbcReceiver.open(pool(""));
     Call call = effect(1, 1, store(receiver));
-    rollbackFails = true;
-    assertThatThrownBy(() -> receiver.answer(call, chargeAndThrow(new SQLException("broken"))))
-        .hasMessage("broken");
+    JdbcReceiver.Action action =
+        transaction -> {
+          charge(transaction);
+          rollbackFails = true;
+          throw new SQLException("broken");
+        };
+    assertThatThrownBy(() -> receiver.answer(call, action)).hasMessage("broken");
     assertThat(real.isClosed()).isTrue();
     assertThat(committedCharges()).isEqualTo("0");
+  }
+
+  /** PgBouncer may give each transaction another session, where a name means another statement. */
+  @Test
+  void noStatementIsKnownToTheSessionByAName() throws Exception {
+    JdbcReceiver receiver = JdbcReceiver.open(pool(""));
+    String store = store(receiver);
+    for (int call = 0; call < 20; call++) {
+      receiver.answer(
+          effect(1 + call / 2, 1, store),
+          transaction -> {
+            try (PreparedStatement insert =
+                transaction.prepareStatement("INSERT INTO charge VALUES ('order')")) {
+              insert.executeUpdate();
+            }
+            return DONE;
+          });
+    }
+    assertThat(sql(real, "SELECT string_agg(statement, '; ') FROM pg_prepared_statements")).isNull();
+    assertThat(committedCharges()).isEqualTo("10");
+  }
+
+  @Test
+  void theNameThatTheServicesOwnCommitGotIsNotUsed() throws Exception {
+    JdbcReceiver receiver = JdbcReceiver.open(pool(""));
+    real.setAutoCommit(false);
+    charge(real);
+    real.commit();
+    real.setAutoCommit(true);
+    String name = sql(real, "SELECT name FROM pg_prepared_statements WHERE statement = 'COMMIT'");
+    sql(real, "DO $$ BEGIN EXECUTE 'DEALLOCATE \"%s\"'; END $$".formatted(name));
+    sql(real, "PREPARE \"%s\" AS SELECT".formatted(name));
+
+    receiver.answer(effect(1, 1, store(receiver)), JdbcPoolTest::charge);
+
+    assertThat(committedCharges()).isEqualTo("2");
   }
 
   private DataSource pool(String options) throws SQLException {
@@ -119,7 +160,7 @@ class JdbcPoolTest {
         proxy(
             Connection.class,
             (proxy, method, arguments) -> {
-              if (rollbackFails && method.getName().equals("rollback")) {
+              if (rollbackFails && method.getName().matches("rollback|createStatement")) {
                 throw new SQLException("cannot roll back");
               }
               try {
@@ -138,7 +179,7 @@ class JdbcPoolTest {
     if (!real.getAutoCommit()) {
       real.rollback();
     }
-    return state + " " + settings;
+    return state + " " + settings + " " + real.unwrap(BaseConnection.class).getPrepareThreshold();
   }
 
   private String committedCharges() throws SQLException {
