@@ -7,6 +7,7 @@ PORT, DATABASE, TOKEN_FILE = sys.argv[1:]
 AUTHORIZATION = "Bearer " + pathlib.Path(TOKEN_FILE).read_text("utf-8-sig").strip()
 lock, db = threading.Lock(), sqlite3.connect(DATABASE, check_same_thread=False)
 sql = db.execute
+sql("pragma synchronous = extra")  # By default, a power cut can undo the latest commit.
 with db:
     sql("create table if not exists actions(path, body)")
     sql("create table if not exists taken(source, seq, request, status, body, primary key(source, seq))")
@@ -123,13 +124,20 @@ class Handler(BaseHTTPRequestHandler):
             status, result, body = take(source, int(seq[0]), self.path, request, lease_end)
         return status, reply | {"semel-result": result}, body
 
+    def read_body(self) -> bytes:
+        """This server passes on a request whose connection ended in its head or its body."""
+        length = int(self.headers["content-length"])
+        if len(body := self.rfile.read(length)) != length:
+            raise ValueError("the request was cut short")
+        return body
+
     def do_POST(self) -> None:
-        request = self.rfile.read(int(self.headers.get("content-length", 0)))
         try:
+            request = self.read_body()
             with lock, db:  # One transaction, durable before the reply.
                 status, headers, body = self.decide(request)
         except (AttributeError, LookupError, OverflowError, TypeError, ValueError):
-            status, headers, body = 400, {}, b""
+            status, headers, body = 400, {"connection": "close"}, b""
         self.send_response(status)
         for name, value in (headers | {"content-length": len(body)}).items():
             self.send_header(name, str(value))

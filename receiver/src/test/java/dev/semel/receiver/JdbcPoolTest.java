@@ -48,7 +48,13 @@ class JdbcPoolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,never", "false,never", "true,conservative", "true,always", "true,always&cleanupSavepoints=true"})
+  @CsvSource({
+    "true,never",
+    "false,never",
+    "true,conservative",
+    "true,always",
+    "true,always&cleanupSavepoints=true"
+  })
   void everyPathLeavesTheConnectionAsItWas(boolean autoCommit, String autosave) throws Exception {
     DataSource pool = pool("&autosave=" + autosave);
     sql(real, "SET default_transaction_isolation = serializable; SET lock_timeout = '7min'");
@@ -132,7 +138,8 @@ class JdbcPoolTest {
             return DONE;
           });
     }
-    assertThat(sql(real, "SELECT string_agg(statement, '; ') FROM pg_prepared_statements")).isNull();
+    assertThat(sql(real, "SELECT string_agg(statement, '; ') FROM pg_prepared_statements"))
+        .isNull();
     assertThat(committedCharges()).isEqualTo("10");
   }
 

@@ -164,12 +164,17 @@ final class ReceiverChecks {
       probe.fence(view).expect("ok"); // A round trip, to let the racers get under way.
       probe.fence(view + 1).expect("ok");
       Map<Long, String> listed = listTaken(probe, view + 1, after, after + RACERS, RACERS);
+      racers.values().forEach(racer -> finish(racer).expect("accepted", "stale-view"));
+      // An effect that was listed while in progress may have been given back since.
+      Map<Long, String> kept = listTaken(probe, view + 1, after, after + RACERS, RACERS);
       racers.forEach(
-          (sequence, racer) ->
-              expectEqual(
-                  finish(racer).expect("accepted", "stale-view").result(),
-                  listed.containsKey(sequence) ? "accepted" : "stale-view",
-                  "by what taken listed after the fence, the result of racing effect " + sequence));
+          (sequence, racer) -> {
+            boolean givenBack = "".equals(listed.get(sequence)) && !kept.containsKey(sequence);
+            expectEqual(
+                finish(racer).result(),
+                listed.containsKey(sequence) && !givenBack ? "accepted" : "stale-view",
+                "by what taken listed after the fence, the result of racing effect " + sequence);
+          });
     }
   }
 

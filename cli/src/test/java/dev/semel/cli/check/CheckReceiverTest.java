@@ -90,6 +90,12 @@ class CheckReceiverTest {
   }
 
   @Test
+  void aReceiverThatGivesIdsBackPasses() throws IOException {
+    int exit = check(List.of(receiver(Flaw.RELEASES_EACH_FIRST_TRY, 50)));
+    assertThat(exit).as(output.toString()).isZero();
+  }
+
+  @Test
   void aReceiverOfTheFirstReleasePassesAndIsToldWhatItLacks() throws IOException {
     assertThat(check(List.of(receiver(Flaw.FOLLOWS_THE_FIRST_RELEASE, 1)), "--restart")).isZero();
     assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(13);

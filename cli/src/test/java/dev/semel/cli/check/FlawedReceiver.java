@@ -14,6 +14,7 @@ import dev.semel.receiver.LeaseClock;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.Ranges;
 import dev.semel.receiver.Receiver;
+import dev.semel.receiver.Reservation;
 import dev.semel.receiver.Source;
 import dev.semel.receiver.http.BadRequest;
 import dev.semel.receiver.http.FencedHttp;
@@ -21,8 +22,10 @@ import dev.semel.receiver.http.Reply;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,8 @@ final class FlawedReceiver implements HttpHandler, Journal {
 
   enum Flaw {
     NONE,
+    /** No mistake: the protocol allows it. */
+    RELEASES_EACH_FIRST_TRY,
     ACTS_ON_EVERY_CALL,
     LOSES_OUTCOMES,
     DOES_NOT_ECHO,
@@ -69,6 +74,7 @@ final class FlawedReceiver implements HttpHandler, Journal {
   private final Flaw flaw;
   private final List<ByteBuffer> records = new ArrayList<>();
   private final Map<Source, Long> highest = new HashMap<>();
+  private final Set<EffectId> tried = new HashSet<>();
   private Receiver receiver;
   private int charges;
   private int clocks;
@@ -117,10 +123,18 @@ final class FlawedReceiver implements HttpHandler, Journal {
       Call call = protocol.read(request.path(), request.headers()::get, request.body());
       receiver.reserve(
           misread(call),
-          reservation -> acting.add(() -> reservation.resolve(charge())),
+          reservation -> acting.add(() -> finish(reservation)),
           answer -> responder.respond(response(FencedHttp.reply(call, misstate(call, answer)))));
     } catch (BadRequest e) {
       responder.respond(response(e.reply()));
+    }
+  }
+
+  private void finish(Reservation reservation) {
+    if (flaw == Flaw.RELEASES_EACH_FIRST_TRY && tried.add(reservation.id())) {
+      reservation.release();
+    } else {
+      reservation.resolve(charge());
     }
   }
 

@@ -93,6 +93,41 @@ class OutboxExampleTest {
         .isEqualTo("[1, 2, 3, 4] 4");
   }
 
+  @Test
+  void theReceiverTakesNoCallThatWasCutShort() throws Exception {
+    String script =
+        """
+        import socket, sqlite3, sys
+        db = sqlite3.connect("shop.db")
+        (store,) = db.execute("select identity from store").fetchone()
+        call = ("POST /charge HTTP/1.1|authorization: Bearer a-token-for-this-test|semel-view: 1|"
+                f"semel-store: {store}|semel-effect: 0123456789ab-0-1-12|content-length: 10||0123456789")
+        call = call.replace("|", "\\r\\n").encode()
+        for length in range(len(call) + 1):
+            with socket.create_connection(("127.0.0.1", int(sys.argv[1]))) as connection:
+                connection.sendall(call[:length])
+                connection.shutdown(socket.SHUT_WR)
+                connection.makefile("rb").read()
+        print(db.execute("select seq, request from taken").fetchall())
+        """;
+    assertThat(Program.run(folder, "python3", "-c", script, port).strip())
+        .isEqualTo("[(12, b'0123456789')]");
+  }
+
+  /** With a rollback journal, SQLite commits by deleting it, and syncs that only at level 3. */
+  @Test
+  void theReceiverSyncsTheCommitItself() throws Exception {
+    String script =
+        """
+        import http.server, runpy, sys
+        http.server.ThreadingHTTPServer.serve_forever = lambda server: None
+        path, sys.argv[1:] = sys.argv[1], ["0", "other.db", "token"]
+        print(*runpy.run_path(path)["sql"]("pragma synchronous").fetchone())
+        """;
+    assertThat(Program.run(folder, "python3", "-c", script, EXAMPLE.resolve("receiver.py")).strip())
+        .isEqualTo("3");
+  }
+
   private static String block(String markdown, String pattern) {
     return Pattern.compile("```" + pattern + "```", Pattern.DOTALL)
         .matcher(markdown)

@@ -6,13 +6,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,13 +19,13 @@ import java.util.stream.Stream;
 /** The numbered files of a journal, locked against other processes. Every write here blocks. */
 public final class JournalFiles implements Closeable {
   private static final String SUFFIX = ".journal";
+  private static final String SYNCED_END = "synced";
 
-  /** A file is read whole at boot, so it must stay well within the size of an array. */
   private static final long MAX_FILE_BYTES = 256L << 20;
 
   private final Path folder;
   private final FileChannel lock;
-  private final List<ByteBuffer> recovered = new ArrayList<>();
+  private final FileChannel syncedEnd;
   private long oldest;
   private long newest;
   private FileChannel tail;
@@ -58,12 +57,21 @@ public final class JournalFiles implements Closeable {
     boolean empty = numbers.getCount() == 0;
     oldest = empty ? 1 : numbers.getMin();
     newest = empty ? 1 : numbers.getMax();
-    Segment last = new Segment(List.of(), 0);
-    for (long number = oldest; number <= newest && !empty; number++) {
-      last = recover(number);
+    syncedEnd = FileChannel.open(folder.resolve(SYNCED_END), CREATE, READ, WRITE);
+    try {
+      Segment last = new Segment(null, 0);
+      for (long number = oldest; number <= newest && !empty; number++) {
+        last = verify(number);
+      }
+      requireReached(SyncedEnd.read(syncedEnd), last);
+      tail = openNewest();
+      last.resume(tail);
+      // A batch that was synced just before a crash will now be reported too.
+      noteSyncedEnd();
+    } catch (IOException e) {
+      syncedEnd.close();
+      throw e;
     }
-    tail = openNewest();
-    last.resume(tail);
   }
 
   /** How far the {@link Participant}'s log is committed; 0 in a new journal. */
@@ -71,10 +79,15 @@ public final class JournalFiles implements Closeable {
     return participantPosition;
   }
 
-  /** Hands over, once, the records that were found on opening. */
+  /** Reads the records a batch at a time, since a journal may be far larger than its state. */
   void replay(Consumer<ByteBuffer> records) {
-    recovered.forEach(records);
-    recovered.clear();
+    try {
+      for (long number = oldest; number <= newest; number++) {
+        scanWhole(number, batch -> records.accept(batch.records()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Appends one atomic batch and syncs it. */
@@ -84,6 +97,7 @@ public final class JournalFiles implements Closeable {
     }
     Segment.write(tail, new Segment.Batch(records, participantPosition));
     tail.force(false);
+    noteSyncedEnd();
     this.participantPosition = participantPosition;
   }
 
@@ -105,26 +119,47 @@ public final class JournalFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (lock) {
+    try (lock;
+        syncedEnd) {
       tail.close();
     }
   }
 
-  private Segment recover(long number) throws IOException {
-    Path file = file(number);
-    if (!Files.exists(file)) {
-      throw new IOException(file + " is missing from the middle of the journal");
+  private Segment verify(long number) throws IOException {
+    if (!Files.exists(file(number))) {
+      throw new IOException(file(number) + " is missing from the middle of the journal");
     }
-    byte[] content = Files.readAllBytes(file);
-    Segment segment = Segment.parse(file, content);
-    if (number < newest && segment.intactBytes() < content.length) {
-      throw new IOException(file + " is damaged at byte " + segment.intactBytes());
-    }
-    for (Segment.Batch batch : segment.batches()) {
-      recovered.add(batch.records());
-      participantPosition = batch.participantPosition();
+    Consumer<Segment.Batch> notePosition =
+        batch -> participantPosition = batch.participantPosition();
+    return number < newest
+        ? scanWhole(number, notePosition)
+        : Segment.scan(file(number), notePosition);
+  }
+
+  private Segment scanWhole(long number, Consumer<Segment.Batch> batches) throws IOException {
+    Segment segment = Segment.scan(file(number), batches);
+    if (segment.intactBytes() < Files.size(file(number))) {
+      throw new IOException(file(number) + " is damaged at byte " + segment.intactBytes());
     }
     return segment;
+  }
+
+  private void requireReached(SyncedEnd end, Segment last) throws IOException {
+    if (end.fileNumber() > newest
+        || (end.fileNumber() == newest && last.intactBytes() < end.bytes())) {
+      Path file = file(end.fileNumber());
+      throw new IOException(
+          "%s is %s, though %d bytes of it were synced. To go on without the lost effects, delete %s"
+              .formatted(
+                  file,
+                  Files.exists(file) ? "damaged at byte " + last.intactBytes() : "missing",
+                  end.bytes(),
+                  folder.resolve(SYNCED_END)));
+    }
+  }
+
+  private void noteSyncedEnd() throws IOException {
+    new SyncedEnd(newest, tail.position()).write(syncedEnd);
   }
 
   private FileChannel openNewest() throws IOException {

@@ -2,19 +2,20 @@ package dev.semel.receiver.file;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The intact content of one journal file: a run of checksummed batches.
  *
+ * @param last the last of them, or null if there is none
  * @param intactBytes where the batches end; anything beyond is a torn write
  */
-record Segment(List<Batch> batches, int intactBytes) {
+record Segment(@Nullable Batch last, long intactBytes) {
   record Batch(ByteBuffer records, long participantPosition) {}
 
   private static final int MAGIC = 0x534d524a; // "SMRJ"
@@ -28,6 +29,8 @@ record Segment(List<Batch> batches, int intactBytes) {
   private static final int RECORDS_CHECKSUM_AT = 28;
   private static final int HEADER_CHECKSUM_AT = 32;
   private static final int HEADER_BYTES = 36;
+
+  private static final int SEARCH_BYTES = 1 << 20;
 
   /** Writes one batch at the channel's position. */
   static void write(FileChannel file, Batch batch) throws IOException {
@@ -50,61 +53,78 @@ record Segment(List<Batch> batches, int intactBytes) {
    */
   void resume(FileChannel file) throws IOException {
     file.truncate(intactBytes).position(intactBytes);
-    if (!batches.isEmpty()) {
-      Batch last = batches.get(batches.size() - 1);
+    if (last != null) {
       file.position(intactBytes - HEADER_BYTES - last.records().remaining());
       write(file, last);
     }
     file.force(true);
   }
 
-  /** Reads a file's content, and fails if a batch that had been synced is damaged. */
-  static Segment parse(Path file, byte[] content) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(content);
-    List<Batch> batches = new ArrayList<>();
-    int end = 0;
-    for (Batch batch; (batch = batchAt(file, bytes, end)) != null; ) {
-      batches.add(batch);
-      end += HEADER_BYTES + batch.records().remaining();
-    }
-    // A batch is written only after the one before it is synced, so only the last can be torn.
-    for (int later = end + 1; later < content.length; later++) {
-      if (hasHeaderAt(bytes, later)) {
-        throw new IOException(file + " is damaged at byte " + end);
+  /** Hands a file's batches over one at a time, and fails if a later one follows a damaged one. */
+  static Segment scan(Path path, Consumer<Batch> batches) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      Batch last = null;
+      long end = 0;
+      for (Batch batch; (batch = batchAt(path, file, end)) != null; last = batch) {
+        end += HEADER_BYTES + batch.records().remaining();
+        batches.accept(new Batch(batch.records().duplicate(), batch.participantPosition()));
       }
+      // A batch is written only after the one before it is synced, so only the last can be torn.
+      if (hasHeaderAfter(file, end)) {
+        throw new IOException(path + " is damaged at byte " + end);
+      }
+      return new Segment(last, end);
     }
-    return new Segment(batches, end);
   }
 
-  private static @Nullable Batch batchAt(Path file, ByteBuffer bytes, int offset)
+  private static @Nullable Batch batchAt(Path path, FileChannel file, long offset)
       throws IOException {
-    if (!hasHeaderAt(bytes, offset)) {
+    ByteBuffer header = read(file, offset, HEADER_BYTES);
+    if (!isHeader(header, 0, offset)) {
       return null;
     }
-    int version = bytes.getInt(offset + VERSION_AT);
+    int version = header.getInt(VERSION_AT);
     if (version != VERSION) {
       throw new IOException(
-          file + " has format " + version + ", and this version reads only format " + VERSION);
+          path + " has format " + version + ", and this version reads only format " + VERSION);
     }
-    int length = bytes.getInt(offset + LENGTH_AT);
-    if (length < 0 || length > bytes.limit() - offset - HEADER_BYTES) {
+    int length = header.getInt(LENGTH_AT);
+    if (length < 0 || length > file.size() - offset - HEADER_BYTES) {
       return null;
     }
-    ByteBuffer records = bytes.slice(offset + HEADER_BYTES, length);
-    return checksum(records.duplicate()) == bytes.getInt(offset + RECORDS_CHECKSUM_AT)
-        ? new Batch(records, bytes.getLong(offset + POSITION_AT))
+    ByteBuffer records = read(file, offset + HEADER_BYTES, length);
+    return checksum(records.duplicate()) == header.getInt(RECORDS_CHECKSUM_AT)
+        ? new Batch(records, header.getLong(POSITION_AT))
         : null;
   }
 
-  private static boolean hasHeaderAt(ByteBuffer bytes, int offset) {
-    return offset <= bytes.limit() - HEADER_BYTES
-        && bytes.getInt(offset) == MAGIC
-        && bytes.getLong(offset + OFFSET_AT) == offset
-        && bytes.getInt(offset + HEADER_CHECKSUM_AT)
-            == checksum(bytes.slice(offset, HEADER_CHECKSUM_AT));
+  private static boolean hasHeaderAfter(FileChannel file, long offset) throws IOException {
+    for (long start = offset + 1; start < file.size(); start += SEARCH_BYTES) {
+      ByteBuffer bytes = read(file, start, SEARCH_BYTES + HEADER_BYTES);
+      for (int index = 0; index < bytes.limit(); index++) {
+        if (isHeader(bytes, index, start + index)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
-  private static int checksum(ByteBuffer bytes) {
+  /** Whether the bytes at the index are the header of a batch at that offset of its file. */
+  private static boolean isHeader(ByteBuffer bytes, int index, long offset) {
+    return index <= bytes.limit() - HEADER_BYTES
+        && bytes.getInt(index) == MAGIC
+        && bytes.getLong(index + OFFSET_AT) == offset
+        && bytes.getInt(index + HEADER_CHECKSUM_AT)
+            == checksum(bytes.slice(index, HEADER_CHECKSUM_AT));
+  }
+
+  /** Gives fewer bytes only if the file ends. */
+  static ByteBuffer read(FileChannel file, long offset, int length) throws IOException {
+    return ByteBuffer.wrap(Channels.newInputStream(file.position(offset)).readNBytes(length));
+  }
+
+  static int checksum(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
     return (int) checksum.getValue();

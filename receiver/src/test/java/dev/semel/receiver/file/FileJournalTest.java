@@ -1,5 +1,6 @@
 package dev.semel.receiver.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,11 +39,13 @@ class FileJournalTest {
   void aTornLastBatchIsCutOffWhereverItTore() throws Exception {
     acceptInNewLife(1);
     long intact = Files.size(firstFile());
+    byte[] syncedEnd = Files.readAllBytes(syncedEndFile());
     acceptInNewLife(2);
     byte[] whole = Files.readAllBytes(firstFile());
 
     for (int length = (int) intact; length < whole.length; length++) {
       Files.write(firstFile(), Arrays.copyOf(whole, length));
+      Files.write(syncedEndFile(), syncedEnd);
       acceptInNewLife(3);
       assertThat(openInNewLife()).containsExactly(1, 3);
     }
@@ -55,13 +58,14 @@ class FileJournalTest {
     int synced = (int) Files.size(firstFile());
     acceptInNewLife(2);
     byte[] inMemory = Files.readAllBytes(firstFile());
+    Segment read = Segment.scan(firstFile(), batch -> {});
     byte[] onDisk = inMemory.clone();
     Arrays.fill(onDisk, synced, onDisk.length, (byte) 0);
     Files.write(firstFile(), onDisk);
 
     // The restart reads memory, and from then on reports effect 2 as taken.
     try (FileChannel disk = FileChannel.open(firstFile(), WRITE)) {
-      Segment.parse(firstFile(), inMemory).resume(disk);
+      read.resume(disk);
     }
 
     assertThat(openInNewLife()).containsExactly(1, 2);
@@ -79,6 +83,64 @@ class FileJournalTest {
       damaged[at] ^= 0x10;
       Files.write(firstFile(), damaged);
       assertThatThrownBy(() -> FileJournal.open(folder)).hasMessageContaining("is damaged at byte");
+    }
+  }
+
+  @Test
+  void aSyncedEndThatReadsAsZerosOrIsCutOffIsRefused() throws Exception {
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      acceptInNewLife(sequence);
+    }
+    byte[] whole = Files.readAllBytes(firstFile());
+
+    for (int at = 0; at < whole.length; at++) {
+      byte[] cut = Arrays.copyOf(whole, at);
+      for (byte[] damaged : List.of(cut, Arrays.copyOf(cut, whole.length))) {
+        Files.write(firstFile(), damaged);
+        assertThatThrownBy(this::openInNewLife).hasMessageContaining("is damaged at byte");
+        assertThat(firstFile()).hasBinaryContent(damaged);
+      }
+    }
+  }
+
+  @Test
+  void aJournalThatHasLostItsLastFileIsRefused() throws Exception {
+    acceptInNewLife(1);
+    Path last = Files.createFile(folder.resolve("2.journal"));
+    acceptInNewLife(2);
+    Files.delete(last);
+
+    assertThatThrownBy(this::openInNewLife).hasMessageContaining("2.journal is missing");
+  }
+
+  @Test
+  void aJournalLargerThanTheHeapOpens() throws Exception {
+    Outcome large = Outcome.of(200, "x".repeat(60_000));
+    try (FileJournal journal = FileJournal.open(folder)) {
+      Receiver receiver = Receiver.open(journal, STORE);
+      for (int sequence = 1; sequence <= 800; sequence++) {
+        receiver.transact(effect(sequence), () -> large, answer -> {});
+        if (sequence % 10 == 0) {
+          await(receiver, new Call.Closed(SOURCE, 1, STORE, Ranges.of(1, sequence)));
+        }
+      }
+    }
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classPath = System.getProperty("java.class.path");
+    Process service =
+        new ProcessBuilder(java, "-Xmx24m", "-cp", classPath, Open.class.getName(), "" + folder)
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(service.getInputStream().readAllBytes(), UTF_8)).endsWith(STORE);
+  }
+
+  /** Opens the journal in a folder, and prints its store's identity. */
+  static final class Open {
+    private Open() {}
+
+    public static void main(String[] arguments) throws IOException {
+      System.out.print(Receiver.open(FileJournal.open(Path.of(arguments[0]))).identity());
     }
   }
 
@@ -132,6 +194,7 @@ class FileJournalTest {
 
   @Test
   void theParticipantsPositionCommitsWithTheBatch() throws Exception {
+    byte[] syncedEnd = {};
     for (long position : new long[] {38, 76}) {
       Participant participant =
           cut -> {
@@ -139,9 +202,11 @@ class FileJournalTest {
             return position;
           };
       try (FileJournal journal = start(participant)) {
+        syncedEnd = Files.readAllBytes(syncedEndFile());
         await(Receiver.open(journal, STORE), effect(position));
       }
     }
+    Files.write(syncedEndFile(), syncedEnd);
     try (FileChannel file = FileChannel.open(firstFile(), WRITE)) {
       file.truncate(file.size() - 1);
     }
@@ -198,6 +263,10 @@ class FileJournalTest {
 
   private Path firstFile() {
     return folder.resolve("1.journal");
+  }
+
+  private Path syncedEndFile() {
+    return folder.resolve("synced");
   }
 
   private List<Path> journalFiles() throws IOException {

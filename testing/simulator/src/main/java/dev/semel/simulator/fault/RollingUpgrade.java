@@ -4,9 +4,7 @@ import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.simulator.cluster.Machine;
 import java.util.function.BooleanSupplier;
 
-/**
- * Starts the machines at an earlier feature level, and upgrades each at a time of its own.
- */
+/** Starts the machines at an earlier feature level, and upgrades each at a time of its own. */
 final class RollingUpgrade {
   private final FaultContext context;
   private final BooleanSupplier needsCalm;
