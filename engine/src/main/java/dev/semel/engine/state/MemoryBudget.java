@@ -32,6 +32,12 @@ public final class MemoryBudget {
     }
   }
 
+  /** Takes these bytes only if they fit. */
+  boolean tryUse(long more) {
+    return usedBytes.getAndUpdate(used -> used + more <= bytes ? used + more : used) + more
+        <= bytes;
+  }
+
   public long usedBytes() {
     return usedBytes.get();
   }
