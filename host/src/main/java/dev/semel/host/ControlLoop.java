@@ -165,7 +165,7 @@ final class ControlLoop {
               + random.nextLong(-3 * JITTER_NANOS, JITTER_NANOS);
       failureDetector.sendHeartbeats();
     }
-    checkpointer.tick(ticker.nanos());
+    checkpointer.tick(ticker.nanos(), groups);
     steer(cluster.health());
     if (healthMonitor.needsPromptTicks() || !transfers.transferTargets().isEmpty()) {
       return 0;

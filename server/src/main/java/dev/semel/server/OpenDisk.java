@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -31,6 +32,7 @@ final class OpenDisk implements Closeable {
   private static final int WRITERS = 2;
   private static final int HIGH_PRIORITY = 4;
   private static final int COPIERS = 4;
+  private static final int CLUSTER_DIGITS = 12;
 
   private final List<ExecutorService> pools = new ArrayList<>();
   private final StoreFolder storeFolder;
@@ -54,10 +56,12 @@ final class OpenDisk implements Closeable {
   final Executor highPriority = pool("store-high-priority", HIGH_PRIORITY, Thread.NORM_PRIORITY);
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
-  OpenDisk(DataFolder folder, BlockStore.Settings settings, Ports ports)
+  OpenDisk(DataFolder folder, long cluster, BlockStore.Settings settings, Ports ports)
       throws DamagedDisk, IOException {
     this.folder = folder;
     folder.ballast().releaseIfShort(folder.freeBytes());
+    folder.sync();
+    folder.bindTo(HexFormat.of().toHexDigits(cluster, CLUSTER_DIGITS));
     origin = FolderFingerprint.read(folder.log());
     storeFolder = StoreFolder.open(folder.store(), settings);
     store = ports.store(storeFolder.store());

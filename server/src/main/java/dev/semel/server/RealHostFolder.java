@@ -75,7 +75,10 @@ final class RealHostFolder implements HostFolder {
       throws DamagedDisk, IOException {
     OpenDisk opened =
         new OpenDisk(
-            parts.folder(), parts.budget().fit(BlockStore.Settings.DEFAULT), parts.ports());
+            parts.folder(),
+            cluster,
+            parts.budget().fit(BlockStore.Settings.DEFAULT),
+            parts.ports());
     disk = opened;
     Host host =
         Host.open(

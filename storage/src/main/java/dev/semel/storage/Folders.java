@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -44,6 +45,15 @@ public final class Folders {
     try (Stream<Path> tree = Files.walk(folder)) {
       for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);
+      }
+    }
+  }
+
+  /** Syncs a file, or a folder and all that is in it. It follows symbolic links. */
+  public static void syncTree(Path top) throws IOException {
+    try (Stream<Path> tree = Files.walk(top, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : tree.toList()) {
+        sync(path);
       }
     }
   }

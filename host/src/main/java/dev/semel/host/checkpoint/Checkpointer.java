@@ -1,6 +1,7 @@
 package dev.semel.host.checkpoint;
 
 import dev.semel.engine.Engine;
+import dev.semel.host.disk.LogRecord.Identity;
 import dev.semel.host.disk.LogRecord.PeerPositions;
 import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.NodeLog;
@@ -9,6 +10,7 @@ import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.CheckpointWriters;
+import dev.semel.host.status.GroupStatus;
 import dev.semel.storage.StateStore;
 import java.util.List;
 
@@ -36,6 +38,10 @@ public final class Checkpointer {
   private long dueNanos;
   private long begunNanos;
   private boolean running;
+
+  /** The sum of the groups' commit numbers when the last round began. */
+  private long storedCommits = -1;
+
   private volatile long owedOutcomes;
 
   public Checkpointer(
@@ -70,10 +76,12 @@ public final class Checkpointer {
     return owedOutcomes;
   }
 
-  public void tick(long now) {
+  public void tick(long now, List<GroupStatus> groups) {
     writers.review(now, running ? now - begunNanos : 0, backlogBytes());
-    if (!running && (now >= dueNanos || backlogBytes() >= settings.checkpointBytes())) {
+    boolean due = now >= dueNanos && !isStandingStill(groups);
+    if (!running && (due || backlogBytes() >= settings.checkpointBytes())) {
       running = true;
+      storedCommits = commitsOf(groups);
       begunNanos = now;
       dueNanos = now + intervalNanos;
       intervalNanos = settings.checkpointNanos();
@@ -81,12 +89,28 @@ public final class Checkpointer {
     }
   }
 
+  /**
+   * Whether the node is alone and has nothing new to store. It then writes nothing. If its machine
+   * was put back with its memory, its log would otherwise grow past the offset that peers remember.
+   */
+  private boolean isStandingStill(List<GroupStatus> groups) {
+    return !groups.isEmpty()
+        && groups.stream().allMatch(group -> group.state() == GroupStatus.State.NO_MAJORITY)
+        && commitsOf(groups) == storedCommits;
+  }
+
+  private static long commitsOf(List<GroupStatus> groups) {
+    return groups.stream().mapToLong(GroupStatus::commit).sum();
+  }
+
   private void runRound(long position) {
     // Written before the groups' copies, and so durable whenever those are.
     if (rollbackDetector.restoredMillis() > 0) {
       log.append(List.of(new Restored(rollbackDetector.restoredMillis())));
     }
-    log.append(List.of(log.identity(), new PeerPositions(rollbackDetector.positions())));
+    Identity identity =
+        rollbackDetector.isCheckedByAll() ? log.identity().withoutOldBoots() : log.identity();
+    log.append(List.of(identity, new PeerPositions(rollbackDetector.positions())));
     groupLoops
         .checkpoint()
         .thenAccept(

@@ -54,8 +54,8 @@ public sealed interface LogRecord {
   record Identity(int node, long disk, long boot, List<DurablePosition> endedBoots)
       implements LogRecord {
     /**
-     * How many earlier boots are remembered. If a peer knows only an older boot, the disk cannot
-     * show that it was not rolled back, and must take a new identity.
+     * How many earlier boots are remembered once every peer has checked the disk. Until then all
+     * are, because a peer that has been away may know only the oldest.
      */
     private static final int REMEMBERED_BOOTS = 1000;
 
@@ -63,17 +63,26 @@ public sealed interface LogRecord {
     public Identity reboot(long nextBoot, long end) {
       List<DurablePosition> ended = new ArrayList<>(endedBoots);
       ended.add(new DurablePosition(disk, boot, end));
-      if (ended.size() > REMEMBERED_BOOTS) {
-        ended.removeFirst();
-      }
       return new Identity(node, disk, nextBoot, List.copyOf(ended));
     }
 
-    /** Whether this disk holds all that it had written when it sent {@code position}. */
+    public Identity withoutOldBoots() {
+      int first = Math.max(0, endedBoots.size() - REMEMBERED_BOOTS);
+      return new Identity(node, disk, boot, endedBoots.subList(first, endedBoots.size()));
+    }
+
+    /**
+     * Whether this disk holds all that it had written when it sent {@code position}, as far as its
+     * earlier boots go. Only the log knows how far the present one has got.
+     */
     public boolean covers(DurablePosition position) {
       // A node of feature level 2 remembers even a position whose offset was withheld.
       return position.offset() == 0
           || position.boot() == boot
+          // Offsets rise from boot to boot, so this one is of a boot that was checked and
+          // forgotten.
+          || (endedBoots.size() >= REMEMBERED_BOOTS
+              && position.offset() <= endedBoots.getFirst().offset())
           || endedBoots.stream()
               .anyMatch(end -> end.boot() == position.boot() && end.offset() >= position.offset());
     }

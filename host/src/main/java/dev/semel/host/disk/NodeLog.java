@@ -20,6 +20,16 @@ public record NodeLog(Identity identity, SharedLog shared) {
     return shared.append(chunk.array(), chunk.size());
   }
 
+  /**
+   * Whether this disk holds all that it had written when it sent {@code sent}. A machine that is
+   * put back with its memory goes on in the same boot, from an earlier offset.
+   */
+  public boolean covers(DurablePosition sent) {
+    return sent.boot() == identity.boot()
+        ? sent.offset() <= shared.durable()
+        : identity.covers(sent);
+  }
+
   public DurablePosition position() {
     return new DurablePosition(identity.disk(), identity.boot(), shared.durable());
   }

@@ -8,19 +8,23 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Remembers the durable position of each other disk, and rejects the messages of a disk's new boot
- * until the disk has confirmed that it still holds that position. Thread-safe.
+ * until the disk has confirmed that it still holds that position. It also rejects those of a disk
+ * that returns in the same boot with a lower offset. Thread-safe.
  */
 public final class RollbackDetector {
   /**
    * The boot whose frames are taken.
    *
+   * @param floor the offset that the disk had reached when this node last lost touch with it
    * @param earlier the position to hold the disk to, for as long as this boot withholds its offset
    */
-  private record Admitted(long boot, AtomicLong offset, DurablePosition earlier) {}
+  private record Admitted(
+      long boot, AtomicLong offset, AtomicLong floor, DurablePosition earlier) {}
 
   private final Map<Long, Admitted> disks = new ConcurrentSkipListMap<>();
 
   private volatile long restoredMillis;
+  private volatile boolean checkedByAll;
 
   public RollbackDetector(Collection<DurablePosition> remembered, long restoredMillis) {
     remembered.forEach(position -> admit(position, DurablePosition.NONE));
@@ -47,6 +51,9 @@ public final class RollbackDetector {
     if (admitted == null || admitted.boot() != position.boot()) {
       return false;
     }
+    if (position.offset() != 0 && position.offset() < admitted.floor().get()) {
+      return false;
+    }
     admitted.offset().accumulateAndGet(position.offset(), Math::max);
     return true;
   }
@@ -66,6 +73,26 @@ public final class RollbackDetector {
     return admits(position);
   }
 
+  /**
+   * Rejects from now on the frames that are older than the disk's latest. While a node is in touch
+   * its channels overtake each other, but a machine cannot be put back without a break.
+   */
+  public void onLostTouch(long disk) {
+    Admitted admitted = disks.get(disk);
+    if (admitted != null) {
+      admitted.floor().set(admitted.offset().get());
+    }
+  }
+
+  /** Every peer has found nothing missing from this node's own disk, in this boot. */
+  public void onCheckedByAll() {
+    checkedByAll = true;
+  }
+
+  public boolean isCheckedByAll() {
+    return checkedByAll;
+  }
+
   /** The latest position that the disk must still hold, or {@link DurablePosition#NONE}. */
   public DurablePosition positionOf(long disk) {
     Admitted admitted = disks.get(disk);
@@ -81,7 +108,9 @@ public final class RollbackDetector {
   }
 
   private void admit(DurablePosition position, DurablePosition earlier) {
+    long offset = position.offset();
     disks.put(
-        position.disk(), new Admitted(position.boot(), new AtomicLong(position.offset()), earlier));
+        position.disk(),
+        new Admitted(position.boot(), new AtomicLong(offset), new AtomicLong(offset), earlier));
   }
 }

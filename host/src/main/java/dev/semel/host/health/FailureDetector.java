@@ -50,6 +50,10 @@ public final class FailureDetector {
     NodeHealth nodeHealth = NodeHealth.UNKNOWN;
     boolean admitted;
     boolean hearsUs;
+
+    /** Whether the node has been heard since {@link #noteIfLost} last found it silent. */
+    boolean inTouch;
+
     boolean wantsReplies;
     long silentAfterNanos;
   }
@@ -113,12 +117,13 @@ public final class FailureDetector {
             ? DurablePosition.NONE
             : heartbeat.remembered();
     boolean aboutUs = remembered.disk() == log.identity().disk();
-    if (aboutUs && !log.identity().covers(remembered)) {
+    if (aboutUs && !log.covers(remembered)) {
       lifecycle.endWithBadDisk(
           "it is an old copy: node " + envelope.fromNode() + " has seen writes that it lacks");
       return;
     }
     Peer from = peer(envelope.fromNode());
+    noteIfLost(from);
     boolean wasHeard = isHeard(from);
     DurablePosition vouched = aboutUs ? remembered : DurablePosition.NONE;
     boolean news =
@@ -132,6 +137,7 @@ public final class FailureDetector {
     from.wantsReplies = heartbeat.wantsReplies();
     from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(heartbeat.nodeHealth());
     if (isHeard(from) && !wasHeard) {
+      from.inTouch = true;
       storePositions(List.of(rollbackDetector.positionOf(envelope.position().disk())));
     }
     if (news || isHeard(from) != wasHeard) {
@@ -147,12 +153,17 @@ public final class FailureDetector {
     Peer peer = peers.get(node);
     if (peer != null) {
       peer.silentAfterNanos = 0;
+      noteIfLost(peer);
     }
   }
 
   /** To be called every {@link #HEARTBEAT_NANOS}. */
   public void sendHeartbeats() {
+    peers.values().forEach(this::noteIfLost);
     peers.forEach(this::send);
+    if (!wanted.isEmpty() && wanted.stream().map(this::peer).allMatch(this::isUp)) {
+      rollbackDetector.onCheckedByAll();
+    }
     // Store the peers' positions only if something else has been written. Storing them advances
     // this node's own position, so two idle nodes would otherwise keep each other writing for ever.
     if (log.shared().appended() > positionsEnd && cluster.health().hasRoom()) {
@@ -205,6 +216,13 @@ public final class FailureDetector {
   private long allowedSilenceNanos(NodeHealth peer) {
     long lagNanos = Math.max(peer.lagNanos(), cluster.health().own().lagNanos());
     return silenceNanos + SILENCE_FOR_EACH_OF_LAG * Math.max(0, lagNanos - Health.LAGGING_NANOS);
+  }
+
+  private void noteIfLost(Peer peer) {
+    if (peer.inTouch && !isHeard(peer)) {
+      peer.inTouch = false;
+      rollbackDetector.onLostTouch(peer.lastPosition.disk());
+    }
   }
 
   private boolean isUp(Peer peer) {

@@ -3,6 +3,7 @@ package dev.semel.server.data;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.semel.base.ByteReader;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
 import dev.semel.storage.ChecksummedFile;
@@ -11,9 +12,11 @@ import dev.semel.storage.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -28,6 +31,8 @@ public final class DataFolder implements Closeable {
   private static final String SET_ASIDE = "set-aside-";
   private static final String MAP = "cluster-map";
   private static final int MAP_FORMAT = 1;
+  private static final String CLUSTER = "cluster";
+  private static final int CLUSTER_FORMAT = 1;
 
   /** The number of the node that the folder belongs to, and that node's copy of the map. */
   public record MapFile(int node, ClusterMap map) {}
@@ -60,6 +65,42 @@ public final class DataFolder implements Closeable {
       throw new IOException(root + " is not a node's data folder");
     }
     return open(root);
+  }
+
+  /**
+   * Makes the map and the data durable. A program that has just copied the folder leaves it in the
+   * page cache, and a power cut would then take away what the node has voted on.
+   */
+  public void sync() throws IOException {
+    List<Path> parts = new ArrayList<>(setAside());
+    Stream.of(MAP, CURRENT).map(root::resolve).filter(Files::exists).forEach(parts::add);
+    for (Path part : parts) {
+      Folders.syncTree(part);
+    }
+    // The folders that lead here may be new too, as far up as the volume's root.
+    FileStore volume = Files.getFileStore(root);
+    for (Path folder = root.toRealPath();
+        folder != null && Files.isReadable(folder) && Files.getFileStore(folder).equals(volume);
+        folder = folder.getParent()) {
+      Folders.sync(folder);
+    }
+  }
+
+  /**
+   * Binds the log and the store to a cluster, or checks that they are bound to it. The map cannot
+   * tell, because a node that has none takes its peers'.
+   */
+  public void bindTo(String cluster) throws IOException, DamagedDisk {
+    Path file = root.resolve(CURRENT).resolve(CLUSTER);
+    Optional<String> owner = ChecksummedFile.read(file, CLUSTER_FORMAT, ByteReader::text);
+    if (owner.isEmpty()) {
+      Folders.create(root.resolve(CURRENT));
+      Folders.replace(file, ChecksummedFile.wrap(CLUSTER_FORMAT, out -> out.text(cluster)));
+    } else if (!owner.get().equals(cluster)) {
+      throw new IOException(
+          "the files in %s belong to cluster %s, not %s; move them away, or put the right ones back"
+              .formatted(root.resolve(CURRENT), owner.get(), cluster));
+    }
   }
 
   public Path log() {

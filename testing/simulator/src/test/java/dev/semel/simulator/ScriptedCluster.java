@@ -218,9 +218,13 @@ final class ScriptedCluster {
 
   /** Adds one to the group's counter, and returns the new count. */
   long count(int group) {
+    return count(group, "" + commands++);
+  }
+
+  long count(int group, String idempotencyKey) {
     GroupRequest command =
         new GroupRequest.Command(
-            "ballast", "counter", "count", "" + commands++, "1".getBytes(UTF_8), 0);
+            "ballast", "counter", "count", idempotencyKey, "1".getBytes(UTF_8), 0);
     GroupReply reply = ask(primary(group), group, command);
     requireDone(reply);
     return Long.parseLong(new String(((GroupReply.Done) reply).body(), UTF_8));

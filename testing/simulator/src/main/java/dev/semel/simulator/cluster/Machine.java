@@ -167,6 +167,11 @@ public final class Machine implements FakeClient.NodeEndpoint {
     copied = false;
   }
 
+  /** Says that the running process and its data are older than what its peers have seen. */
+  public void noteRolledBack() {
+    tampered = true;
+  }
+
   /** Flips a bit in the store under the running process. */
   public void rotStore() {
     data.store().rot();

@@ -53,12 +53,17 @@ public final class FakeFolder {
 
   /** A backup of the folder as processes see it now. */
   public FakeFolder copy() {
-    return copyOf(visible, FakeFile::contents);
+    return copyTo(world, drive);
+  }
+
+  /** The same backup on another drive, which may belong to another run. */
+  public FakeFolder copyTo(World otherWorld, Drive otherDrive) {
+    return new FakeFolder(otherWorld, otherDrive).filledWith(visible, FakeFile::contents);
   }
 
   /** What the worst power cut would leave. */
   public FakeFolder syncedCopy() {
-    return copyOf(durable, FakeFile::syncedContents);
+    return new FakeFolder(world, drive).filledWith(durable, FakeFile::syncedContents);
   }
 
   /** Keeps a random part of what was not synced. */
@@ -95,11 +100,10 @@ public final class FakeFolder {
     }
   }
 
-  private FakeFolder copyOf(Map<String, FakeFile> files, Function<FakeFile, byte[]> contents) {
-    FakeFolder copy = new FakeFolder(world, drive);
-    files.forEach((name, file) -> copy.visible.put(name, new FakeFile(contents.apply(file))));
-    copy.durable.putAll(copy.visible);
-    return copy;
+  private FakeFolder filledWith(Map<String, FakeFile> files, Function<FakeFile, byte[]> contents) {
+    files.forEach((name, file) -> visible.put(name, new FakeFile(contents.apply(file))));
+    durable.putAll(visible);
+    return this;
   }
 
   private void relink(@Nullable String from, @Nullable String to, FakeFile file) {

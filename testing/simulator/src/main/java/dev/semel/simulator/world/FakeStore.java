@@ -61,7 +61,13 @@ public final class FakeStore {
 
   /** A backup of the files, and of what the ordered store has synced. */
   public FakeStore copy() {
-    FakeStore copy = new FakeStore(world, drive, missChance, files.copy());
+    return copyTo(world, drive);
+  }
+
+  /** The same backup on another drive, which may belong to another run. */
+  public FakeStore copyTo(World otherWorld, Drive otherDrive) {
+    FakeStore copy =
+        new FakeStore(otherWorld, otherDrive, missChance, files.copyTo(otherWorld, otherDrive));
     copy.ordered.copySynced(ordered);
     copy.filesAreRotten = filesAreRotten;
     copy.holdsNoGroup = holdsNoGroup;

@@ -1,0 +1,106 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.ScriptedCluster.status;
+import static dev.semel.simulator.world.World.MILLI;
+import static dev.semel.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.host.port.HostSettings;
+import dev.semel.host.status.GroupStatus.State;
+import dev.semel.simulator.cluster.ClusterShape;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.Prng;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.port.ReplicaSettings;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How whole hosts tell a disk that has gone back in time from one that has not. */
+class OldDiskScriptsTest {
+  private static final HostSettings SETTINGS = settings(ReplicaSettings.DEFAULTS);
+
+  private ScriptedCluster semel = new ScriptedCluster(5, 1, SETTINGS).allowingLoss();
+
+  private static HostSettings settings(ReplicaSettings replica) {
+    HostSettings usual = HostSettings.DEFAULTS;
+    return new HostSettings(
+        replica,
+        ClusterShape.draw(new Prng(1)).host().logSizes(),
+        usual.silenceNanos(),
+        SECOND,
+        1 << 20,
+        1 << 20,
+        1 << 20,
+        4_000,
+        1_000_000,
+        usual.featureLevel());
+  }
+
+  /**
+   * Two runs from one seed are the same until they are treated differently. So node 3 of the run
+   * that stands still is a snapshot, with its memory, of node 3 of the run that goes on.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void aMachineThatIsPutBackWithItsMemoryIsFoundOut(int secondsAlone) {
+    ScriptedCluster snapshot = semel;
+    semel = new ScriptedCluster(5, 1, SETTINGS);
+    count(10);
+    semel.run(SECOND);
+    nodes(4, 5).forEach(Machine::kill);
+    count(10);
+    semel.run(3 * SECOND);
+    nodes(1, 2, 3).forEach(Machine::cutPower);
+
+    List<Machine> later = nodes(1, 2, 4, 5);
+    semel = snapshot;
+    later.forEach(it -> node(it.node()).putOriginalBack(it.data().copyFor(node(it.node()))));
+    node(3).noteRolledBack();
+    Member putBack = node(3).member();
+    semel.run(secondsAlone * SECOND);
+    nodes(4, 5).forEach(Machine::start);
+    semel.run(10 * SECOND);
+    assertThat(node(3).member()).isNotEqualTo(putBack);
+    assertThat(states(4, 5)).doesNotContain(State.PRIMARY, State.BACKUP);
+
+    nodes(1, 2).forEach(Machine::start);
+    assertThat(semel.count(0, "a key that neither run has used")).isEqualTo(21);
+  }
+
+  @Test
+  void aPeerThatHasMissedOverAThousandBootsCostsNoDiskItsIdentity() {
+    Machine looping = node(2);
+    Member identity = looping.member();
+    count(1);
+    nodes(1, 3, 4, 5).forEach(Machine::kill);
+    for (int boot = 0; boot < 1_010; boot++) {
+      looping.kill();
+      looping.start();
+      semel.await("it has booted", () -> requireNonNull(looping.process()).hasBooted());
+    }
+    nodes(1, 3, 4, 5).forEach(Machine::start);
+    semel.await("the group is whole", () -> semel.isWhole(0));
+    semel.run(500 * MILLI);
+    assertThat(looping.member()).isEqualTo(identity);
+  }
+
+  private void count(int times) {
+    IntStream.range(0, times).forEach(_ -> semel.count(0));
+  }
+
+  private List<State> states(int... ids) {
+    return nodes(ids).stream().map(machine -> status(machine, 0).orElseThrow().state()).toList();
+  }
+
+  private Machine node(int id) {
+    return semel.cluster.machine(id);
+  }
+
+  private List<Machine> nodes(int... ids) {
+    return IntStream.of(ids).mapToObj(this::node).toList();
+  }
+}
