@@ -12,6 +12,7 @@ import dev.semel.http.client.HttpFailure.Kind;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.ServerOptions;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -19,10 +20,10 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that must not arrive late. {@link Http2WireTest} has the cases that need frames. */
 class DeadlineTest extends Loopback {
@@ -136,37 +138,67 @@ class DeadlineTest extends Loopback {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aPauseWhileRequestsAreEncodedHasTheirDeadlinesAskedAboutAgain(boolean passes)
-      throws Exception {
-    EventLoop loop = loops.next();
-    HttpClient client =
-        new HttpClient(loop, serve(new ServerOptions(), this::hold), new ClientOptions());
-    AtomicBoolean paused = new AtomicBoolean();
-    BooleanSupplier pausesOnce =
-        () -> {
-          if (!paused.getAndSet(true)) {
-            CompletableFuture.runAsync(() -> {}, delayedExecutor(50, MILLISECONDS)).join();
-          }
-          return false;
-        };
+  void aPauseWhileARequestIsEncodedHasItsDeadlineAskedAboutAgain(boolean passes) throws Exception {
+    HttpClient client = client(serve(new ServerOptions(), this::hold), new ClientOptions());
 
-    var responses =
-        loop.submit(
-                () ->
-                    List.of(
-                        send(client, new byte[1], WAIT, () -> passes && paused.get()),
-                        send(client, new byte[1], WAIT, pausesOnce)))
-            .get();
+    var response = send(client, new byte[1], WAIT, pausingAfterTheFirstLook(passes));
 
-    for (var response : responses) {
-      if (passes) {
-        assertFails(response, Kind.LATE, false);
-      } else {
-        held.take().run();
-        assertThat(response.get().status()).isEqualTo(200);
-      }
+    if (passes) {
+      assertFails(response, Kind.LATE, false);
+    } else {
+      held.take().run();
+      assertThat(response.get().status()).isEqualTo(200);
     }
     assertThat(held.poll(200, MILLISECONDS)).isNull();
+  }
+
+  /** So a pause just before a write can make only one request late. */
+  @Test
+  void eachRequestIsWrittenBeforeTheNextOnesDeadlineIsAskedAbout() throws Exception {
+    EventLoopGroup other = Transport.loops("client", 1);
+    try {
+      HttpClient client =
+          new HttpClient(other.next(), serve(new ServerOptions(), this::hold), new ClientOptions());
+      CompletableFuture<Boolean> firstHasArrived = new CompletableFuture<>();
+      BooleanSupplier looksForTheFirst =
+          () -> {
+            long endNanos = System.nanoTime() + MILLISECONDS.toNanos(WAIT);
+            while (held.isEmpty() && !firstHasArrived.isDone() && System.nanoTime() < endNanos) {
+              LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+            }
+            firstHasArrived.complete(!held.isEmpty());
+            return false;
+          };
+
+      other.execute(
+          () -> {
+            send(client, new byte[1], WAIT, () -> false);
+            send(client, new byte[1], WAIT, looksForTheFirst);
+          });
+
+      assertThat(firstHasArrived.get()).isTrue();
+    } finally {
+      other.shutdownGracefully(0, 0, MILLISECONDS);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: pause-before-a-write")
+  void aPauseAfterTheLastLookAtTheClocksSendsNothingLate() throws Exception {
+    HttpClient client = client(serve(new ServerOptions(), ECHO), new ClientOptions().http2(false));
+
+    assertFails(send(client, new byte[1], WAIT, pausingAfterTheFirstLook(true)), Kind.LATE, false);
+  }
+
+  private static BooleanSupplier pausingAfterTheFirstLook(boolean deadlinePassesMeanwhile) {
+    AtomicBoolean paused = new AtomicBoolean();
+    return () -> {
+      if (paused.getAndSet(true)) {
+        return deadlinePassesMeanwhile;
+      }
+      CompletableFuture.runAsync(() -> {}, delayedExecutor(50, MILLISECONDS)).join();
+      return false;
+    };
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -146,6 +147,31 @@ class Http1WireTest extends Loopback {
   void theClientNeverTakesHalfAResponseForAWholeOne() throws Exception {
     assertFails(answeredWith("HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nab"), Kind.BROKEN, true);
     assertFails(answeredWith(""), Kind.BROKEN, true);
+  }
+
+  @Test
+  void theClientQuotesNothingOfAReplyThatIsNotHttp() throws Exception {
+    for (String reply :
+        List.of(
+            "secret is wrong\r\n\r\n",
+            "HTTP/1.1 secret OK\r\n\r\n",
+            "HTTP/1.1 200 OK\r\nContent-Length: secret\r\n\r\n")) {
+      assertThat(assertFails(answeredWith(reply), Kind.INVALID, true).getMessage())
+          .doesNotContainIgnoringCase("secret");
+    }
+  }
+
+  /** Python's server and the JDK's both take the end of a connection for the end of a head. */
+  @Test
+  void aHeadThatIsCutShortHasAnnouncedItsBodyIfItHasAnyOfTheCallersFields() throws Exception {
+    try (ServerSocket listener = listen()) {
+      client(url(listener.getLocalPort()), new ClientOptions().http2(false))
+          .send(HttpRequest.post("/", Headers.of("semel-effect", "1"), new byte[] {'!'}), WAIT);
+      try (Socket server = listener.accept()) {
+        assertThat(new Scanner(server.getInputStream(), ISO_8859_1).useDelimiter("\r\n\r\n").next())
+            .containsSubsequence("content-length: 1", "semel-effect");
+      }
+    }
   }
 
   @Test

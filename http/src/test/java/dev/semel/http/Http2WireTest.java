@@ -46,8 +46,9 @@ class Http2WireTest extends Http2Wire {
     }
   }
 
+  /** HAProxy refuses a stream that it has passed on, if the service then drops the connection. */
   @Test
-  void onlyARefusedStreamIsCertainlyUnsent() throws Exception {
+  void aStreamThatIsResetIsInDoubtEvenIfItWasRefused() throws Exception {
     try (ServerSocket listener = listen()) {
       HttpClient client = client(url(listener.getLocalPort()), new ClientOptions());
       var refused = client.send(get(), WAIT);
@@ -56,7 +57,7 @@ class Http2WireTest extends Http2Wire {
         server.await(HEADERS, 3);
         server.write(RST_STREAM, 0, 1, ints(REFUSED_STREAM));
         server.write(RST_STREAM, 0, 3, ints(8));
-        assertFails(refused, Kind.BROKEN, false);
+        assertFails(refused, Kind.BROKEN, true);
         assertFails(cancelled, Kind.BROKEN, true);
       }
     }

@@ -68,7 +68,7 @@ class PoolTest extends Http2Wire {
         for (int id = 1; id <= 5; id += 2) {
           refusing.await(HEADERS, id);
           refusing.write(RST_STREAM, 0, id, ints(REFUSED_STREAM));
-          assertFails(refused, Kind.BROKEN, false);
+          assertFails(refused, Kind.BROKEN, true);
           refused = client.send(get(), WAIT);
         }
         assertIsAnsweredOnANewConnection(refused, listener);

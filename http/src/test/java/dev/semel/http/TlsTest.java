@@ -1,5 +1,6 @@
 package dev.semel.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -132,6 +133,28 @@ class TlsTest extends Loopback {
         assertThatThrownBy(() -> answer(server, rest, socket)).isInstanceOf(SSLException.class);
         answer(server, ByteBuffer.allocate(0), socket);
         assertFails(response, Kind.UNREACHABLE, false);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aResponseWithNoLengthIsWholeOnlyIfCloseNotifyEndsIt(boolean notifies) throws Exception {
+    Tls own = issued(authority(), "127.0.0.1");
+    Tls serving = Tls.serving(own.certificate(), own.key());
+    SSLContext context = ((JdkSslContext) serving.serverBuilder().build()).context();
+    try (ServerSocket listener = listen()) {
+      URI url = URI.create("https://127.0.0.1:" + listener.getLocalPort());
+      ClientOptions options = new ClientOptions().http2(false).tls(Tls.trusting(own.authority()));
+      var response = client(url, options.truncateBodies(true)).send(post(new byte[0]), WAIT);
+      try (Socket socket = listener.accept()) {
+        Socket secured = context.getSocketFactory().createSocket(socket, null, false);
+        assertThat(secured.getInputStream().read(new byte[1000])).isPositive();
+        secured.getOutputStream().write("HTTP/1.1 201 Created\r\n\r\nall".getBytes(US_ASCII));
+        (notifies ? secured : socket).shutdownOutput();
+
+        assertThat(response.get().bodyText()).isEqualTo("all");
+        assertThat(response.get().truncated()).isEqualTo(!notifies);
       }
     }
   }

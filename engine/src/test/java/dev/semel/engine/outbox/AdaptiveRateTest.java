@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five nodes lead 64 groups, whose service takes half of what they are offered. */
 class AdaptiveRateTest {
@@ -28,6 +29,9 @@ class AdaptiveRateTest {
   private long millis;
   private long calls;
   private long taken;
+
+  /** The share of calls that fail whatever the rate. */
+  private double failingShare;
 
   private static final class Group {
     CallPermits permits;
@@ -47,13 +51,7 @@ class AdaptiveRateTest {
   })
   void aServiceGetsLittleMoreThanItsLimitAndTheBacklogThenDrains(
       int limit, double burstSeconds, double most) {
-    List<RateLimiter> nodes =
-        Stream.generate(() -> new RateLimiter(Destination.fenced("sms"))).limit(NODES).toList();
-    for (int number = 0; number < GROUPS; number++) {
-      Group group = new Group();
-      group.permits = new CallPermits(nodes.get(number % NODES), number, GROUPS, 0);
-      groups.add(group);
-    }
+    startGroups();
     TokenBucket service = new TokenBucket(limit, limit * burstSeconds, 0);
     run(SECONDS, 2 * limit, service);
     assertThat((double) calls / limit / SECONDS).as("calls, in limits").isLessThan(most);
@@ -62,6 +60,25 @@ class AdaptiveRateTest {
     service.setRate(1e9, 1e9);
     run(20, 0, service);
     assertThat(groups).allMatch(group -> group.fresh + group.retries == 0);
+  }
+
+  @ParameterizedTest(name = "{0} calls a second")
+  @ValueSource(ints = {200, 600, 2000, 20_000})
+  void aServiceThatAlwaysFailsAFewCallsGetsThemAllSoonAfterAShortOutage(int offered) {
+    startGroups();
+    TokenBucket service = new TokenBucket(1e9, 1e9, 0);
+    for (int outage = 0; outage < 5; outage++) {
+      failingShare = 0.1;
+      run(5, offered, service);
+      failingShare = 1;
+      run(1, offered, service);
+      failingShare = 0.1;
+
+      run(30, offered, service);
+
+      int waiting = groups.stream().mapToInt(group -> group.fresh + group.retries).sum();
+      assertThat(waiting).as("effects that wait").isLessThan(2 * offered);
+    }
   }
 
   @Test
@@ -115,6 +132,16 @@ class AdaptiveRateTest {
     }
   }
 
+  private void startGroups() {
+    List<RateLimiter> nodes =
+        Stream.generate(() -> new RateLimiter(Destination.fenced("sms"))).limit(NODES).toList();
+    for (int number = 0; number < GROUPS; number++) {
+      Group group = new Group();
+      group.permits = new CallPermits(nodes.get(number % NODES), number, GROUPS, 0);
+      groups.add(group);
+    }
+  }
+
   private void run(int seconds, int offeredPerSecond, TokenBucket service) {
     double offered = 0;
     for (long end = millis + 1000L * seconds; millis < end; millis++) {
@@ -149,7 +176,7 @@ class AdaptiveRateTest {
       } else {
         group.retries--;
       }
-      if (service.tryTake()) {
+      if (!(failingShare > 0 && random.nextDouble() < failingShare) && service.tryTake()) {
         taken++;
         group.permits.onSuccess(first);
       } else {

@@ -39,9 +39,8 @@ final class Addresses {
 
   private boolean reviewing;
 
-  // How requests have ended since the last review.
-  private boolean anyServed;
-  private boolean anyUnserved;
+  /** For each address at which requests have ended since the last review, whether it served any. */
+  private final Map<InetSocketAddress, Boolean> served = new HashMap<>();
 
   Addresses(EventLoop loop, Origin origin, ClientOptions options) {
     this.loop = loop;
@@ -82,14 +81,24 @@ final class Addresses {
   }
 
   /** Gateways say that their service is down with 502 to 504, and Cloudflare with 520 to 530. */
-  void onStatus(int status) {
+  void onStatus(ClientConnection connection, int status) {
     boolean outage = (status >= 502 && status <= 504) || (status >= 520 && status <= 530);
-    anyServed |= !outage;
-    anyUnserved |= outage;
+    onEnded(connection, !outage);
   }
 
-  void onUnanswered() {
-    anyUnserved = true;
+  void onUnanswered(ClientConnection connection) {
+    onEnded(connection, false);
+  }
+
+  private void onEnded(ClientConnection connection, boolean wasServed) {
+    InetSocketAddress address = inUse.get(connection);
+    if (address != null) {
+      served.merge(address, wasServed, Boolean::logicalOr);
+    }
+  }
+
+  private boolean isFailing(InetSocketAddress address) {
+    return listed.size() > 1 && !served.getOrDefault(address, true);
   }
 
   private void scheduleReview() {
@@ -101,19 +110,18 @@ final class Addresses {
   }
 
   private void review() {
-    boolean failing = anyUnserved && !anyServed && listed.size() > 1;
-    anyServed = false;
-    anyUnserved = false;
-    if (failing) {
+    if (isFailing(listed.get(current))) {
       moveOn();
     }
     Map.copyOf(inUse)
         .forEach(
             (connection, address) -> {
-              if (failing ? !address.equals(listed.get(current)) : !listed.contains(address)) {
+              boolean left = isFailing(address) && !address.equals(listed.get(current));
+              if (left || !listed.contains(address)) {
                 connection.retire();
               }
             });
+    served.clear();
     reviewing = false;
     scheduleReview();
   }

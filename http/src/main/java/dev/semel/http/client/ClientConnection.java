@@ -34,10 +34,10 @@ interface ClientConnection {
     void onRoom(ClientConnection connection);
 
     /** A response has arrived. */
-    void onStatus(int status);
+    void onStatus(ClientConnection connection, int status);
 
-    /** A request has been reset, or has had no response in time. */
-    void onUnanswered();
+    /** A request has ended without a response. */
+    void onUnanswered(ClientConnection connection);
 
     /** It is about to be retired because its requests fail, which may happen to the next too. */
     void onSpoilt();

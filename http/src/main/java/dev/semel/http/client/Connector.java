@@ -86,6 +86,8 @@ final class Connector {
       handler.setHandshakeTimeoutMillis(0); // The client decides how long connecting may take.
       pipeline.addFirst(handler);
       pipeline.addAfter(pipeline.firstContext().name(), null, new CertificateVerdict());
+      // A server that has sent close_notify may keep its socket open until it gets one back.
+      handler.sslCloseFuture().addListener(notified -> channel.close());
     }
     if (options.http2) {
       // The bootstrap's empty handler is last so far: frames are written from there.

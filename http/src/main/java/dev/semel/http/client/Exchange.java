@@ -147,6 +147,11 @@ public abstract class Exchange implements ResponseHandler {
     return !truncated;
   }
 
+  /** The body may lack its end. */
+  final void onCut() {
+    truncated = true;
+  }
+
   final void endLate() {
     endUnwritten(Kind.LATE, "its deadline passed before it could be sent");
   }
@@ -172,7 +177,8 @@ public abstract class Exchange implements ResponseHandler {
       endInterrupted(Kind.INVALID, "the response has no status");
     } else if (truncated && !options.truncateBodies) {
       endInterrupted(
-          Kind.INVALID, "the response is over the limit of " + options.maxBodyBytes + " bytes");
+          Kind.INVALID,
+          "the response was cut short, or is over the limit of " + options.maxBodyBytes + " bytes");
     } else if (!truncated && !isAsAnnounced(headers, body.length())) {
       endInterrupted(
           Kind.BROKEN,

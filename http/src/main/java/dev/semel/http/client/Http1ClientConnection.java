@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.Queue;
@@ -176,10 +178,12 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     HttpMethod method = HttpMethod.valueOf(exchange.method);
     DefaultHttpRequest out = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, exchange.target);
     out.headers().add(HttpHeaderNames.HOST, origin.authority());
-    exchange.writeFields(out.headers()::add);
+    // Some servers take a head that was cut short for a whole one. If the length has come, they
+    // then miss the body, and do not act on an empty one.
     if (exchange.announcesLength()) {
       HttpUtil.setContentLength(out, exchange.requestBody.length);
     }
+    exchange.writeFields(out.headers()::add);
     return out;
   }
 
@@ -191,9 +195,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     }
     Exchange exchange = current;
     if (part.decoderResult().isFailure()) {
-      Throwable cause = part.decoderResult().cause();
-      boolean cut = cause instanceof PrematureChannelClosureException;
-      close(cut ? Kind.BROKEN : Kind.INVALID, "bad response: " + HttpFailure.describe(cause));
+      onUndecodable(part.decoderResult().cause());
     } else if (part instanceof HttpResponse head) {
       exchange.onHead(head.status().code(), Http1.read(head.headers()));
       idleLimit.onAnnounced(head.headers().get("keep-alive"));
@@ -203,11 +205,31 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
         close("the response was too large", open -> open.endResponse(options));
       } else if (content instanceof LastHttpContent) {
         answered = true;
-        pool.onStatus(exchange.status());
+        if (hasEndedWithoutCloseNotify()) {
+          exchange.onCut();
+        }
+        pool.onStatus(this, exchange.status());
         idle.restart();
         // After an early response, the next request would wait behind the rest of this one.
         reusable &= !writing;
       }
+    }
+  }
+
+  /** Only that shows that a body which ends with the connection is whole (RFC 9112, 9.8). */
+  private boolean hasEndedWithoutCloseNotify() {
+    SslHandler tls = channel.isActive() ? null : channel.pipeline().get(SslHandler.class);
+    return tls != null && !tls.sslCloseFuture().isSuccess();
+  }
+
+  /** Netty's message could quote the response, in which a service may echo a secret. */
+  private void onUndecodable(Throwable cause) {
+    if (cause instanceof PrematureChannelClosureException) {
+      close(Kind.BROKEN, "the server closed the connection within its response");
+    } else if (cause instanceof TooLongFrameException) {
+      close(Kind.INVALID, "the response's head is too long");
+    } else {
+      close(Kind.INVALID, "the response is not HTTP/1.1");
     }
   }
 
@@ -234,7 +256,6 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   /** Closing the connection is the only way to withdraw a request in HTTP/1.1. */
   private void expire(long nowNanos) {
     if (current != null && nowNanos - current.timeoutAtNanos() >= 0) {
-      pool.onUnanswered();
       close(Kind.TIMEOUT, HttpFailure.noResponse(origin, current.timeoutMillis));
     } else if (current != null) {
       alarm.cover(current.timeoutAtNanos());
@@ -259,6 +280,9 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
       channel.close();
     } else {
       Transport.abort(channel);
+    }
+    if (open != null && !answered) {
+      pool.onUnanswered(this);
     }
     pool.onClosed(this, why);
     if (open != null && answered) {

@@ -19,7 +19,6 @@ import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +30,7 @@ import org.jspecify.annotations.Nullable;
  * come, so none is ever in doubt on a connection that never worked.
  */
 final class Http2ClientConnection extends Http2Connection implements Liveness.Watched {
-  /** The most that is written at a time of requests with deadlines, if no single one is longer. */
-  private static final int TIMED_BYTES = 16 << 10;
-
-  /** What a request's frames take beside its body, roughly. */
-  private static final int HEAD_BYTES = 128;
-
-  /** Writing those takes far less than this, unless the process is paused. */
+  /** Encoding a request takes far less than this, unless the process is paused. */
   private static final int PAUSE_MILLIS = 2;
 
   private final StreamSlots slots;
@@ -146,11 +139,11 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     closeIfDrained();
   }
 
-  /** Writes the queue's first requests together: all with deadlines, or all without. */
+  /** Writes the queue's first requests together, unless the first has a deadline. */
   @Override
   public void send(Queue<Exchange> queue) {
     if (queue.element().hasDeadline()) {
-      sendInTime(queue);
+      sendInTime(queue.remove());
       return;
     }
     while (hasRoom() && !queue.isEmpty() && !queue.element().hasDeadline()) {
@@ -160,32 +153,23 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   }
 
   /**
-   * After a pause, the deadlines of requests that are already encoded are asked about again. Header
-   * compression has state, so if one is late by then, only the connection's end withdraws it.
+   * Each such request has a write of its own, so that a pause just before a write makes only one
+   * late. After a pause while it was encoded, its deadline is asked about again. Header compression
+   * has state, so if it is late by then, only the connection's end withdraws it.
    */
-  private void sendInTime(Queue<Exchange> queue) {
-    List<Exchange> batch = new ArrayList<>();
-    for (int bytes = 0;
-        bytes < TIMED_BYTES && hasRoom() && !queue.isEmpty() && queue.element().hasDeadline(); ) {
-      Exchange exchange = queue.remove();
-      if (exchange.isLate()) {
-        exchange.endLate();
-      } else {
-        write(exchange);
-        batch.add(exchange);
-        bytes += HEAD_BYTES + exchange.requestBody.length;
-      }
-    }
-    if (batch.isEmpty()) {
+  private void sendInTime(Exchange exchange) {
+    if (exchange.isLate()) {
+      exchange.endLate();
       return;
     }
-    while (batch.get(0).millisSinceAsked() >= PAUSE_MILLIS) {
-      if (batch.stream().anyMatch(Exchange::isLate)) {
-        close(Kind.BROKEN, "this process was paused while it wrote other requests", batch);
+    write(exchange);
+    while (exchange.millisSinceAsked() >= PAUSE_MILLIS) {
+      if (exchange.isLate()) {
+        close(Kind.BROKEN, "this process was paused while it wrote another request", exchange);
         return;
       }
     }
-    flush(batch);
+    flush(exchange);
   }
 
   private void write(Exchange exchange) {
@@ -224,26 +208,26 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     Exchange exchange = requireNonNull(slots.get(id));
     if (exchange.hasDeadline()) {
       exchange.provingPing = liveness.onWritten();
-      flush(List.of(exchange));
+      flush(exchange);
     }
   }
 
-  /** Gives the socket these requests with deadlines, whose clocks have just been read. */
-  private void flush(List<Exchange> batch) {
+  /** Gives the socket a request with a deadline, whose clocks have just been read. */
+  private void flush(Exchange exchange) {
     ChannelFuture written = writer.flushNow();
     if (!written.isDone()) {
       unfinishedWrite = written;
       written.addListener(done -> onWritten(written));
-      watch(written, batch);
+      watch(written, exchange);
     }
   }
 
   /** Netty would finish a write whenever the socket has room, even on waking from a long pause. */
-  private void watch(ChannelFuture written, List<Exchange> batch) {
+  private void watch(ChannelFuture written, Exchange exchange) {
     if (written.isDone()) {
       return;
-    } else if (batch.stream().allMatch(Exchange::mayContinue)) {
-      ((PacedLoop) channel.eventLoop()).beforeSockets(() -> watch(written, batch));
+    } else if (exchange.mayContinue()) {
+      ((PacedLoop) channel.eventLoop()).beforeSockets(() -> watch(written, exchange));
     } else {
       close(Kind.TIMEOUT, "the server did not read a request before its timeout");
     }
@@ -294,7 +278,7 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     end(exchange);
     if (exchange.status() != 0) {
       liveness.onAnswered();
-      pool.onStatus(exchange.status());
+      pool.onStatus(this, exchange.status());
     }
     exchange.endResponse(options);
   }
@@ -324,22 +308,18 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   }
 
   @Override
-  public void onAborted(int id, boolean refused, String why) {
+  public void onAborted(int id, String why) {
     Exchange exchange = slots.get(id);
     if (exchange == null) {
       return;
     }
     onUnanswered();
     end(exchange);
-    if (refused) {
-      exchange.endRefused(Kind.BROKEN, why);
-    } else {
-      exchange.endInterrupted(Kind.BROKEN, why);
-    }
+    exchange.endInterrupted(Kind.BROKEN, why);
   }
 
   private void onUnanswered() {
-    pool.onUnanswered();
+    pool.onUnanswered(this);
     if (liveness.onFailed() && !draining) {
       pool.onSpoilt();
       draining = true;
@@ -355,6 +335,9 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     draining = true;
     // All are taken out first: the handler of one might close the client, and so fail the rest.
     List<Exchange> untaken = lastStream < lastHeardId ? List.of() : removeAbove(lastStream);
+    if (!untaken.isEmpty()) {
+      pool.onUnanswered(this);
+    }
     closeIfDrained();
     untaken.forEach(exchange -> exchange.endRefused(Kind.BROKEN, "the server is going away"));
   }
@@ -393,11 +376,11 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
 
   @Override
   public void close(Kind kind, String why) {
-    close(kind, why, List.of());
+    close(kind, why, null);
   }
 
-  /** {@code late} are requests of which the socket has been given nothing. */
-  private void close(Kind kind, String why, List<Exchange> late) {
+  /** {@code late} is a request of which the socket has been given nothing. */
+  private void close(Kind kind, String why, @Nullable Exchange late) {
     if (closed) {
       return;
     }
@@ -410,9 +393,12 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     } else {
       Transport.abort(channel);
     }
+    if (!open.isEmpty()) {
+      pool.onUnanswered(this);
+    }
     pool.onClosed(this, why);
     for (Exchange exchange : open) {
-      if (late.contains(exchange)) {
+      if (exchange.equals(late)) {
         exchange.endLate();
       } else {
         exchange.endInterrupted(kind, why);

@@ -353,14 +353,14 @@ public final class HttpClient implements AutoCloseable {
     }
 
     @Override
-    public void onStatus(int status) {
+    public void onStatus(ClientConnection connection, int status) {
       pauses = 0;
-      addresses.onStatus(status);
+      addresses.onStatus(connection, status);
     }
 
     @Override
-    public void onUnanswered() {
-      addresses.onUnanswered();
+    public void onUnanswered(ClientConnection connection) {
+      addresses.onUnanswered(connection);
     }
 
     @Override

@@ -70,8 +70,11 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
   /** The last byte of a body that had been held back has been written. */
   public void onSent(int id) {}
 
-  /** The stream ended early; {@code refused} means that the peer did nothing with it. */
-  public abstract void onAborted(int id, boolean refused, String why);
+  /**
+   * The stream ended early. The peer may have acted on it even if it says REFUSED_STREAM, which
+   * HAProxy sends for a request that it has passed on.
+   */
+  public abstract void onAborted(int id, String why);
 
   /** A server need do nothing: the client's streams carry on, and it closes when they are done. */
   public void onGoAway(int lastStream) {}
@@ -170,7 +173,7 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
   @Override
   public final void onStreamError(Http2Exception.StreamException cause) {
     writer.reset(cause.streamId(), cause.error());
-    onAborted(cause.streamId(), false, String.valueOf(cause.getMessage()));
+    onAborted(cause.streamId(), String.valueOf(cause.getMessage()));
   }
 
   private Flow flowOf(int id) {
@@ -232,8 +235,7 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
   private final class ControlFrames extends Http2FrameAdapter {
     @Override
     public void onRstStreamRead(ChannelHandlerContext unused, int id, long code) {
-      Http2Error error = Http2Error.valueOf(code);
-      onAborted(id, error == Http2Error.REFUSED_STREAM, "the stream was reset with " + error);
+      onAborted(id, "the stream was reset with " + Http2Error.valueOf(code));
     }
 
     @Override

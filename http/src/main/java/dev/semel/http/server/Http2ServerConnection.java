@@ -107,7 +107,7 @@ final class Http2ServerConnection extends Http2Connection {
   }
 
   @Override
-  public void onAborted(int id, boolean refused, String why) {
+  public void onAborted(int id, String why) {
     Stream stream = streams.get(id);
     if (stream != null) {
       end(stream);

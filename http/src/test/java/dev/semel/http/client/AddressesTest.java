@@ -1,5 +1,6 @@
 package dev.semel.http.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,10 +18,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +38,7 @@ class AddressesTest {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private final EventLoopGroup loops = Transport.loops("test", 2);
+  private final Semaphore lookUps = new Semaphore(0);
   private volatile List<InetSocketAddress> listed = List.of();
 
   @AfterEach
@@ -112,9 +117,71 @@ class AddressesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAddressThatDropsEveryRequestIsLeft(boolean http2) throws Exception {
+    try (ServerSocket dropping = new ServerSocket(0, 50, ANY_PORT.getAddress())) {
+      new Thread(() -> dropEveryRequest(dropping, http2)).start();
+      listed = List.of((InetSocketAddress) dropping.getLocalSocketAddress(), answering(200));
+      HttpClient client = client(http2);
+
+      while (get(client, "/").handle((response, failure) -> response).get() == null) {
+        Thread.sleep(5);
+      }
+
+      assertThat(get(client, "/").get().status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateFailureAtAnAddressThatWasLeftMovesNothing(boolean http2) throws Exception {
+    CompletableFuture<Responder> held = new CompletableFuture<>();
+    HttpHandler down =
+        (request, out) -> {
+          if (!held.complete(out)) {
+            out.respond(HttpResponse.text(503, ""));
+          }
+        };
+    listed = List.of(serve(down), answering(200));
+    HttpClient client = client(http2);
+    var slow = get(client, "/");
+    held.get();
+    awaitStatus(client, 200);
+    awaitReviews();
+
+    held.get().respond(HttpResponse.text(504, ""));
+    slow.get();
+    awaitReviews();
+
+    assertThat(get(client, "/").get().status()).isEqualTo(200);
+  }
+
+  /** Each review begins with a look-up. */
+  private void awaitReviews() throws InterruptedException {
+    lookUps.drainPermits();
+    lookUps.tryAcquire(3, 2, SECONDS);
+  }
+
+  private static void dropEveryRequest(ServerSocket listener, boolean http2) {
+    byte[] emptySettings = {0, 0, 0, 4, 0, 0, 0, 0, 0};
+    while (!listener.isClosed()) {
+      try (Socket socket = listener.accept()) {
+        socket.getOutputStream().write(http2 ? emptySettings : new byte[0]);
+        new Scanner(socket.getInputStream(), ISO_8859_1).findWithinHorizon("service.test", 0);
+      } catch (IOException closed) {
+        // The test has ended.
+      }
+    }
+  }
+
   private HttpClient client(boolean http2) {
     ClientOptions options = new ClientOptions().http2(http2);
-    options.resolver = origin -> listed;
+    options.resolver =
+        origin -> {
+          lookUps.release();
+          return listed;
+        };
     options.addressReview = Duration.ofMillis(50);
     return new HttpClient(loops.next(), URI.create("http://service.test"), options);
   }

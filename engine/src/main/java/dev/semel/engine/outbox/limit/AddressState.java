@@ -48,6 +48,9 @@ public final class AddressState {
   private static final int SUCCESSES_WITHOUT_LIMIT = 256;
   private static final long LIMIT_MEMORY_NANOS = SECONDS.toNanos(5);
 
+  /** At a true limit, a quarter of calls fail well before the rate has grown by this factor. */
+  private static final double GROWTH_WITHOUT_LIMIT = 2;
+
   /**
    * A slow-down is forgotten when nothing has waited or been called for this long. A node that lost
    * its groups while its calls failed would otherwise take them back at two calls a second.
@@ -97,6 +100,9 @@ public final class AddressState {
   private State closedState = State.HEALTHY;
 
   private double callsPerSecond;
+
+  /** The rate to which calls were last slowed. */
+  private double slowedPerSecond;
 
   private long successesInRow;
   private long failureNanos;
@@ -256,7 +262,9 @@ public final class AddressState {
       // A single success may be luck, and shows no limit.
       double shown = sample.successes > 1 ? sample.successes / sampleSeconds : 0;
       // Near a limit that other nodes share, one sample may be unlucky, so it halves at most.
-      slowTo(closedState == State.LIMITED ? Math.max(shown, callsPerSecond / 2) : shown, nowNanos);
+      // One with no success at all shows an outage, after which the rate must rise quickly.
+      boolean atLimit = closedState == State.LIMITED && sample.successes > 0;
+      slowTo(atLimit ? Math.max(shown, callsPerSecond / 2) : shown, nowNanos);
     } else if (closedState != State.HEALTHY && step.successes > 0) {
       speedUp(nowNanos);
     }
@@ -277,6 +285,7 @@ public final class AddressState {
 
   private void slowTo(double perSecond, long nowNanos) {
     callsPerSecond = Math.max(LEAST_PER_SECOND, perSecond);
+    slowedPerSecond = callsPerSecond;
     if (state != State.OPEN) {
       permits.restart(0, nowNanos);
     }
@@ -301,7 +310,8 @@ public final class AddressState {
   private boolean showsLimit(long nowNanos) {
     boolean liveGetsThrough = nowNanos - liveSuccessNanos < LIMIT_MEMORY_NANOS;
     return nowNanos - (liveGetsThrough ? liveFailureNanos : failureNanos) < LIMIT_MEMORY_NANOS
-        && successesInRow < SUCCESSES_WITHOUT_LIMIT;
+        && successesInRow < SUCCESSES_WITHOUT_LIMIT
+        && callsPerSecond < GROWTH_WITHOUT_LIMIT * slowedPerSecond;
   }
 
   private void open(String why, long nowNanos) {
