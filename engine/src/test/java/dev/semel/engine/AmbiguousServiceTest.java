@@ -1,0 +1,95 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.FakeServices.response;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.Result;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Services and gateways whose replies fit two different histories. Each is a known issue. */
+class AmbiguousServiceTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+
+  private void start(Kind kind) {
+    group.destinations =
+        List.of(Destination.of("pay", kind, Duration.ZERO), Destination.fenced("ship"));
+    group.newView();
+  }
+
+  /** The first call acts, and its sender gets this result. Later calls are served as usual. */
+  private void actAndGive(Result.OfSend result) {
+    pay.instead =
+        body -> {
+          pay.actions.add(body);
+          pay.instead = _ -> null;
+          return result;
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 400, 402, 422})
+  @ExpectedToFail("Known issue: gateway-passes-for-the-provider")
+  void aGatewaysOwnJsonIsNoVerdict(int status) {
+    start(Kind.AT_MOST_ONCE);
+    pay.instead = _ -> response(status, "{\"gateway\":\"maintenance\"}");
+    group.order("o");
+    group.runSeconds(1);
+    assertThat(group.read("o")).isEqualTo("\"placed\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 425, 429})
+  @ExpectedToFail("Known issue: turned-away-after-forwarding")
+  void aCallThatIsTurnedAwayAfterItActedIsNotRepeated(int status) {
+    start(Kind.AT_MOST_ONCE);
+    actAndGive(response(status, "{}"));
+    group.order("o");
+    group.runSeconds(6);
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restore-hides-an-unreported-action")
+  void aReceiverThatActedAndWasRestoredBeforeAnyReplyIsNotCalledAgain() {
+    start(Kind.FENCED);
+    actAndGive(FakeServices.TIMED_OUT);
+    group.order("o");
+    group.runSeconds(6);
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: receiver-without-leases")
+  void aReceiverWithoutLeasesIsFencedBeforeANewViewShows() {
+    pay.outdated = true;
+    start(Kind.FENCED);
+    group.order("o");
+    long oldFence = pay.fence;
+    pay.down = true;
+    group.newView().runSeconds(5);
+    assertThat(!group.primary.report().opened() || pay.fence > oldFence).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: trials-become-unknown")
+  void anOutageBehindAGatewayLeavesNoMoreUnknownOnceTheBreakerIsOpen() {
+    start(Kind.AT_MOST_ONCE);
+    pay.instead = _ -> response(503, "<html>");
+    for (int order = 0; order < 40; order++) {
+      group.order("o" + order);
+    }
+    group.runSeconds(10);
+    long unknown = group.report("pay").unknown();
+    group.runSeconds(120);
+    assertThat(group.report("pay").unknown()).isEqualTo(unknown);
+  }
+}
