@@ -366,7 +366,7 @@ paths:
       operationId: recoverGroups
       tags: [Node]
       summary: Let groups go on at this node although commits may be lost
-      description: Used by `semel recover`, which gives every node the same decision. A replica that does not wait for it ignores it.
+      description: Used by `semel recover`. A replica that does not wait for it ignores it.
       security: [{ operatorToken: [] }]
       requestBody:
         required: true
@@ -374,9 +374,10 @@ paths:
           application/json:
             schema:
               type: object
-              required: [groups, atMillis]
+              required: [groups, logs, atMillis]
               properties:
                 groups: { type: array, minItems: 1, items: { type: integer, minimum: 0 } }
+                logs: { type: object, description: "For each group, by number, the `epoch` and the `lastEntry` of the log to go on from." }
                 keep: { type: integer, description: The node whose log ends a stop for a lost commit. Absent to go on from copies. }
                 atMillis: { type: integer, format: int64, description: "When the decision was taken, since 1970. Within 10 minutes of the node's clock." }
       responses:
@@ -664,7 +665,7 @@ components:
       additionalProperties: false
       properties:
         group: { type: integer }
-        state: { type: string, enum: [primary, backup, catching-up, recovering, view-change, waiting, copy, diverged, no-majority, unseated] }
+        state: { type: string, enum: [primary, backup, catching-up, recovering, view-change, waiting, copy, diverged, no-majority, non-voter] }
         primary: { type: integer }
         view: { type: integer, format: int64, description: Only at the primary. }
         members: { type: array, items: { type: integer } }
@@ -680,6 +681,7 @@ components:
             op: { type: integer, format: int64 }
             olderNode: { type: integer }
             newerNode: { type: integer }
+        log: { type: object, description: "An outline of the replica's log, which `semel recover` compares with the others." }
     PrimaryReport:
       type: object
       description: Only at the primary.

@@ -80,8 +80,8 @@ class RecoverTest extends ProcessTest {
     cluster.await(it -> isStoppedAt(it, 1) && isStoppedAt(it, 3));
     assertThat(Run.on(cluster, "status").exitedWith(1).out())
         .contains("a commit was lost", "node 1 has committed entries", "semel recover keep NODE");
-    assertThat(Run.on(cluster, "recover", "copies").succeeded().out())
-        .contains("nothing was changed");
+    assertThat(Run.on(cluster, "recover", "copies").exitedWith(1).err())
+        .contains("a commit was lost", "semel recover keep NODE");
     Run.on(cluster, "recover", "keep", "9").exitedWith(2);
 
     Run.on(cluster, "recover", "keep", "1").succeeded();
@@ -241,6 +241,8 @@ class RecoverTest extends ProcessTest {
             "from 0 to 0",
             "{\"groups\":[0],\"keep\":2," + now + "}",
             "not in the cluster",
+            "{\"groups\":[0]," + now + "}",
+            "the log to go on from",
             "{\"groups\":[0]}",
             "within 10 minutes",
             "{\"groups\":[0],\"atMillis\":9000000000000000000}",

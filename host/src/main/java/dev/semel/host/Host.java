@@ -29,6 +29,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.MessageCodec;
 import dev.semel.vsr.port.StoredReplica;
+import dev.semel.vsr.recovery.RestorePoint;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -148,22 +149,22 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * Lets a group continue from copied files, if this node runs on a copy and knows no primary that
-   * could catch it up.
+   * Lets a group continue from its newest copy, if this node's replica has reached that copy's
+   * epoch and knows no primary.
    *
    * @param wallMillis the time of the operator's command, the same for every node
    */
-  public void acceptCopy(int group, long wallMillis) {
+  public void acceptCopy(int group, RestorePoint newest, long wallMillis) {
     control.onRestore(wallMillis);
-    groupLoops.on(group, local -> local.acceptCopy(wallMillis));
+    groupLoops.on(group, local -> local.acceptCopy(newest, wallMillis));
   }
 
   /**
    * Restarts a replica that stopped because a commit was lost. The log of {@code keptNode} is kept;
    * every other node drops its replica and copies that log. Call this on the kept node last.
    */
-  public void resolveDivergence(int group, int keptNode, long wallMillis) {
-    groupLoops.on(group, local -> local.resolveDivergence(keptNode, wallMillis));
+  public void resolveDivergence(int group, int keptNode, RestorePoint kept, long wallMillis) {
+    groupLoops.on(group, local -> local.resolveDivergence(keptNode, kept, wallMillis));
   }
 
   /**

@@ -19,6 +19,7 @@ import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
@@ -62,6 +63,7 @@ class DecoderFuzzTest {
               new Provenance(
                   false,
                   VIEW,
+                  new EntryId(VIEW, 39),
                   new Divergence(40, 1, 300),
                   List.of(new Provenance.ViewStart(7, VIEW)))),
           new LogRecord.Left(63, MEMBERS));

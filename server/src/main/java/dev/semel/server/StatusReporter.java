@@ -97,7 +97,8 @@ final class StatusReporter {
         replica.op(),
         replica.commit(),
         opened,
-        replica.divergence());
+        replica.divergence(),
+        replica.log());
   }
 
   private List<String> warnings(HostStatus now, @Nullable ClusterMap map) {

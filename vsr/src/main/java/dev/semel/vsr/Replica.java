@@ -5,6 +5,7 @@ import dev.semel.vsr.commit.Backup;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
@@ -35,6 +36,7 @@ import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
 import dev.semel.vsr.recovery.DivergenceDetector;
 import dev.semel.vsr.recovery.EpochCatchUp;
+import dev.semel.vsr.recovery.LogOutline;
 import dev.semel.vsr.recovery.Recovery;
 import dev.semel.vsr.recovery.RepairServer;
 import dev.semel.vsr.recovery.Retirement;
@@ -109,14 +111,30 @@ public final class Replica {
             .anyMatch(it -> state.host.healthOf(it) == Health.DOWN && !state.host.isReplaced(it));
   }
 
+  public LogOutline outline() {
+    return LogOutline.of(state);
+  }
+
   /**
-   * An operator accepts this log, although it may lack commits. It counts in view changes again,
-   * and the group next marks the restore in its log and jumps to {@code restoreView}.
+   * An operator accepts this log, although it may lack commits. It counts in view changes again.
+   * The group next starts a view from a log that reaches {@code lastEntry}, marks the restore in it
+   * and jumps to {@code restoreView}.
    */
-  public void restore(long restoreView) {
-    state.setProvenance(state.provenance().restoredAt(restoreView));
+  public void restore(long restoreView, EntryId lastEntry) {
+    state.setProvenance(state.provenance().restoredAt(restoreView, lastEntry));
     roles.recover();
     roles.advance();
+  }
+
+  /**
+   * Whether a snapshot at this checkpoint would take the log forward. After a restore, a longer log
+   * may be of the history that was given up, and then has an earlier view or epoch.
+   */
+  public boolean canInstall(Checkpoint checkpoint) {
+    return !(role() instanceof Primary || role() instanceof Stopped)
+        && checkpoint.op() > log.commit()
+        && checkpoint.view() >= log.commitView()
+        && checkpoint.members().epoch() >= log.members().epoch();
   }
 
   public boolean isRecovering() {
@@ -144,11 +162,14 @@ public final class Replica {
   }
 
   public void onMessage(Member from, Message message) {
-    if (role() instanceof Stopped) {
+    if (role() instanceof Stopped stopped) {
+      if (message instanceof CommitPoint) {
+        stopped.tell(from);
+      }
       return;
     }
     switch (message) {
-      case CommitPoint point -> roles.stopIfProved(detector.onCommitPoint(from, point));
+      case CommitPoint point -> onCommitPoint(from, point);
       // A Diverged message that was sent before an operator chose this log must not stop the
       // replica again.
       case Diverged news ->
@@ -229,7 +250,7 @@ public final class Replica {
     if (role() instanceof Stopped) {
       return;
     }
-    if (role() instanceof Recovery) {
+    if (role() instanceof Recovery || (isWaitingCopy() && !state.votes())) {
       detector.offer();
     }
     if (!state.votes()) {
@@ -300,6 +321,20 @@ public final class Replica {
     }
   }
 
+  private void onCommitPoint(Member from, CommitPoint point) {
+    roles.stopIfProved(detector.onCommitPoint(from, point));
+    if (role() instanceof Stopped stopped) {
+      stopped.tell(from);
+    } else if (isWaitingCopy() && point.op() > log.commit() && catchUp.isSource(point.view())) {
+      // The newest copy may have members that the older ones have never heard of.
+      catchUp.request(from);
+    }
+  }
+
+  private boolean isWaitingCopy() {
+    return state.isCopy() && primary() == null;
+  }
+
   private void onFetchSnapshot(Member from, FetchSnapshot advice) {
     state.events.add(new ReplicaEvent.SnapshotNeeded(from, advice.urgent()));
     NewPrimary newPrimary = roles.newPrimary();
@@ -353,7 +388,7 @@ public final class Replica {
       log.commitTo(entry.op());
       roles.followLog();
     }
-    if (Members.epochOf(committed.view()) > state.members().epoch()) {
+    if (catchUp.isSource(committed.view())) {
       catchUp.expedite();
       fetchCommitted(from);
     }

@@ -3,6 +3,7 @@ package dev.semel.vsr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.Announce;
 import dev.semel.vsr.message.Message.CopyReport;
@@ -230,7 +231,7 @@ class OldDiskTest extends Script {
     assertThat(all).allMatch(node -> node.primaryLog == null);
 
     for (ScriptedNode node : all) {
-      node.replica.restore(RESTORE_VIEW);
+      node.replica.restore(RESTORE_VIEW, e.replica.outline().last());
       runMillis(3_000);
     }
 
@@ -244,7 +245,8 @@ class OldDiskTest extends Script {
       OldDiskTest group = new OldDiskTest();
       int[] left = {delivered};
       group.all.forEach(ScriptedNode::restartAsCopy);
-      group.all.forEach(node -> node.replica.restore(RESTORE_VIEW));
+      EntryId newest = group.a.replica.outline().last();
+      group.all.forEach(node -> node.replica.restore(RESTORE_VIEW, newest));
       group.lose(_ -> left[0]-- <= 0);
       group.runMillis(200);
       group.heal();

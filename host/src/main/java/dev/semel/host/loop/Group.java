@@ -25,6 +25,7 @@ import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.StoredReplica;
+import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.RestoreViews;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
@@ -126,37 +127,39 @@ public final class Group
     provenance = stored;
   }
 
-  public void acceptCopy(long wallMillis) {
+  public void acceptCopy(RestorePoint point, long wallMillis) {
     if (held == null) {
-      // This disk holds no replica, so it has forgotten no promise to the restored group, and may
-      // join it later as an original.
-      if (provenance.copy()) {
-        setProvenance(Provenance.ORIGINAL);
-      }
       return;
     }
     Replica replica = held.replica;
     Provenance now = replica.provenance();
-    if (now.copy() && now.divergence() == null && replica.primary() == null) {
-      LOG.warn("group {}: going on from a copy at op {}", number, replica.log().lastOp());
-      held.restore(RestoreViews.after(replica.view(), wallMillis));
+    boolean accepted = replica.outline().restoring() && now.restoredLog().equals(point.lastEntry());
+    if (!accepted
+        && now.divergence() == null
+        && replica.primary() == null
+        && replica.members().epoch() == point.epoch()) {
+      LOG.warn("group {}: going on from a copy at op {}", number, point.lastEntry().op());
+      held.restore(RestoreViews.after(replica.view(), wallMillis), point.lastEntry());
     }
   }
 
-  public void resolveDivergence(int keptNode, long wallMillis) {
+  public void resolveDivergence(int keptNode, RestorePoint point, long wallMillis) {
     if (held == null || held.replica.provenance().divergence() == null || replacingStore) {
       return;
     }
     Replica replica = held.replica;
-    long restoreView = RestoreViews.after(replica.view(), wallMillis);
+    // Every member jumps from the kept log's epoch, whichever history it had.
+    long restoreView = RestoreViews.after((long) point.epoch() << Integer.SIZE, wallMillis);
     if (keptNode == cluster.self.node()) {
       LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
-      held.restore(restoreView);
+      held.restore(restoreView, point.lastEntry());
     } else {
       LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
       // Record epoch 0 as the one left, so that this disk accepts a snapshot of the kept log
       // whatever its epoch.
-      drop(new Members(0, replica.members().slots()), Provenance.ORIGINAL.restoredAt(restoreView));
+      drop(
+          new Members(0, replica.members().slots()),
+          Provenance.ORIGINAL.restoredAt(restoreView, point.lastEntry()));
     }
   }
 
@@ -228,7 +231,10 @@ public final class Group
 
   void onMessage(Member from, Message message) {
     if (held != null) {
-      held.onMessage(from, message);
+      // The log must stay as it was when the snapshot that is being installed was found to fit it.
+      if (!replacingStore) {
+        held.onMessage(from, message);
+      }
       return;
     }
     if (message instanceof Message.RecoveryResponse
@@ -276,9 +282,7 @@ public final class Group
       // in those epochs along with its replica.
       return !replacingStore && (leftTo == null || checkpoint.members().epoch() >= leftTo.epoch());
     }
-    return held.replica.primaryRole() == null
-        && held.replica.provenance().divergence() == null
-        && checkpoint.op() > held.replica.log().commit();
+    return held.replica.canInstall(checkpoint);
   }
 
   @Override

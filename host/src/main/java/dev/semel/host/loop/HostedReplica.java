@@ -25,6 +25,7 @@ import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
@@ -195,9 +196,9 @@ public final class HostedReplica {
     afterStep();
   }
 
-  void restore(long restoreView) {
+  void restore(long restoreView, EntryId lastEntry) {
     executor.wake();
-    replica.restore(restoreView);
+    replica.restore(restoreView, lastEntry);
     afterStep();
   }
 
@@ -387,11 +388,16 @@ public final class HostedReplica {
   }
 
   /**
-   * If no other member is up, asks the assigned nodes about the group. Every member that this
-   * replica knows of may have been replaced, and then only those nodes can tell it so.
+   * Asks the assigned nodes about the group if no other member is up, or if this node is not one of
+   * them and knows no primary. Every member that this replica knows of may have been replaced, and
+   * then only those nodes can tell it so.
    */
   private void searchIfStranded() {
-    if (!cluster.health().upAmong(replica.members()).stream().allMatch(cluster.self::equals)) {
+    boolean alone =
+        cluster.health().upAmong(replica.members()).stream().allMatch(cluster.self::equals);
+    boolean stray =
+        replica.primary() == null && !cluster.nodesOf(group).contains(cluster.self.node());
+    if (!alone && !stray) {
       return;
     }
     for (int assigned : cluster.nodesOf(group)) {

@@ -70,6 +70,17 @@ public record ClusterStatus(
         .toList();
   }
 
+  /** A new map of the group's replicas that answer, by node. */
+  Map<Integer, NodeStatus.Group> replicasOf(int group) {
+    Map<Integer, NodeStatus.Group> replicas = new TreeMap<>();
+    for (NodeStatus node : answers.values()) {
+      node.groups().stream()
+          .filter(replica -> replica.group() == group)
+          .forEach(replica -> replicas.put(node.node(), replica));
+    }
+    return replicas;
+  }
+
   /** The groups that are held up for this reason. */
   public List<Group> stalledBy(StalledGroup stall) {
     return groups().stream().filter(group -> group.stall() == stall).toList();

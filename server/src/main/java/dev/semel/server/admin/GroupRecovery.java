@@ -2,11 +2,21 @@ package dev.semel.server.admin;
 
 import dev.semel.server.admin.RecoveryRoutes.Decision;
 import dev.semel.server.map.NodeEntry;
+import dev.semel.vsr.recovery.GroupLogs;
+import dev.semel.vsr.recovery.LogOutline;
+import dev.semel.vsr.recovery.RestorePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +26,17 @@ import org.jspecify.annotations.Nullable;
  * method returns the groups that it let go on, once they serve, and may be repeated if it fails.
  */
 public final class GroupRecovery {
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  /** Nodes that have just started get this long to find each other. */
+  private static final Duration CONNECTING = Duration.ofSeconds(15);
+
   private final ClusterAdmin admin;
   private final Set<Integer> givenUp;
   private final Duration timeout;
+
+  /** The time of the decision, from which every member makes the same view to jump to. */
+  private long atMillis = System.currentTimeMillis();
 
   /** {@code givenUp} are the nodes that need not answer. */
   public GroupRecovery(ClusterAdmin admin, Set<Integer> givenUp, Duration timeout) {
@@ -27,83 +45,204 @@ public final class GroupRecovery {
     this.timeout = timeout;
   }
 
-  /** Lets every group that has too few original data folders go on from its newest copy. */
+  /**
+   * Lets every group that has too few original data folders go on from its newest copy. It succeeds
+   * only if every group then serves.
+   */
   public List<Integer> acceptCopies() throws IOException, InterruptedException, TimeoutException {
-    ClusterStatus clusterStatus = statusOfEveryNode();
-    // Any group that has copies and no primary is included, since an interrupted run may have
-    // accepted only some of its copies.
-    List<Integer> groups =
-        clusterStatus.groups().stream()
-            .filter(group -> group.primary() == null && !group.copies().isEmpty())
-            .filter(group -> group.stall() != StalledGroup.LOST_COMMIT)
-            .map(ClusterStatus.Group::group)
-            .toList();
-    if (!groups.isEmpty()) {
-      admin.tell(clusterStatus.map(), answering(clusterStatus), decision(groups, null));
-      awaitService(groups);
+    long start = System.nanoTime();
+    long busyNanos = start;
+    SortedSet<Integer> accepted = new TreeSet<>();
+    ClusterStatus now = requireEveryNode(admin.settledStatus());
+    while (!now.serving()) {
+      // With a node away, the newest copy that answers need not be the newest.
+      if (absentNode(now).isEmpty() && acceptNewest(now, accepted)) {
+        busyNanos = System.nanoTime();
+      }
+      boolean onlyStopped =
+          down(now).stream().allMatch(group -> group.stall() == StalledGroup.LOST_COMMIT);
+      if (onlyStopped || hasPassed(CONNECTING, busyNanos) || hasPassed(timeout, start)) {
+        throw new TimeoutException(whyDown(now));
+      }
+      Thread.sleep(POLL);
+      now = admin.clusterStatus();
     }
-    return groups;
+    return List.copyOf(accepted);
   }
 
-  /** Lets every group that has stopped for a lost commit, and that the node holds, keep its log. */
+  /**
+   * Lets every group that has stopped for a lost commit, and that the node holds, keep that node's
+   * history. It goes on from the longest log of that history, since the node itself may lag.
+   */
   public List<Integer> keep(int node) throws IOException, InterruptedException, TimeoutException {
-    ClusterStatus clusterStatus = statusOfEveryNode();
-    if (clusterStatus.stalledBy(StalledGroup.LOST_COMMIT).isEmpty()) {
-      return List.of();
+    ClusterStatus status = requireEveryNode(admin.settledStatus());
+    SortedSet<Integer> groups = new TreeSet<>();
+    Map<Integer, Map<Integer, RestorePoint>> byKeeper = new TreeMap<>();
+    for (NodeStatus.Group stopped : stoppedAt(status, node)) {
+      Map<Integer, NodeStatus.Group> replicas = status.replicasOf(stopped.group());
+      replicas.values().removeIf(replica -> replica.divergence() == null);
+      GroupLogs logs = logsOf(replicas).orElseThrow();
+      int keeper = logs.longestWithHistoryOf(node, Objects.requireNonNull(stopped.divergence()));
+      requireMajority(Objects.requireNonNull(replicas.get(keeper)), keeper);
+      byKeeper
+          .computeIfAbsent(keeper, _ -> new TreeMap<>())
+          .put(stopped.group(), logs.endOf(keeper));
+      groups.add(stopped.group());
     }
-    List<Integer> groups =
-        stoppedAt(clusterStatus, node).stream().map(it -> check(it, node)).toList();
-    if (groups.isEmpty()) {
-      throw new IllegalArgumentException("node " + node + " holds no replica that has stopped");
+    if (groups.isEmpty() && !status.stalledBy(StalledGroup.LOST_COMMIT).isEmpty()) {
+      throw new IllegalArgumentException(
+          "node %d holds no replica that has stopped; nodes %s do"
+              .formatted(
+                  node,
+                  answering(status).stream()
+                      .filter(other -> !stoppedAt(status, other).isEmpty())
+                      .toList()));
     }
-    Decision decision = decision(groups, node);
-    List<Integer> others =
-        answering(clusterStatus).stream().filter(other -> other != node).toList();
-    admin.tell(clusterStatus.map(), others, decision);
+    for (Map.Entry<Integer, Map<Integer, RestorePoint>> kept : byKeeper.entrySet()) {
+      keepLogs(status, kept.getKey(), kept.getValue());
+    }
+    // An interrupted run may have left groups that are on their way.
+    down(status).stream()
+        .map(ClusterStatus.Group::group)
+        .filter(group -> status.replicasOf(group).values().stream().anyMatch(this::isRestoring))
+        .forEach(groups::add);
+    admin.await(now -> down(now).stream().noneMatch(it -> groups.contains(it.group())), timeout);
+    return List.copyOf(groups);
+  }
+
+  /**
+   * Tells the members of each waiting group which log to go on from, and says whether any group is
+   * on its way. Members that have yet to reach that log's epoch are told in a later round.
+   */
+  private boolean acceptNewest(ClusterStatus status, Set<Integer> accepted) throws IOException {
+    Map<Integer, Map<Integer, RestorePoint>> originals = new LinkedHashMap<>();
+    Map<Integer, Map<Integer, RestorePoint>> copies = new LinkedHashMap<>();
+    boolean busy = false;
+    for (ClusterStatus.Group group : down(status)) {
+      Map<Integer, NodeStatus.Group> replicas = status.replicasOf(group.group());
+      GroupLogs logs = logsOf(replicas).orElse(null);
+      if (logs == null || group.stall() == StalledGroup.LOST_COMMIT) {
+        continue;
+      }
+      NodeStatus.Group newest = Objects.requireNonNull(replicas.get(logs.mostCommitted()));
+      busy |= accepted.contains(group.group()) && hasMajority(newest);
+      if (!hasMajority(newest) || !logs.needsRestore(newest.members())) {
+        continue;
+      }
+      busy = true;
+      RestorePoint point = logs.newestCopy().orElse(null);
+      for (int node : point == null ? List.<Integer>of() : logs.voters()) {
+        (Objects.requireNonNull(logs.byNode().get(node)).copy() ? copies : originals)
+            .computeIfAbsent(node, _ -> new TreeMap<>())
+            .put(group.group(), point);
+        accepted.add(group.group());
+      }
+    }
+    // An original votes already, so it must know the log before any copy gives it a majority.
+    for (Map<Integer, Map<Integer, RestorePoint>> byNode : List.of(originals, copies)) {
+      for (Map.Entry<Integer, Map<Integer, RestorePoint>> told : byNode.entrySet()) {
+        admin.tell(status.map(), List.of(told.getKey()), decision(told.getValue(), null));
+      }
+    }
+    return busy;
+  }
+
+  private void keepLogs(ClusterStatus status, int keeper, Map<Integer, RestorePoint> points)
+      throws IOException, InterruptedException, TimeoutException {
+    Decision decision = decision(points, keeper);
+    List<Integer> others = answering(status).stream().filter(other -> other != keeper).toList();
+    admin.tell(status.map(), others, decision);
     // Until the others have dropped their replicas, one of them could spread the wrong log.
-    Predicate<NodeStatus.Group> chosen = replica -> groups.contains(replica.group());
+    Predicate<NodeStatus.Group> chosen = replica -> points.containsKey(replica.group());
     admin.await(
         now ->
             now.answers().keySet().containsAll(others)
                 && others.stream().allMatch(it -> stoppedAt(now, it).stream().noneMatch(chosen)),
         timeout);
-    admin.tell(clusterStatus.map(), List.of(node), decision);
-    awaitService(groups);
-    return groups;
+    admin.tell(status.map(), List.of(keeper), decision);
   }
 
   /**
    * Requires every node to answer unless the operator has given it up, since a node that is down
    * may hold the newest data.
    */
-  private ClusterStatus statusOfEveryNode() throws IOException, InterruptedException {
-    ClusterStatus clusterStatus = admin.settledStatus();
-    for (NodeEntry node : clusterStatus.map().nodes()) {
-      if (!givenUp.contains(node.id()) && !clusterStatus.isServing(node.id())) {
+  private ClusterStatus requireEveryNode(ClusterStatus status) {
+    Integer absent = absentNode(status).orElse(null);
+    if (absent != null) {
+      throw new IllegalArgumentException(
+          "node %s is not up, and may hold newer data; start it, or pass `--without %s`"
+              .formatted(absent, absent));
+    }
+    for (NodeStatus node : status.answers().values()) {
+      if (node.groups().stream().anyMatch(GroupRecovery::hidesItsLog)) {
         throw new IllegalArgumentException(
-            "node %s is not up, and may hold newer data; start it, or pass `--without %s`"
-                .formatted(node.id(), node.id()));
+            "node %d runs an earlier release, whose logs cannot be compared; start it with this one"
+                .formatted(node.node()));
       }
     }
-    return clusterStatus;
+    return status;
   }
 
-  private void awaitService(List<Integer> groups) throws InterruptedException, TimeoutException {
-    admin.await(
-        clusterStatus ->
-            clusterStatus.groups().stream()
-                .allMatch(group -> group.primary() != null || !groups.contains(group.group())),
-        timeout);
+  private Optional<Integer> absentNode(ClusterStatus status) {
+    return status.map().nodes().stream()
+        .map(NodeEntry::id)
+        .filter(node -> !givenUp.contains(node) && !status.isServing(node))
+        .findFirst();
   }
 
-  private static int check(NodeStatus.Group replica, int node) {
-    if (!replica.members().contains(node)
-        || replica.sound().size() <= replica.members().size() / 2) {
-      throw new IllegalArgumentException(
-          "the log of node %s cannot go on in group %s: of the members %s that it names, only %s are up with the same disk"
-              .formatted(node, replica.group(), replica.members(), replica.sound()));
+  private static boolean hidesItsLog(NodeStatus.Group replica) {
+    return replica.log() == null && !replica.members().isEmpty();
+  }
+
+  private boolean isRestoring(NodeStatus.Group replica) {
+    return replica.log() != null && replica.log().restoring();
+  }
+
+  /** Absent if no replica has a log yet. */
+  private static Optional<GroupLogs> logsOf(Map<Integer, NodeStatus.Group> replicas) {
+    Map<Integer, LogOutline> logs = new TreeMap<>();
+    replicas.forEach(
+        (node, replica) -> Optional.ofNullable(replica.log()).ifPresent(it -> logs.put(node, it)));
+    return logs.isEmpty() ? Optional.empty() : Optional.of(new GroupLogs(logs));
+  }
+
+  private static boolean hasMajority(NodeStatus.Group replica) {
+    return replica.sound().size() > replica.members().size() / 2;
+  }
+
+  private static void requireMajority(NodeStatus.Group replica, int node) {
+    if (!replica.members().contains(node) || !hasMajority(replica)) {
+      throw new IllegalArgumentException(cannotGoOn(replica, node));
     }
-    return replica.group();
+  }
+
+  private static String cannotGoOn(NodeStatus.Group replica, int node) {
+    return "the log of node %s cannot go on in group %s: of the members %s that it names, it reaches only %s with the same disk"
+        .formatted(node, replica.group(), replica.members(), replica.sound());
+  }
+
+  private static String whyDown(ClusterStatus status) {
+    List<ClusterStatus.Group> down = down(status);
+    ClusterStatus.Group first = down.getFirst();
+    Map<Integer, NodeStatus.Group> replicas = status.replicasOf(first.group());
+    String reason = "in group " + first.group() + ", " + first.trouble();
+    Integer node = logsOf(replicas).map(GroupLogs::mostCommitted).orElse(null);
+    NodeStatus.Group newest = node == null ? null : replicas.get(node);
+    if (node != null && newest != null && first.stall() == null && !hasMajority(newest)) {
+      reason =
+          cannotGoOn(newest, node)
+              + ". Start more of them, or put back only copies from before they became members.";
+    }
+    return "groups %s do not serve: %s\n%s"
+        .formatted(
+            down.stream().map(ClusterStatus.Group::group).toList(),
+            reason,
+            first.stall() == StalledGroup.LOST_COMMIT ? first.stall().advice() : "")
+        .strip();
+  }
+
+  private static List<ClusterStatus.Group> down(ClusterStatus status) {
+    return status.groups().stream().filter(group -> group.primary() == null).toList();
   }
 
   private static List<NodeStatus.Group> stoppedAt(ClusterStatus clusterStatus, int node) {
@@ -117,7 +256,15 @@ public final class GroupRecovery {
     return clusterStatus.answers().keySet().stream().filter(clusterStatus::isServing).toList();
   }
 
-  private static Decision decision(List<Integer> groups, @Nullable Integer keep) {
-    return new Decision(new ArrayList<>(groups), keep, System.currentTimeMillis());
+  private static boolean hasPassed(Duration limit, long sinceNanos) {
+    return System.nanoTime() - sinceNanos > limit.toNanos();
+  }
+
+  private Decision decision(Map<Integer, RestorePoint> points, @Nullable Integer keep) {
+    if (System.currentTimeMillis() - atMillis
+        > RecoveryRoutes.MAX_CLOCK_DIFFERENCE.toMillis() / 10) {
+      atMillis = System.currentTimeMillis(); // Nodes refuse an old decision.
+    }
+    return new Decision(new ArrayList<>(points.keySet()), points, keep, atMillis);
   }
 }

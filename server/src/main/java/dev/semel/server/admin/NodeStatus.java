@@ -8,6 +8,7 @@ import dev.semel.host.wire.NodeHealth;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.recovery.LogOutline;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -119,7 +120,7 @@ public record NodeStatus(
    * One replica.
    *
    * @param state primary, backup, catching-up, recovering, view-change, waiting, copy, diverged,
-   *     no-majority or unseated (a non-voter)
+   *     no-majority or non-voter
    * @param view present only if this node leads the group, has opened the view and hears a majority
    * @param primary the node that this one takes for the primary, if any
    * @param members the nodes that vote, in the order in which they lead
@@ -127,6 +128,7 @@ public record NodeStatus(
    *     caught up. The name is that of the JSON field.
    * @param report present if this node has opened the view
    * @param divergence present if the replica has stopped because a commit was lost
+   * @param log what {@code semel recover} compares; absent at a node of an earlier release
    */
   public record Group(
       int group,
@@ -138,7 +140,8 @@ public record NodeStatus(
       long op,
       long commit,
       @Nullable PrimaryReport report,
-      @Nullable Divergence divergence) {
+      @Nullable Divergence divergence,
+      @Nullable LogOutline log) {
     /** Whether its files were copied, and no primary has caught it up yet. */
     public boolean copied() {
       return state.equals("copy");

@@ -9,9 +9,12 @@ import dev.semel.server.api.RouteRequest;
 import dev.semel.server.api.Router;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
+import dev.semel.vsr.recovery.RestorePoint;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +31,20 @@ public final class RecoveryRoutes {
    * The new view number is made from the decision's time, and views never decrease. A time far in
    * the future could therefore never be undone.
    */
-  private static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofMinutes(10);
+  static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofMinutes(10);
 
   /**
-   * An operator's decision. Every node gets the same one, and a repeat changes nothing.
+   * An operator's decision. A repeat changes nothing.
    *
+   * @param logs for each of the groups, the log to go on from
    * @param keep the node whose log ends a stop for a lost commit; absent to go on from copies
    * @param atMillis when it was taken, since 1970
    */
   record Decision(
-      @Nullable List<@Nullable Integer> groups, @Nullable Integer keep, @Nullable Long atMillis) {}
+      @Nullable List<@Nullable Integer> groups,
+      @Nullable Map<Integer, RestorePoint> logs,
+      @Nullable Integer keep,
+      @Nullable Long atMillis) {}
 
   private final Supplier<@Nullable Host> hosts;
   private final Supplier<@Nullable ClusterMap> maps;
@@ -66,14 +73,16 @@ public final class RecoveryRoutes {
     List<Integer> groups = checkedGroups(decision.groups(), map);
     long atMillis = checkedTime(decision.atMillis());
     Integer keep = decision.keep();
+    if (keep != null && map.node(keep).isEmpty()) {
+      throw Problem.MALFORMED.raise("keep names node " + keep + ", which is not in the cluster");
+    }
+    Map<Integer, RestorePoint> logs = checkedLogs(decision.logs(), groups);
     if (keep == null) {
       LOG.warn("an operator lets groups {} go on from copied data folders", groups);
-      groups.forEach(group -> host.acceptCopy(group, atMillis));
-    } else if (map.node(keep).isPresent()) {
-      LOG.warn("an operator keeps the log of node {} in groups {}", keep, groups);
-      groups.forEach(group -> host.resolveDivergence(group, keep, atMillis));
+      logs.forEach((group, log) -> host.acceptCopy(group, log, atMillis));
     } else {
-      throw Problem.MALFORMED.raise("keep names node " + keep + ", which is not in the cluster");
+      LOG.warn("an operator keeps the log of node {} in groups {}", keep, groups);
+      logs.forEach((group, log) -> host.resolveDivergence(group, keep, log, atMillis));
     }
     out.respond(HttpResponse.text(204, ""));
   }
@@ -86,6 +95,15 @@ public final class RecoveryRoutes {
     return groups.stream()
         .map(group -> RouteRequest.number("each group", String.valueOf(group), 0, map.groups() - 1))
         .toList();
+  }
+
+  private static Map<Integer, RestorePoint> checkedLogs(
+      @Nullable Map<Integer, RestorePoint> logs, List<Integer> groups) {
+    if (logs == null || !logs.keySet().equals(Set.copyOf(groups)) || logs.containsValue(null)) {
+      throw Problem.MALFORMED.raise(
+          "logs must name the log to go on from in each group; use this release's `semel recover`");
+    }
+    return logs;
   }
 
   private long checkedTime(@Nullable Long atMillis) {

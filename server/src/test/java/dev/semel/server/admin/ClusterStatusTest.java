@@ -131,6 +131,7 @@ class ClusterStatusTest {
                     1,
                     1,
                     null,
+                    null,
                     null))
             : List.of();
     answers.put(

@@ -157,7 +157,7 @@ public final class Simulation {
       clients.finish();
       awaitService("progress with a connected majority", List::of);
     } else if (world.prng().chance(0.4)
-        && cluster.machines().stream().noneMatch(it -> it.isDestroyed() || it.isTampered())) {
+        && cluster.machines().stream().noneMatch(Machine::isDestroyed)) {
       nemesis.beginLosingCommits(() -> history.keepOnly(restoredCluster));
       await("a restored cluster serves", () -> unless(nemesis.hasHealed(), "it has not settled"));
       clients.finish();

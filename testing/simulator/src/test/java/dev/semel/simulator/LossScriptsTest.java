@@ -12,9 +12,11 @@ import dev.semel.host.status.GroupStatus.State;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.fault.RecoverCommands;
 import dev.semel.simulator.world.Prng;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.ReplicaSettings;
+import dev.semel.vsr.recovery.RestorePoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Faults beyond what is promised, in which commits are lost: what whole hosts then do. */
 class LossScriptsTest {
   /** No entry stays in memory once it is checkpointed. */
-  private static final HostSettings SETTINGS =
+  static final HostSettings SETTINGS =
       new HostSettings(
           ReplicaSettings.DEFAULTS,
           ClusterShape.draw(new Prng(1)).host().logSizes(),
@@ -39,6 +41,7 @@ class LossScriptsTest {
 
   private final ScriptedCluster semel = new ScriptedCluster(5, 1, SETTINGS).allowingLoss();
   private final List<Machine> all = semel.cluster.machines();
+  private final RecoverCommands recover = new RecoverCommands(semel.cluster, 0);
 
   @ParameterizedTest
   @CsvSource({"1, 3, 20", "4, 3, 3", "1, 50, 20", "4, 50, 50"})
@@ -67,9 +70,10 @@ class LossScriptsTest {
     assertThat(states(nodes(1, 2, 4, 5))).containsOnly(State.DIVERGED);
 
     long now = node(1).wallMillis();
-    all.stream().filter(it -> it.node() != kept).forEach(it -> keep(it, kept, now));
+    RestorePoint log = recover.logs().endOf(kept);
+    all.stream().filter(it -> it.node() != kept).forEach(it -> keep(it, kept, log, now));
     semel.run(SECOND);
-    keep(node(kept), kept, now);
+    keep(node(kept), kept, log, now);
     semel.await("the group is whole", () -> semel.isWhole(0));
     assertThat(semel.count(0)).isEqualTo(expected + 1);
     assertThat(semel.restores()).isPositive();
@@ -145,11 +149,11 @@ class LossScriptsTest {
 
   private void acceptCopies(List<Machine> machines) {
     long now = node(1).wallMillis();
-    machines.forEach(machine -> machine.process().withHost(host -> host.acceptCopy(0, now)));
+    recover.acceptCopies(now, machines::contains);
   }
 
-  private static void keep(Machine machine, int kept, long wallMillis) {
-    machine.process().withHost(host -> host.resolveDivergence(0, kept, wallMillis));
+  private static void keep(Machine machine, int kept, RestorePoint log, long wallMillis) {
+    machine.process().withHost(host -> host.resolveDivergence(0, kept, log, wallMillis));
   }
 
   private void count(int times) {

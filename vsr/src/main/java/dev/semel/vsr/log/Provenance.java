@@ -12,43 +12,53 @@ import org.jspecify.annotations.Nullable;
  * @param copy the files were copied, so they may lack promises that the original made. The replica
  *     is no part of a view change's majority until a primary has caught it up.
  * @param restoreView 0, or the view to jump to because an operator has accepted a possible loss
+ * @param restoredLog the last entry of the log that the operator accepted, or {@link EntryId#NONE}
  * @param divergence present once a lost commit has been proved, which stops the replica
  * @param riskyViewStarts the latest committed view starts that may have dropped a committed entry
  */
 public record Provenance(
     boolean copy,
     long restoreView,
+    EntryId restoredLog,
     @Nullable Divergence divergence,
     List<ViewStart> riskyViewStarts) {
-  public static final Provenance ORIGINAL = new Provenance(false, 0, null, List.of());
+  public static final Provenance ORIGINAL = new Provenance(false, 0, EntryId.NONE, null, List.of());
+
+  private static final int COPY = 1;
+  private static final int NAMES_RESTORED_LOG = 2;
 
   /** Where a view began in the log. */
   public record ViewStart(long op, long view) {}
 
   public Provenance asCopy() {
-    return new Provenance(true, 0, divergence, riskyViewStarts);
+    return new Provenance(true, 0, EntryId.NONE, divergence, riskyViewStarts);
   }
 
   /** The replica votes again, and the next view that it helps to start follows a restore. */
-  public Provenance restoredAt(long view) {
-    return new Provenance(false, view, null, riskyViewStarts);
+  public Provenance restoredAt(long view, EntryId lastEntry) {
+    return new Provenance(false, view, lastEntry, null, riskyViewStarts);
   }
 
   /** A primary has caught the replica up, so nothing about its files is in question any more. */
   public Provenance caughtUp() {
-    return new Provenance(false, 0, null, riskyViewStarts);
+    return new Provenance(false, 0, EntryId.NONE, null, riskyViewStarts);
   }
 
   public Provenance stoppedBy(Divergence proof) {
-    return new Provenance(copy, 0, proof, riskyViewStarts);
+    return new Provenance(copy, 0, EntryId.NONE, proof, riskyViewStarts);
   }
 
   public Provenance with(List<ViewStart> viewStarts) {
-    return new Provenance(copy, restoreView, divergence, viewStarts);
+    return new Provenance(copy, restoreView, restoredLog, divergence, viewStarts);
   }
 
   public void writeTo(ByteWriter out) {
-    out.bool(copy).varint(restoreView).bool(divergence != null);
+    boolean namesLog = !restoredLog.equals(EntryId.NONE);
+    out.int8((copy ? COPY : 0) | (namesLog ? NAMES_RESTORED_LOG : 0)).varint(restoreView);
+    if (namesLog) {
+      out.varint(restoredLog.view()).varint(restoredLog.op());
+    }
+    out.bool(divergence != null);
     if (divergence != null) {
       divergence.writeTo(out);
     }
@@ -56,9 +66,11 @@ public record Provenance(
   }
 
   public static Provenance readFrom(ByteReader in) {
+    int flags = in.int8();
     return new Provenance(
-        in.bool(),
+        (flags & COPY) != 0,
         in.varint(),
+        (flags & NAMES_RESTORED_LOG) == 0 ? EntryId.NONE : new EntryId(in.varint(), in.varint()),
         in.bool() ? Divergence.readFrom(in) : null,
         in.list(item -> new ViewStart(item.varint(), item.varint())));
   }

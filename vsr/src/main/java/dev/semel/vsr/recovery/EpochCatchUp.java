@@ -10,7 +10,10 @@ import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.ReplicaTimeouts;
 import java.util.List;
 
-/** Fetches the committed entries that take a replica into an epoch whose start it has missed. */
+/**
+ * Fetches the committed entries that take a replica into an epoch whose start it has missed. A copy
+ * also fetches those of its own epoch, since after a restore only a learner may hold them.
+ */
 public final class EpochCatchUp {
   private final ReplicaState state;
   private final DivergenceDetector detector;
@@ -34,14 +37,20 @@ public final class EpochCatchUp {
     requests.expedite();
   }
 
+  /** Whether a replica in this view may have committed entries that this one should fetch. */
+  public boolean isSource(long view) {
+    int ahead = Members.epochOf(view) - state.members().epoch();
+    return ahead > 0 || (ahead == 0 && state.isCopy() && state.votes());
+  }
+
   /**
-   * Whether the answer comes from a later epoch and extends the committed log. If it contradicts
-   * that log, this starts a comparison of commit points, which can prove a lost commit.
+   * Whether the answer comes from a source and extends the committed log. If it contradicts that
+   * log, this starts a comparison of commit points, which can prove a lost commit.
    */
   public boolean accepts(Committed committed) {
     List<Entry> entries = committed.entries();
     long commit = state.log.commit();
-    if (Members.epochOf(committed.view()) <= state.members().epoch()
+    if (!isSource(committed.view())
         || entries.isEmpty()
         || entries.getFirst().op() > commit + 1
         || entries.getLast().op() <= commit) {

@@ -2,6 +2,7 @@ package dev.semel.vsr.recovery;
 
 import dev.semel.base.Interval;
 import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.message.Message.Vouch;
@@ -49,7 +50,9 @@ public final class Recovery implements Role {
       return;
     }
     // A peer still in an earlier epoch has promised nothing in this one, which is an answer too.
-    highestView = Math.max(highestView, response.view());
+    if (Members.epochOf(response.view()) == state.members().epoch()) {
+      highestView = Math.max(highestView, response.view());
+    }
     note(from, response.copy());
   }
 

@@ -36,6 +36,10 @@ public final class Retirement {
     // A learner that is still wanted is not a member of its own epoch either. So a response from
     // the same epoch counts only if it answers this replica's own request.
     boolean asked = theirs.epoch() == state.members().epoch() && response.nonce() == bootNonce;
-    return (laterEpoch || asked) && response.settled() && !theirs.contains(state.self);
+    // A copy has settled nothing: this replica may hold newer entries that a restore needs.
+    return (laterEpoch || asked)
+        && response.settled()
+        && !response.copy()
+        && !theirs.contains(state.self);
   }
 }

@@ -2,6 +2,7 @@ package dev.semel.vsr.recovery;
 
 import dev.semel.base.Interval;
 import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message.Diverged;
 import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.ReplicaTimeouts;
@@ -20,6 +21,11 @@ public final class Stopped implements Role {
   public Stopped(ReplicaState state, Divergence proof) {
     this.state = state;
     this.proof = proof;
+  }
+
+  /** Answers a replica that shows its commit point, and that as a non-member hears no broadcast. */
+  public void tell(Member other) {
+    state.host.send(other, new Diverged(state.view(), proof));
   }
 
   @Override

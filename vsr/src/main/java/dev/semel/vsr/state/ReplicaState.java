@@ -55,6 +55,12 @@ public final class ReplicaState {
     log = new ReplicaLog(host, events, stored, provenance.riskyViewStarts());
     members = log.members();
     view = stored.view();
+    if (Members.epochOf(view) > members.epoch()) {
+      // An earlier release let a snapshot of another history replace the log after a restore. What
+      // this disk promised in that view is gone, as it is from a copy.
+      view = log.lastView();
+      this.provenance = provenance.asCopy();
+    }
   }
 
   public Members members() {

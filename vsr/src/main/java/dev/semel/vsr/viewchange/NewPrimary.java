@@ -3,6 +3,7 @@ package dev.semel.vsr.viewchange;
 import static java.util.Comparator.comparingLong;
 
 import dev.semel.base.Interval;
+import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message.CopyReport;
 import dev.semel.vsr.message.Message.DoViewChange;
@@ -168,9 +169,7 @@ public final class NewPrimary {
       return false;
     }
     if (restoreView() != 0) {
-      // Wait for every member that is up, because copies differ in age and the operator's command
-      // reaches them one by one.
-      return silentMembers().noneMatch(this::isUp) || state.isRestartWaitOver();
+      return hasHeardRestoredLog();
     }
     if (needsOneMoreReport() && !state.isRestartWaitOver()) {
       return false;
@@ -180,6 +179,20 @@ public final class NewPrimary {
     return reportsWithoutRestart() >= majority
         || state.now() >= graceEndNanos
         || silentMembers().filter(this::isUp).allMatch(abstaining::contains);
+  }
+
+  /**
+   * Copies differ in age, and the operator's command reaches them one by one. So a restore waits,
+   * however long, for the log that the command named, or else for every member that is up.
+   */
+  private boolean hasHeardRestoredLog() {
+    EntryId named = state.provenance().restoredLog();
+    if (named.equals(EntryId.NONE)) {
+      return silentMembers().noneMatch(this::isUp);
+    }
+    return Stream.concat(reports.values().stream(), copyReports.values().stream())
+        .anyMatch(
+            report -> new EntryId(report.lastNormalView(), report.op()).compareTo(named) >= 0);
   }
 
   /**

@@ -1,10 +1,13 @@
 package dev.semel.simulator.fault;
 
 import static dev.semel.simulator.world.World.MILLI;
+import static java.util.Objects.requireNonNull;
 
+import dev.semel.host.port.Assignment;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.GroupStatus.State;
 import dev.semel.simulator.check.CommittedLogs;
+import dev.semel.simulator.check.NewestCopyKept;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
@@ -13,7 +16,9 @@ import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,6 +34,9 @@ final class CopiedFolders {
 
   /** By then no operator still sends a decision about an ID that a restored log may issue again. */
   private static final long DOWN_NANOS = 7_000 * MILLI;
+
+  /** A copy brings back whatever harm its node had not found yet. */
+  private record Backup(FakeDataFolder data, boolean tampered) {}
 
   private final FaultContext context;
   private final BadDiskBudget budget;
@@ -67,27 +75,67 @@ final class CopiedFolders {
   }
 
   /**
-   * Copies every node's data now, and later puts the copies back under this release. The cluster
-   * must be whole, and no other fault of a node may strike.
+   * Copies every node's data, at one moment or one by one while groups move, and later puts the
+   * copies back under this release. The cluster must be whole, and no other fault of a node may
+   * strike.
    */
   void restoreOlderCopies(long lostNanos, Runnable onRestored) {
-    List<FakeDataFolder> copies = machines.stream().map(machine -> machine.data().copy()).toList();
     context.history.record(new Event.ClusterBackedUp());
     refund = () -> {};
+    Map<Machine, Backup> backups = new HashMap<>();
+    boolean together = context.prng.chance(0.3);
+    for (Machine machine : machines) {
+      Runnable backUp =
+          () -> backups.put(machine, new Backup(machine.data().copy(), machine.isTampered()));
+      if (together || context.prng.chance(0.4)) {
+        backUp.run();
+      } else {
+        context.after(context.prng.nextLong(lostNanos), backUp);
+      }
+    }
+    if (!together) {
+      Fault move = context.prng.pick(new Moves(context, budget).harmless());
+      move.strike().accept(context.prng.pick(machines));
+    }
     context.after(
         lostNanos,
         () -> {
-          for (int i = 0; i < machines.size(); i++) {
-            machines.get(i).putBack(copies.get(i), /* old= */ false);
-            machines.get(i).upgrade();
-            context.after(DOWN_NANOS + context.prng.millis(1, 500), machines.get(i)::start);
+          for (Machine machine : machines) {
+            Backup backup = requireNonNull(backups.get(machine));
+            machine.putBack(backup.data(), /* old= */ backup.tampered());
+            machine.upgrade();
+            context.after(DOWN_NANOS + context.prng.millis(1, 500), machine::start);
           }
           onRestored.run();
           context.history.record(new Event.ClusterRestored());
-          context.after(
-              DOWN_NANOS + 1_000 * MILLI,
-              () -> recoverCopies(machines.getFirst().wallMillis(), () -> {}));
+          NewestCopyKept checker = new NewestCopyKept(logs);
+          context.history.add(checker);
+          context.after(DOWN_NANOS, () -> recoverOnceAllAreUp(checker));
         });
+  }
+
+  /** The command refuses to run while a node is down. The restore may have undone the last move. */
+  private void recoverOnceAllAreUp(NewestCopyKept checker) {
+    noteCopies(checker);
+    if (!machines.stream().allMatch(it -> it.process() != null && it.process().hasBooted())) {
+      context.after(20 * MILLI, () -> recoverOnceAllAreUp(checker));
+      return;
+    }
+    Assignment wanted = context.cluster.assignment();
+    context.cluster.assign(wanted.groups(), wanted.draining());
+    context.after(
+        2 * GroupStatus.PERIOD_NANOS + context.prng.millis(0, 1_000),
+        () -> {
+          noteCopies(checker);
+          recoverCopies(machines.getFirst().wallMillis(), () -> {});
+        });
+  }
+
+  private void noteCopies(NewestCopyKept checker) {
+    machines.stream()
+        .filter(machine -> !machine.isTampered())
+        .flatMap(machine -> Cluster.statusOf(machine).stream())
+        .forEach(checker::note);
   }
 
   /** A minority goes back while the other copies still run. Every disk must keep its identity. */
@@ -174,11 +222,9 @@ final class CopiedFolders {
       return;
     }
     for (int group = 0; group < logs.groups(); group++) {
-      for (Machine machine : machines) {
-        int number = group;
-        if (machine.process() != null && !hasPrimary(group) && context.prng.chance(0.7)) {
-          machine.process().withHost(host -> host.acceptCopy(number, wallMillis));
-        }
+      if (!hasPrimary(group)) {
+        new RecoverCommands(context.cluster, group)
+            .acceptCopies(wallMillis, _ -> context.prng.chance(0.7));
       }
     }
     context.after(context.prng.millis(20, 400), () -> recoverCopies(wallMillis, then));

@@ -121,7 +121,7 @@ public final class Nemesis {
 
   /**
    * Backs the cluster up under load, and restores it after more has committed. The cluster must be
-   * whole, with no machine destroyed and no rot still unfound, which a copy would bring back.
+   * whole, with no machine destroyed.
    */
   public void beginLosingCommits(Runnable onRestored) {
     long backupNanos = prng.millis(20, 500);

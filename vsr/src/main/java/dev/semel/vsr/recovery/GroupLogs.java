@@ -1,0 +1,104 @@
+package dev.semel.vsr.recovery;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
+
+import dev.semel.vsr.log.Divergence;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the log that a restore goes on from. No replica can do that, since each knows only the
+ * members of its own epoch.
+ *
+ * @param byNode the logs of all the group's replicas that are up; at least one
+ */
+public record GroupLogs(Map<Integer, LogOutline> byNode) {
+  /** The node whose replica knows of the latest epoch, and has committed most in it. */
+  public int mostCommitted() {
+    return newest(nodesWhere(_ -> true), comparing(LogOutline::commit));
+  }
+
+  /**
+   * The newest log of the latest epoch's members. It is absent until one of them has fetched all
+   * that any other replica has committed.
+   */
+  public Optional<RestorePoint> newestCopy() {
+    LogOutline furthest = logOf(mostCommitted());
+    return voters().stream()
+        .map(node -> logOf(node).last())
+        .max(Comparator.naturalOrder())
+        .filter(last -> last.compareTo(furthest.commit()) >= 0)
+        .map(last -> new RestorePoint(furthest.epoch(), last));
+  }
+
+  /** The members that have reached the latest epoch. */
+  public List<Integer> voters() {
+    int epoch = logOf(mostCommitted()).epoch();
+    return nodesWhere(log -> log.votes() && log.epoch() == epoch);
+  }
+
+  /**
+   * Whether the group cannot go on without an operator's acceptance of its copies, or has begun to.
+   *
+   * @param members the nodes of the latest epoch's members
+   */
+  public boolean needsRestore(List<Integer> members) {
+    long originals = nodesWhere(log -> !log.copy()).stream().filter(members::contains).count();
+    return !nodesWhere(LogOutline::restoring).isEmpty()
+        || (originals <= members.size() / 2 && !nodesWhere(LogOutline::copy).isEmpty());
+  }
+
+  /**
+   * The node with the newest log among those that agree with the named node's commits.
+   *
+   * @throws IllegalArgumentException if that node's log ends before the others part
+   */
+  public int longestWithHistoryOf(int named, Divergence proof) {
+    LogOutline own = logOf(named);
+    List<LogOutline> rivals = byNode.values().stream().filter(own::conflictsWith).toList();
+    // A log that came by snapshot may not show where it parted from the named one. Its rivals then
+    // tell its side. The side that replaced the older node's entries may be wholly absent.
+    boolean rivalsTell = !rivals.isEmpty() || named != proof.olderNode();
+    List<Integer> agreeing =
+        nodesWhere(
+            log ->
+                !log.conflictsWith(own)
+                    && (log.holds(own.commit())
+                        || (rivalsTell
+                            && log.base().op() > own.commit().op()
+                            && rivals.stream().allMatch(log::conflictsWith))));
+    int longest = newest(agreeing, comparing(LogOutline::votes).thenComparing(LogOutline::last));
+    for (int other : agreeing) {
+      if (logOf(other).conflictsWith(logOf(longest))) {
+        throw new IllegalArgumentException(
+            "the log of node %d ends before those of nodes %d and %d part; name one of them"
+                .formatted(named, other, longest));
+      }
+    }
+    return longest;
+  }
+
+  /** The restore that goes on from this node's log. */
+  public RestorePoint endOf(int node) {
+    return new RestorePoint(logOf(node).epoch(), logOf(node).last());
+  }
+
+  private int newest(List<Integer> nodes, Comparator<LogOutline> inOneEpoch) {
+    return nodes.stream()
+        .max(comparing(this::logOf, comparingInt(LogOutline::epoch).thenComparing(inOneEpoch)))
+        .orElseThrow();
+  }
+
+  private List<Integer> nodesWhere(Predicate<LogOutline> condition) {
+    return byNode.keySet().stream().filter(node -> condition.test(logOf(node))).sorted().toList();
+  }
+
+  private LogOutline logOf(int node) {
+    return Objects.requireNonNull(byNode.get(node));
+  }
+}

@@ -1,0 +1,94 @@
+package dev.semel.vsr.recovery;
+
+import dev.semel.vsr.log.EntryId;
+import dev.semel.vsr.state.ReplicaLog;
+import dev.semel.vsr.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Enough about a replica's log to compare it with others, which a restore must do before any of
+ * them votes.
+ *
+ * @param votes whether the replica is a member of its epoch
+ * @param copy whether it runs on copied files that no operator has accepted
+ * @param restoring whether an operator has accepted it, and its group has yet to jump
+ * @param base the last entry that has left memory
+ * @param viewStarts the first entry of each view after {@code base}, and of the earlier views that
+ *     may have dropped a committed entry
+ */
+public record LogOutline(
+    int epoch,
+    boolean votes,
+    boolean copy,
+    boolean restoring,
+    EntryId base,
+    EntryId commit,
+    EntryId last,
+    List<EntryId> viewStarts) {
+
+  public static LogOutline of(ReplicaState state) {
+    ReplicaLog log = state.log;
+    List<EntryId> starts = new ArrayList<>();
+    state.provenance().riskyViewStarts().stream()
+        .filter(start -> start.op() <= log.baseOp())
+        .forEach(start -> starts.add(new EntryId(start.view(), start.op())));
+    for (long op = nextViewStart(log, log.baseOp());
+        op <= log.lastOp();
+        op = nextViewStart(log, op)) {
+      starts.add(entryAt(log, op));
+    }
+    return new LogOutline(
+        state.members().epoch(),
+        state.votes(),
+        state.isCopy(),
+        state.pendingRestoreView() != 0,
+        entryAt(log, log.baseOp()),
+        entryAt(log, log.commit()),
+        entryAt(log, log.lastOp()),
+        starts);
+  }
+
+  /** Whether this log is sure to hold the entry, or to have held it. */
+  boolean holds(EntryId entry) {
+    return entry.op() <= last.op() && entry.view() == viewAt(Math.max(entry.op(), base.op()));
+  }
+
+  /** Whether the two replicas are sure to have committed different logs. */
+  boolean conflictsWith(LogOutline other) {
+    return contradicts(other.commit) || other.contradicts(commit);
+  }
+
+  private boolean contradicts(EntryId entry) {
+    return entry.view() < viewAt(Math.min(entry.op(), commit.op()))
+        || (entry.op() <= commit.op() && entry.view() > viewAt(Math.max(entry.op(), base.op())));
+  }
+
+  /** The view of the entry at {@code op}; before {@code base}, the lowest that it can have. */
+  private long viewAt(long op) {
+    return viewStarts.stream()
+        .filter(start -> start.op() <= op)
+        .mapToLong(EntryId::view)
+        .reduce(op >= base.op() ? base.view() : 0, Math::max);
+  }
+
+  /** The first op whose view is above that of {@code op}, or the one after the log's end. */
+  private static long nextViewStart(ReplicaLog log, long op) {
+    long view = log.viewAt(op);
+    long same = op;
+    long higher = log.lastOp() + 1;
+    while (higher - same > 1) {
+      long middle = (same + higher) >>> 1;
+      if (log.viewAt(middle) == view) {
+        same = middle;
+      } else {
+        higher = middle;
+      }
+    }
+    return higher;
+  }
+
+  private static EntryId entryAt(ReplicaLog log, long op) {
+    return new EntryId(log.viewAt(op), op);
+  }
+}

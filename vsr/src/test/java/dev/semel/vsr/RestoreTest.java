@@ -1,0 +1,223 @@
+package dev.semel.vsr;
+
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message.CommitPoint;
+import dev.semel.vsr.message.Message.Diverged;
+import dev.semel.vsr.message.Message.RecoveryRequest;
+import dev.semel.vsr.message.Message.RecoveryResponse;
+import dev.semel.vsr.recovery.GroupLogs;
+import dev.semel.vsr.recovery.RestorePoint;
+import dev.semel.vsr.recovery.RestoreViews;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator lets a group go on from copies of different ages, or from one of two histories. */
+class RestoreTest extends Script {
+  private static final long RESTORE_VIEW =
+      RestoreViews.after(0, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli());
+
+  private final List<ScriptedNode> five = List.of(a, b, c, d, e);
+
+  @Test
+  void theNewestCopyWinsThoughTheOlderOnesNeverHeardOfItsNode() {
+    List<Runnable> rollBacks = five.stream().map(ScriptedNode::snapshotDisk).toList();
+    ScriptedNode f = addLearner();
+    a.replica.primaryRole().replaceMember(e.self, f.self);
+    runMillis(500);
+    primary().append("only in the newest copy");
+    List<ScriptedNode> six = List.of(a, b, c, d, e, f);
+    rollBacks.forEach(Runnable::run);
+    six.forEach(ScriptedNode::restartAsCopy);
+    runMillis(1_000);
+
+    acceptCopies(six, six);
+    runMillis(3_000);
+
+    assertThat(primary().committed()).containsExactly("only in the newest copy");
+    assertThat(six).allMatch(node -> node.replica.provenance().divergence() == null);
+  }
+
+  @Test
+  void soDoesTheCopyOfALearner() {
+    List<Runnable> rollBacks = five.stream().map(ScriptedNode::snapshotDisk).toList();
+    ScriptedNode f = addLearner();
+    a.append("only in the learner's copy");
+    a.append("not known there to be committed");
+    List<ScriptedNode> six = List.of(a, b, c, d, e, f);
+    rollBacks.forEach(Runnable::run);
+    six.forEach(ScriptedNode::restartAsCopy);
+    runMillis(60_000);
+    assertThat(f.retired).isFalse();
+
+    acceptCopies(six, six);
+    runMillis(3_000);
+
+    assertThat(primary().committed()).startsWith("only in the learner's copy");
+  }
+
+  @Test
+  void anInterruptedRestoreWaitsForTheNewestCopyEvenAcrossAPowerCut() {
+    putBackCopiesOfWhichEIsNewest();
+    acceptCopies(five, List.of(a, b, c));
+    crash(d, e);
+    List.of(a, b, c).forEach(ScriptedNode::restart);
+    runMillis(300_000);
+    assertThat(five).allMatch(node -> node.primaryLog == null);
+
+    List.of(d, e).forEach(ScriptedNode::restart);
+    runMillis(1_000);
+    acceptCopies(five, five);
+    runMillis(5_000);
+
+    assertThat(primary().committed()).containsExactly("only in the newest copy");
+  }
+
+  @Test
+  void aSecondRunCanGiveUpTheNewestCopy() {
+    putBackCopiesOfWhichEIsNewest();
+    acceptCopies(five, List.of(a, b, c));
+    crash(e);
+    runMillis(10_000);
+
+    List<ScriptedNode> four = List.of(a, b, c, d);
+    acceptCopies(four, four);
+    runMillis(5_000);
+
+    assertThat(primary().committed()).isEmpty();
+  }
+
+  @Test
+  void aRestoredReplicaTakesNoSnapshotOfTheHistoryThatWasGivenUp() {
+    Members before = a.replica.members();
+    five.forEach(ScriptedNode::restartAsCopy);
+    acceptCopies(five, five);
+    runMillis(3_000);
+    Replica backup = five.stream().filter(it -> it != primary()).findFirst().orElseThrow().replica;
+
+    assertThat(backup.canInstall(new Checkpoint(100, backup.view(), backup.members()))).isTrue();
+    Members lost = before.in(1);
+    assertThat(backup.canInstall(new Checkpoint(100, lost.firstView(), lost))).isFalse();
+  }
+
+  @Test
+  void aReplicaWhoseViewIsAheadOfItsLogsEpochBootsAsACopyAndCatchesUp() {
+    a.append("x");
+    c.storeView(RESTORE_VIEW, 0, 0);
+    settle();
+    c.restart();
+    assertThat(c.replica.provenance().copy()).isTrue();
+
+    List.of(a, b).forEach(ScriptedNode::restart);
+    runMillis(5_000);
+    primary().append("y");
+    runMillis(500);
+
+    assertThat(c.committed()).containsExactly("x", "y");
+    assertThat(c.replica.provenance().copy()).isFalse();
+  }
+
+  @Test
+  void aBootIgnoresAnAnswerWhoseViewIsOutsideItsEpoch() {
+    b.restart();
+    lose(post -> post.to() == b);
+    runMillis(10);
+    long nonce = sentBy(b, RecoveryRequest.class).getLast().nonce();
+    b.replica.onMessage(
+        c.self, new RecoveryResponse(RESTORE_VIEW, nonce, c.replica.members(), true, false));
+    heal();
+    runMillis(1_000);
+
+    assertThat(b.replica.primary()).isEqualTo(a.self);
+  }
+
+  @Test
+  void aStoppedReplicaTellsANonMemberThatShowsItsCommits() {
+    ScriptedNode stray = addNode();
+    a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));
+
+    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0));
+    settle();
+
+    assertThat(stray.replica.provenance().divergence()).isNotNull();
+  }
+
+  @Test
+  void keepingANodeThatLagsKeepsTheLongestLogOfItsHistory() {
+    restoreWithoutE();
+    ScriptedNode lagging = primary() == d ? c : d;
+    lose(post -> post.to() == lagging);
+    long op = primary().append("missed by one");
+    runMillis(100);
+    primary().forgetThrough(op);
+    heal();
+    e.restart();
+
+    Divergence proof = new Divergence(2, e.self.node(), a.self.node());
+    GroupLogs logs = logsOf(five);
+    int kept = logs.longestWithHistoryOf(lagging.self.node(), proof);
+    assertThat(logs.endOf(kept).lastEntry().op()).isEqualTo(op);
+    assertThat(logs.longestWithHistoryOf(e.self.node(), proof)).isEqualTo(e.self.node());
+  }
+
+  @Test
+  void aNodeWhoseLogEndsBeforeTheHistoriesPartCannotChooseBetweenThem() {
+    ScriptedNode early = addNode();
+    restoreWithoutE();
+    e.restart();
+
+    Divergence proof = new Divergence(2, e.self.node(), a.self.node());
+    assertThatThrownBy(
+            () -> logsOf(List.of(a, e, early)).longestWithHistoryOf(early.self.node(), proof))
+        .hasMessageContaining("name one of them");
+  }
+
+  /** Leaves e down, with commits that the other four have replaced. */
+  private void restoreWithoutE() {
+    List<ScriptedNode> four = List.of(a, b, c, d);
+    List<Runnable> rollBacks = four.stream().map(ScriptedNode::snapshotDisk).toList();
+    List.of("lost", "lost", "lost").forEach(a::append);
+    crash(e);
+    rollBacks.forEach(Runnable::run);
+    four.forEach(ScriptedNode::restartAsCopy);
+    acceptCopies(four, four);
+    runMillis(3_000);
+    primary().append("after the restore");
+    runMillis(500);
+  }
+
+  private ScriptedNode addLearner() {
+    ScriptedNode learner = addNode();
+    a.replica.primaryRole().setLearner(learner.self);
+    runMillis(500);
+    return learner;
+  }
+
+  private void putBackCopiesOfWhichEIsNewest() {
+    List<Runnable> rollBacks =
+        List.of(a, b, c, d).stream().map(ScriptedNode::snapshotDisk).toList();
+    a.append("only in the newest copy");
+    rollBacks.forEach(Runnable::run);
+    five.forEach(ScriptedNode::restartAsCopy);
+    runMillis(1_000);
+  }
+
+  private static void acceptCopies(List<ScriptedNode> up, List<ScriptedNode> reached) {
+    GroupLogs logs = logsOf(up);
+    RestorePoint newest = logs.newestCopy().orElseThrow();
+    reached.stream()
+        .filter(node -> logs.voters().contains(node.self.node()))
+        .forEach(node -> node.replica.restore(RESTORE_VIEW, newest.lastEntry()));
+  }
+
+  private static GroupLogs logsOf(List<ScriptedNode> nodes) {
+    return new GroupLogs(
+        nodes.stream().collect(toMap(node -> node.self.node(), node -> node.replica.outline())));
+  }
+}
