@@ -248,8 +248,7 @@ public record ClusterStatus(
   }
 
   /** The most members that any one replica finds up with their data. */
-  private static List<Integer> mostSeen(
-      Collection<NodeStatus.Group> replicas, List<Integer> members) {
+  static List<Integer> mostSeen(Collection<NodeStatus.Group> replicas, List<Integer> members) {
     return replicas.stream()
         .filter(replica -> replica.members().equals(members))
         .map(NodeStatus.Group::sound)

@@ -83,7 +83,7 @@ public final class GroupRecovery {
       replicas.values().removeIf(replica -> replica.divergence() == null);
       GroupLogs logs = logsOf(replicas).orElseThrow();
       int keeper = logs.longestWithHistoryOf(node, Objects.requireNonNull(stopped.divergence()));
-      requireMajority(Objects.requireNonNull(replicas.get(keeper)), keeper);
+      requireMajority(replicas, keeper);
       byKeeper
           .computeIfAbsent(keeper, _ -> new TreeMap<>())
           .put(stopped.group(), logs.endOf(keeper));
@@ -125,8 +125,8 @@ public final class GroupRecovery {
         continue;
       }
       NodeStatus.Group newest = Objects.requireNonNull(replicas.get(logs.mostCommitted()));
-      busy |= accepted.contains(group.group()) && hasMajority(newest);
-      if (!hasMajority(newest) || !logs.needsRestore(newest.members())) {
+      busy |= accepted.contains(group.group()) && hasMajority(newest, replicas);
+      if (!hasMajority(newest, replicas) || !logs.needsRestore(newest.members())) {
         continue;
       }
       busy = true;
@@ -206,12 +206,15 @@ public final class GroupRecovery {
     return logs.isEmpty() ? Optional.empty() : Optional.of(new GroupLogs(logs));
   }
 
-  private static boolean hasMajority(NodeStatus.Group replica) {
-    return replica.sound().size() > replica.members().size() / 2;
+  /** Asks every replica with the same members, since a primary counts only those that caught up. */
+  private static boolean hasMajority(NodeStatus.Group replica, Map<Integer, NodeStatus.Group> all) {
+    return ClusterStatus.mostSeen(all.values(), replica.members()).size()
+        > replica.members().size() / 2;
   }
 
-  private static void requireMajority(NodeStatus.Group replica, int node) {
-    if (!replica.members().contains(node) || !hasMajority(replica)) {
+  private static void requireMajority(Map<Integer, NodeStatus.Group> replicas, int node) {
+    NodeStatus.Group replica = Objects.requireNonNull(replicas.get(node));
+    if (!replica.members().contains(node) || !hasMajority(replica, replicas)) {
       throw new IllegalArgumentException(cannotGoOn(replica, node));
     }
   }
@@ -228,7 +231,7 @@ public final class GroupRecovery {
     String reason = "in group " + first.group() + ", " + first.trouble();
     Integer node = logsOf(replicas).map(GroupLogs::mostCommitted).orElse(null);
     NodeStatus.Group newest = node == null ? null : replicas.get(node);
-    if (node != null && newest != null && first.stall() == null && !hasMajority(newest)) {
+    if (node != null && newest != null && first.stall() == null && !hasMajority(newest, replicas)) {
       reason =
           cannotGoOn(newest, node)
               + ". Start more of them, or put back only copies from before they became members.";
