@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeoutException;
@@ -52,7 +51,7 @@ public final class GroupRecovery {
   public List<Integer> acceptCopies() throws IOException, InterruptedException, TimeoutException {
     long start = System.nanoTime();
     long busyNanos = start;
-    SortedSet<Integer> accepted = new TreeSet<>();
+    Set<Integer> accepted = new TreeSet<>();
     ClusterStatus now = requireEveryNode(admin.settledStatus());
     while (!now.serving()) {
       // With a node away, the newest copy that answers need not be the newest.
@@ -76,7 +75,7 @@ public final class GroupRecovery {
    */
   public List<Integer> keep(int node) throws IOException, InterruptedException, TimeoutException {
     ClusterStatus status = requireEveryNode(admin.settledStatus());
-    SortedSet<Integer> groups = new TreeSet<>();
+    Set<Integer> groups = new TreeSet<>();
     Map<Integer, Map<Integer, RestorePoint>> byKeeper = new TreeMap<>();
     for (NodeStatus.Group stopped : stoppedAt(status, node)) {
       Map<Integer, NodeStatus.Group> replicas = status.replicasOf(stopped.group());
