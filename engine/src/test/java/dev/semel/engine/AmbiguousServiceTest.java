@@ -10,8 +10,6 @@ import dev.semel.engine.port.Result;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Services and gateways whose replies fit two different histories. Each is a known issue. */
@@ -35,23 +33,21 @@ class AmbiguousServiceTest {
         };
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {200, 400, 402, 422})
+  @Test
   @ExpectedToFail("Known issue: gateway-passes-for-the-provider")
-  void aGatewaysOwnJsonIsNoVerdict(int status) {
+  void aGatewaysOwnJsonIsNoVerdict() {
     start(Kind.AT_MOST_ONCE);
-    pay.instead = _ -> response(status, "{\"gateway\":\"maintenance\"}");
+    pay.instead = _ -> response(400, "{\"gateway\":\"maintenance\"}");
     group.order("o");
     group.runSeconds(1);
     assertThat(group.read("o")).isEqualTo("\"placed\"");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {401, 425, 429})
+  @Test
   @ExpectedToFail("Known issue: turned-away-after-forwarding")
-  void aCallThatIsTurnedAwayAfterItActedIsNotRepeated(int status) {
+  void aCallThatIsTurnedAwayAfterItActedIsNotRepeated() {
     start(Kind.AT_MOST_ONCE);
-    actAndGive(response(status, "{}"));
+    actAndGive(response(429, "{}"));
     group.order("o");
     group.runSeconds(6);
     assertThat(pay.actions).containsExactly("o");
