@@ -43,8 +43,8 @@ public final class Engine {
   /** The highest feature level that this release supports. */
   public static final int FEATURE_LEVEL = FeatureLevel.HIGHEST;
 
-  /** The most that one write to the store holds of unpacked rows, unless one entry has more. */
-  private static final long APPLIED_BYTES = 32 << 20;
+  /** One write to the store unpacks at most one part in this many of the node's memory. */
+  private static final int PARTS_OF_MEMORY_A_WRITE = 32;
 
   /** What the first {@code count} entries of a run do to the store. */
   public record Applied(int count, GroupChanges changes) {}
@@ -96,22 +96,40 @@ public final class Engine {
 
   /**
    * Turns committed entries into changes to the store. It may wait for a disk. If they unpack to
-   * much, it covers only the first of them, and the caller must store those and ask again.
+   * much, it covers only the first of them, and the caller must store those and ask again. It may
+   * cover none, with changes that only rearrange the stored effects.
    *
    * @param entries without gaps, of every kind, from the one after the checkpoint of {@code rows}
    */
+  public Applied applySome(Rows rows, List<Entry> entries) {
+    return apply(rows, entries, memory.bytes() / PARTS_OF_MEMORY_A_WRITE);
+  }
+
+  /** Like {@link #applySome}, but covers all the entries, whatever memory that takes. */
   public static Applied apply(Rows rows, List<Entry> entries) {
-    int count = entries.size();
-    while (true) {
+    return apply(rows, entries, Long.MAX_VALUE);
+  }
+
+  private static Applied apply(Rows rows, List<Entry> entries, long mostBytes) {
+    for (int count = entries.size(); ; ) {
       Applier applier = new Applier(rows);
       long storedOp = applier.metadata().op();
-      GroupChanges changes =
-          applier.checkpoint(entries.subList(0, count), count > 1 ? APPLIED_BYTES : Long.MAX_VALUE);
+      GroupChanges changes = applier.checkpoint(entries.subList(0, count), mostBytes);
       if (changes != null) {
         return new Applied(count, changes);
+      } else if (count == 1) {
+        return new Applied(0, applier.splitPages(mostBytes));
       }
       count = Math.max(1, (int) (applier.metadata().op() - storedOp) / 2);
     }
+  }
+
+  /**
+   * How many more bytes the store may need for an entry than the log does. Permanent rows are
+   * compressed together in an entry, and are stored one by one.
+   */
+  public static long growthInStore(Entry entry) {
+    return entry.kind() == Entry.Kind.DECISIONS ? Applier.packedStepsGrowth(entry.body()) : 0;
   }
 
   /**
@@ -150,6 +168,11 @@ public final class Engine {
   public GroupEngine lead(
       GroupId group, PrimaryLog primaryLog, RecoveredState recovered, PrimaryPorts ports) {
     return lead(group, primaryLog, recovered, newRequestQueue(), ports);
+  }
+
+  /** What a primary over these rows will start from. It draws on the node's memory. */
+  public RecoveredState newRecoveredState(Rows rows, PrimaryPorts ports) {
+    return new RecoveredState(rows, ports, memory);
   }
 
   /** The queue that a replica gives to each of its primaries in turn. */
@@ -221,6 +244,11 @@ public final class Engine {
         .filter(RateLimiter::hasFailedProbe)
         .map(RateLimiter::destination)
         .toList();
+  }
+
+  /** What the node's primaries hold of their memory now. */
+  long memoryBytes() {
+    return memory.usedBytes();
   }
 
   public Counters counters() {

@@ -18,6 +18,7 @@ import dev.semel.engine.state.ViewFailures;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +142,9 @@ public final class GroupEngine {
     parts.runner.runOutcomes(() -> ports.nanos() - outcomesNanos < sliceNanos);
 
     long startNanos = ports.nanos();
-    while (opened && requests.size() > 0 && ports.nanos() - startNanos < sliceNanos) {
+    BooleanSupplier hasTime = () -> ports.nanos() - startNanos < sliceNanos;
+    parts.pending.resume(hasTime);
+    while (opened && requests.size() > 0 && hasTime.getAsBoolean()) {
       Waiting next = requests.waiting.remove();
       switch (next.request()) {
         case GroupRequest.Command command -> parts.runner.command(command, next.then());
@@ -274,7 +277,9 @@ public final class GroupEngine {
   /** Work is left over by a slice that ended, by a lack of room, or by a view that was not open. */
   private void requestFlushIfWorkWaits(Parts parts) {
     openIfReady(parts);
-    if ((opened && requests.size() > 0) || parts.runner.hasOverdueOutcomes()) {
+    if ((opened && requests.size() > 0)
+        || parts.pending.hasWorkToResume()
+        || parts.runner.hasOverdueOutcomes()) {
       parts.log.requestFlush();
     }
   }

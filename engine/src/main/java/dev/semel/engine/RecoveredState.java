@@ -2,6 +2,8 @@ package dev.semel.engine;
 
 import dev.semel.engine.entry.Applier;
 import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.state.MemoryAccount;
+import dev.semel.engine.state.MemoryBudget;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;
@@ -16,14 +18,21 @@ import org.jspecify.annotations.Nullable;
  * little is left to do while clients wait. Every call is made on the replica's loop.
  */
 public final class RecoveredState {
-  /**
-   * If the log unpacks to more than this, as a long run of large rows that compress well can, the
-   * primary waits for a checkpoint and applies only what is above that.
-   */
-  private static final long MOST_PLAIN_BYTES = 128 << 20;
+  /** One log may unpack to one part in this many of the node's memory, if that much is free. */
+  private static final int PARTS_AT_MOST = 8;
+
+  /** It may always take one part in this many, so that a busy node still takes over promptly. */
+  private static final int PARTS_AT_LEAST = 64;
+
+  /** And this much, which is one full entry, however small the memory is. */
+  private static final long LEAST_BYTES = 256 << 10;
 
   final Rows rows;
   private final PrimaryPorts ports;
+  private final MemoryBudget memory;
+
+  /** What the applier has unpacked, until the primary counts that. */
+  private final MemoryAccount unpacked;
 
   /** All that were added. The applier has been given the first {@code given} of them. */
   private final List<Entry> entries = new ArrayList<>();
@@ -39,8 +48,14 @@ public final class RecoveredState {
   private volatile boolean abandoned;
 
   public RecoveredState(Rows rows, PrimaryPorts ports) {
+    this(rows, ports, new MemoryBudget(1 << 30));
+  }
+
+  RecoveredState(Rows rows, PrimaryPorts ports, MemoryBudget memory) {
     this.rows = rows;
     this.ports = ports;
+    this.memory = memory;
+    unpacked = new MemoryAccount(memory);
   }
 
   /**
@@ -63,6 +78,7 @@ public final class RecoveredState {
   /** Stops the work, because no primary will start from this state. The rows may now be dropped. */
   public void abandon() {
     abandoned = true;
+    unpacked.close();
   }
 
   /** Passes the applier to the callback once it covers every entry, but never inside this call. */
@@ -100,11 +116,25 @@ public final class RecoveredState {
     Applier extended = before == null ? new Applier(rows) : before;
     // This is checked after the rows were read. If they were dropped before the read, the entries
     // would not follow on from them.
-    if (abandoned || !extended.add(next, MOST_PLAIN_BYTES)) {
+    if (abandoned || !extended.add(next, this::tryHold)) {
+      unpacked.set(0);
       return Optional.empty();
     }
     extended.records(); // The blocks are indexed here, and not on the loop.
     return Optional.of(extended);
+  }
+
+  /**
+   * Whether the log may unpack to this much in all. If not, as with a long run of large rows that
+   * compress well, the primary waits for a checkpoint and applies only what is above that.
+   */
+  private boolean tryHold(long bytes) {
+    long more = bytes - unpacked.heldBytes();
+    if (more <= 0 || bytes <= Math.max(LEAST_BYTES, memory.bytes() / PARTS_AT_LEAST)) {
+      unpacked.add(more);
+      return true;
+    }
+    return bytes <= memory.bytes() / PARTS_AT_MOST && unpacked.tryReserve(more);
   }
 
   private void onApplied(Optional<Applier> extended) {
@@ -120,6 +150,7 @@ public final class RecoveredState {
       entries.clear();
       given = 0;
       ready.accept(extended.get());
+      unpacked.close();
     }
     proceed();
   }

@@ -166,7 +166,7 @@ class EntrySizeTest {
       log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
     }
     Applier applier = new Applier(group.rows);
-    assertThat(applier.add(log, 2L * PAGE_BYTES)).isTrue();
+    assertThat(applier.add(log, bytes -> bytes <= 2L * PAGE_BYTES)).isTrue();
     for (String name : List.of("page", "lease")) {
       assertThat(applier.records().find(ANN.record(name)).value()).hasSize(PAGE_BYTES + 200);
     }

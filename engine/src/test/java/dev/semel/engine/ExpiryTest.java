@@ -5,6 +5,8 @@ import static dev.semel.engine.TestGroup.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
+import dev.semel.api.Transaction;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.DiskRoom;
 import dev.semel.engine.port.Limits;
@@ -12,9 +14,15 @@ import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.rows.Row;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest {
   private final TestGroup group = new TestGroup(1);
@@ -148,6 +156,72 @@ class ExpiryTest {
     pay.instead = _ -> null;
     group.runSeconds(10);
     assertThat(group.services.get("ship").actions).containsExactly("o", "holder", "o");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 400})
+  void aRecordThatOneEffectKeptIsKeptForAnEffectThatBeganMeanwhile(int secondsOfSecond) {
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(100));
+    Scripted app = new Scripted(group);
+    List<Boolean> found = new ArrayList<>();
+    app.onOutcome = (tx, _) -> found.add(tx.get("paper", Integer.class).isPresent());
+    Set<String> held = new HashSet<>(Set.of("first", "second"));
+    group.services.get("pay").instead =
+        body -> held.stream().anyMatch(body::contains) ? FakeServices.REFUSED : null;
+    group.newView().ask(app.command(tx -> put(tx, Duration.ofSeconds(3))));
+    group.ask(app.command(tx -> review(tx, "first")));
+    runWithCheckpoints(60);
+    group.ask(app.command(tx -> review(tx, "second")));
+    held.remove("first");
+    while (found.isEmpty()) {
+      runWithCheckpoints(5);
+    }
+    runWithCheckpoints(secondsOfSecond);
+    held.clear();
+    runWithCheckpoints(200);
+    assertThat(found).containsExactly(true, true);
+    assertThat(rowsWithLifetimes()).isZero();
+  }
+
+  @Test
+  void aKeyThatAlwaysHasAnEffectOpenStillLosesItsOldRecords() {
+    Scripted app = new Scripted(group);
+    group.services.get("pay").delayMillis = _ -> 1_500;
+    group.newView().ask(app.command(tx -> put(tx, Duration.ofSeconds(3))));
+    for (int second = 0; second < 20; second++) {
+      group.ask(app.command(tx -> review(tx, "next")));
+      group.runSeconds(1);
+    }
+    GroupReply reply =
+        group.ask(app.query((records, _) -> records.get("paper", Integer.class).isPresent()));
+    assertThat(body(reply)).isEqualTo("false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void timeInWhichThePrimaryIsPausedOrHasNoMajorityExpiresNothing(boolean paused) {
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Shop.ORDER_LIFETIME);
+    group.newView().ask(command("a", "order", "\"o\"", 0));
+    if (paused) {
+      group.freeze(Duration.ofSeconds(200));
+    } else {
+      group.inContact = false;
+      group.runSeconds(200);
+      group.inContact = true;
+    }
+    group.runSeconds(10);
+    assertThat(group.read("o")).isEqualTo("\"paid\"");
+    assertThat(body(group.ask(command("a", "order", "\"o\"", 0)))).isEqualTo("1");
+  }
+
+  private static int put(Transaction tx, Duration lifetime) {
+    tx.put("paper", 1, lifetime);
+    return 0;
+  }
+
+  private static int review(Transaction tx, String name) {
+    tx.emit(Effect.call("pay", "", name).then(Scripted.OUTCOME, ""));
+    return 0;
   }
 
   private void runWithCheckpoints(int seconds) {

@@ -39,7 +39,7 @@ class InheritedRowsTest {
 
       store.apply(log.subList(0, random.nextInt(log.size())));
       Applier applier = new Applier(store);
-      assertThat(applier.add(log, Long.MAX_VALUE)).isTrue();
+      assertThat(applier.add(log, _ -> true)).isTrue();
       InheritedRows inherited = applier.records();
       for (int i = 0; i < KEYS; i++) {
         Change last = inherited.find(key(i));

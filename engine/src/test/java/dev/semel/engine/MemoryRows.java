@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.entry.RowKey;
+import dev.semel.engine.port.Limits;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
@@ -29,18 +30,31 @@ final class MemoryRows implements Rows {
   /** How many rows all scans have returned. */
   int scanned;
 
+  /** The most bytes of permanent rows that one write has held. */
+  long largestWriteBytes;
+
   /** Stores all the entries, and returns in how many writes. */
   int apply(List<Entry> entries) {
+    return apply(new Engine(List.of(), Map.of(), List.of(), Limits.DEFAULT), entries);
+  }
+
+  int apply(Engine engine, List<Entry> entries) {
     int writes = 0;
     for (int done = 0; done < entries.size(); writes++) {
-      Engine.Applied applied = Engine.apply(this, entries.subList(done, entries.size()));
+      Engine.Applied applied = engine.applySome(this, entries.subList(done, entries.size()));
       write(applied.changes());
       done += applied.count();
     }
     return writes;
   }
 
-  private void write(GroupChanges changes) {
+  void write(GroupChanges changes) {
+    largestWriteBytes =
+        Math.max(
+            largestWriteBytes,
+            changes.permanent().stream()
+                .mapToLong(it -> it.value() == null ? 0 : it.value().length)
+                .sum());
     Map<Long, TreeMap<byte[], Row>> buckets = new HashMap<>();
     Function<Long, TreeMap<byte[], Row>> bucket =
         number -> buckets.computeIfAbsent(number, _ -> new TreeMap<>(Arrays::compareUnsigned));

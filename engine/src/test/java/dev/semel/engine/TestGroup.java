@@ -119,7 +119,7 @@ final class TestGroup {
         engine.lead(
             new GroupId(0xC0FFEE, 0, 1),
             seat,
-            new RecoveredState(rows, seat).add(log.subList(checkpoint, commit)),
+            engine.newRecoveredState(rows, seat).add(log.subList(checkpoint, commit)),
             heldRequests == null ? engine.newRequestQueue() : heldRequests,
             seat);
   }
@@ -254,7 +254,7 @@ final class TestGroup {
   /** Stores the log through an op, or through the last checkpoint if that is later. */
   void checkpoint(int throughOp) {
     int op = Math.max(checkpoint, throughOp);
-    rows.apply(log.subList(checkpoint, op));
+    rows.apply(engine, log.subList(checkpoint, op));
     checkpoint = op;
     primary.onCheckpoint(op);
   }

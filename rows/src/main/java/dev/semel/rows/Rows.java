@@ -12,6 +12,9 @@ public interface Rows {
   /** What {@link #peek} returns when it would have to read the disk. Compare it by identity. */
   Row NOT_IN_MEMORY = new Row(new byte[0], new byte[0], Row.PERMANENT);
 
+  /** About the most that one scan, or one page of keys, holds. */
+  int PAGE_BYTES = 1 << 20;
+
   /** Like {@link #get}, but never waits for a disk, so an event loop may call it. */
   @Nullable Row peek(byte[] key);
 
@@ -26,13 +29,17 @@ public interface Rows {
     return true;
   }
 
-  /** The first {@code limit} permanent rows with {@code from <= key < until}, in key order. */
+  /**
+   * The first {@code limit} permanent rows with {@code from <= key < until}, in key order. It may
+   * end early, with the row that brings them to {@link #PAGE_BYTES}.
+   */
   List<Row> scan(byte[] from, byte[] until, int limit);
 
   /**
    * About {@code limit} keys of one {@linkplain RowHash family}'s rows that expire at or before a
-   * time, in no order. The pages together hold every such row that was stored throughout. A key may
-   * come twice, and keys of rows that have been replaced or deleted may be among them.
+   * time, in no order, or fewer if they come to {@link #PAGE_BYTES}. The pages together hold every
+   * such row that was stored throughout. A key may come twice, and keys of rows that have been
+   * replaced or deleted may be among them.
    *
    * @param family what the family's keys start with
    * @param cursor null for the first page

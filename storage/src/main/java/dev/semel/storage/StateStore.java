@@ -22,7 +22,8 @@ public interface StateStore extends AutoCloseable {
   Rows rows(int group);
 
   /**
-   * Moves a group to a later checkpoint, atomically. It is durable after the next {@link #flush}.
+   * Moves a group to a later checkpoint, or changes its rows at the same one, atomically. It is
+   * durable after the next {@link #flush}.
    */
   void write(int group, Checkpoint checkpoint, GroupChanges changes);
 

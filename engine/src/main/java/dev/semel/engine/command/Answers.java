@@ -7,6 +7,7 @@ import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.MemoryAccount;
 import dev.semel.engine.state.MemoryBudget;
 import dev.semel.engine.state.Waiter;
 import java.util.List;
@@ -15,12 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the answers to commands and queries, and has the log hold each until it is certain. It
- * bounds the memory of large answers to queries and repeats. Those write nothing, so the limit on
- * the uncommitted log does not see them.
+ * bounds their memory. Answers to queries and repeats write nothing, so the limit on the
+ * uncommitted log does not see them, and a client may wait for effects long after its commit.
  */
 final class Answers {
   /** Answers up to this size are bounded well enough by the limit on waiting requests. */
   private static final int SMALL_BYTES = 4 << 10;
+
+  /** About what the objects of one wait for effects take, and each effect's ID in its answer. */
+  private static final int WAIT_BYTES = 256;
+
+  private static final int EFFECT_ID_BYTES = 48;
 
   private final int group;
   private final long view;
@@ -29,6 +35,10 @@ final class Answers {
   private final DecisionLog log;
   private final SettlementWaits settlements;
   private final long mostLargeBytes;
+
+  /** The answers of the clients that wait for effects. */
+  private final MemoryAccount settling;
+
   private long largeBytes;
 
   Answers(
@@ -45,12 +55,21 @@ final class Answers {
     this.memory = memory;
     this.log = log;
     this.settlements = settlements;
+    this.settling = new MemoryAccount(memory);
     this.mostLargeBytes = limits.uncommittedBytes();
   }
 
   void refuse(String overload, Consumer<GroupReply> then) {
     counters.count(Event.OVERLOAD_REFUSAL);
     then.accept(new GroupReply.Failure(Problem.OVERLOADED, overload));
+  }
+
+  /**
+   * Whether another client may wait for effects. Such waits can last through an outage, so beyond
+   * the primary's own part they take only memory that no other work is short of.
+   */
+  boolean hasRoomToSettle() {
+    return !memory.isTight() || settling.heldBytes() <= memory.partBytes();
   }
 
   void toQuery(int status, byte[] body, Consumer<GroupReply> then) {
@@ -64,7 +83,8 @@ final class Answers {
   }
 
   void toRepeat(IdempotencyRecord stored, long settleMillis, Consumer<GroupReply> then) {
-    Consumer<GroupReply> held = holdOrRefuse(stored.body(), then);
+    Consumer<GroupReply> held =
+        waits(stored, settleMillis) ? then : holdOrRefuse(stored.body(), then);
     if (held != null) {
       counters.count(Event.REPEATED_COMMAND);
       toCommand(stored, true, settleMillis, held);
@@ -83,11 +103,22 @@ final class Answers {
             stored.effects(),
             repeated,
             false);
-    if (settleMillis > 0 && stored.commandId() != CommandId.NONE) {
-      log.await(settlements.waiter(reply, stored.commandId(), settleMillis, then));
+    if (waits(stored, settleMillis)) {
+      int bytes = WAIT_BYTES + stored.body().length + EFFECT_ID_BYTES * stored.effects().size();
+      settling.add(bytes);
+      Consumer<GroupReply> held =
+          answer -> {
+            settling.release(bytes);
+            then.accept(answer);
+          };
+      log.await(settlements.waiter(reply, stored.commandId(), settleMillis, held));
     } else {
       log.await(repeated ? Waiter.ofRead(reply, then) : Waiter.ofWrite(reply, then));
     }
+  }
+
+  private static boolean waits(IdempotencyRecord stored, long settleMillis) {
+    return settleMillis > 0 && stored.commandId() != CommandId.NONE;
   }
 
   /**

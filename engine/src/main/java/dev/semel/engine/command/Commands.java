@@ -124,7 +124,8 @@ final class Commands {
     @Override
     public void run() {
       if (request.settleMillis() > 0
-          && settlements.waiting() >= SETTLEMENTS_PER_WAITING_REQUEST * limits.waitingRequests()) {
+          && (settlements.waiting() >= SETTLEMENTS_PER_WAITING_REQUEST * limits.waitingRequests()
+              || !answers.hasRoomToSettle())) {
         answers.refuse("too many clients of this group wait for effects", then);
         return;
       }

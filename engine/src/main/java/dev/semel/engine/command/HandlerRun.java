@@ -69,6 +69,9 @@ final class HandlerRun extends WriteSet<RowRef> {
   private @Nullable RuntimeException storeFailure;
   private @Nullable String whyNotReady;
 
+  /** The size of the stored values of the records that it has used. */
+  private long loadedBytes;
+
   private HandlerRun(
       Factory primary, AppKey appKey, byte[] input, @Nullable List<String> allowedDestinations) {
     super(appKey, input, allowedDestinations);
@@ -79,6 +82,14 @@ final class HandlerRun extends WriteSet<RowRef> {
     End end = attempt(handler);
     if (storeFailure != null) {
       throw storeFailure;
+    }
+    if (loadedBytes > primary.pending.mostRunBytes()) {
+      return new Threw(
+          new OverLimit(
+              "with this node's heap, the records that a handler reads, replaces or deletes may"
+                  + " come to at most "
+                  + primary.pending.mostRunBytes()
+                  + " bytes"));
     }
     for (Touched<RowRef> record : records()) {
       if (!record.row().isLoaded()) {
@@ -213,7 +224,7 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   @Override
   protected byte @Nullable [] read(RowRef ref) {
-    if (!ref.isLoaded()) {
+    if (!ref.isLoaded() || loadedBytes > primary.pending.mostRunBytes()) {
       throw new Abandoned();
     }
     return primary.pending.read(ref);
@@ -222,7 +233,9 @@ final class HandlerRun extends WriteSet<RowRef> {
   @Override
   protected RowRef find(String name) {
     try {
-      return primary.pending.find(appKey.record(name));
+      RowRef ref = primary.pending.find(appKey.record(name));
+      loadedBytes = (records().isEmpty() ? 0 : loadedBytes) + ref.valueBytes();
+      return ref;
     } catch (RuntimeException failure) {
       storeFailure = failure; // A damaged store must fail the node, not the handler.
       throw new Abandoned();

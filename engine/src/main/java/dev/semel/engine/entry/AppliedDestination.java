@@ -4,7 +4,6 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Range;
-import dev.semel.rows.Change;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -179,43 +178,14 @@ public final class AppliedDestination {
     unpacked.put(sequence, row);
   }
 
-  /**
-   * Adds the changes to the stored pages, in key order. A page whose effects have all closed is
-   * deleted unopened.
-   *
-   * @return the recent effects that are still open, which need new pages
-   */
-  List<StoredEffect> changePages(
-      PageCursor pages, @Nullable EffectPage recent, List<Change> changes) {
+  /** The stored effects that the entries have amended or closed, in order. */
+  long[] touchedStored() {
     long[] touched = amended.keySet().toLongArray();
     Arrays.sort(touched);
-    for (int next = 0; next < touched.length; ) {
-      boolean isRecent = recent != null && touched[next] >= recent.sequences()[0];
-      EffectPage page = isRecent ? recent : pages.seek(touched[next]);
-      do {
-        if (page == null || Arrays.binarySearch(page.sequences(), touched[next]) < 0) {
-          throw notOpen(touched[next]);
-        }
-      } while (++next < touched.length && touched[next] <= page.through());
-      if (!isRecent) {
-        changes.add(page.holding(leftOf(page)));
-      }
-    }
-    return recent == null ? new ArrayList<>() : leftOf(recent);
+    return touched;
   }
 
-  private List<StoredEffect> leftOf(EffectPage page) {
-    List<StoredEffect> left = new ArrayList<>();
-    for (int i = 0; i < page.sequences().length; i++) {
-      EffectRow row = update(page, i);
-      if (row != null) {
-        left.add(new StoredEffect(page.sequences()[i], row));
-      }
-    }
-    return left;
-  }
-
-  private ByteReader.Malformed notOpen(long sequence) {
+  ByteReader.Malformed notOpen(long sequence) {
     return new ByteReader.Malformed("effect " + sequence + " of " + record.name() + " is not open");
   }
 

@@ -5,6 +5,7 @@ import dev.semel.base.Invariant;
 import dev.semel.engine.entry.AppliedDestination.Wanted;
 import dev.semel.engine.entry.EntryFormat.Step;
 import dev.semel.rows.Block;
+import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,26 +46,27 @@ public final class Applier {
 
   /**
    * Applies those of the entries that it does not reflect yet. A small log can unpack to any size,
-   * so this gives up and returns false once it has unpacked more than {@code mostBytes} in all.
+   * so this gives up and returns false once all that it has unpacked no longer {@code fits}.
    * Nothing but the metadata's op, which says how far it came, may be used after that.
    */
-  public boolean add(List<Entry> entries, long mostBytes) {
+  public boolean add(List<Entry> entries, LongPredicate fits) {
     PackedEffects effects = new PackedEffects();
-    return follow(entries, effects, mostBytes) && unpack(effects, true, mostBytes);
+    return follow(entries, effects, fits) && unpack(effects, true, fits);
   }
 
   /**
-   * Takes the place of {@link #add} for a checkpoint, and returns what the store must do, or null
-   * where that method would give up.
+   * Takes the place of {@link #add} for a checkpoint, and returns what the store must do. It
+   * returns null if that comes to more than {@code mostBytes}. What one entry itself holds is
+   * bounded, and always fits; if it gets null, its pages need {@link #splitPages}.
    */
   public @Nullable GroupChanges checkpoint(List<Entry> entries, long mostBytes) {
+    LongPredicate fits = bytes -> bytes <= mostBytes || entries.size() == 1;
     PackedEffects effects = new PackedEffects();
-    if (!follow(entries, effects, mostBytes)) {
+    if (!follow(entries, effects, fits)) {
       return null;
     }
-    int level = metadata.featureLevel;
-    byte[] packed = level < FeatureLevel.THIRD ? null : recentEffects(effects);
-    if (!unpack(effects, packed == null, mostBytes)) {
+    byte[] packed = metadata.featureLevel < FeatureLevel.THIRD ? null : recentEffects(effects);
+    if (!unpack(effects, packed == null, fits)) {
       return null;
     }
     RecentEffects recent = RecentEffects.read(rows);
@@ -70,18 +74,40 @@ public final class Applier {
     if (packed != null || !recent.pages().isEmpty()) {
       changes.add(new Change(RowKey.ofRecentEffects(), packed, Row.PERMANENT));
     }
-    for (int number = 1; number <= metadata.destinations.size(); number++) {
-      AppliedDestination each = destination(number);
-      List<StoredEffect> toPage =
-          each.changePages(new PageCursor(rows, number), recent.pageOf(number), changes);
-      if (packed == null) {
-        toPage.addAll(each.stillOpen());
+    long bytesLeft = mostBytes;
+    for (PageChanges pages : pageChanges(recent, changes)) {
+      if (!pages.rewrite(packed == null, bytesLeft)) {
+        return null;
       }
-      EffectPage.addPages(number, toPage, level, changes);
+      bytesLeft -= pages.sharedBytes();
     }
     changes.addAll(permanent.sorted());
     blocks.removeIf(block -> Row.expiresBy(block.bucket(), metadata.watermarkSeconds));
     return new GroupChanges(changes, blocks, metadata.watermarkSeconds);
+  }
+
+  /**
+   * After a {@link #checkpoint} of one entry has given up, returns about {@code mostBytes} of
+   * changes that leave every effect as it is stored, and that entry less to rewrite.
+   */
+  public GroupChanges splitPages(long mostBytes) {
+    List<Change> changes = new ArrayList<>();
+    long bytesLeft = mostBytes;
+    for (PageChanges pages : pageChanges(RecentEffects.read(rows), changes)) {
+      pages.split(bytesLeft);
+      bytesLeft -= pages.sharedBytes();
+    }
+    Invariant.check(!changes.isEmpty(), "an entry that rewrites too much has a page to split");
+    return new GroupChanges(changes, List.of(), GroupMetadata.read(rows).watermarkSeconds);
+  }
+
+  private List<PageChanges> pageChanges(RecentEffects recent, List<Change> changes) {
+    return IntStream.rangeClosed(1, metadata.destinations.size())
+        .mapToObj(
+            number ->
+                new PageChanges(
+                    rows, number, destination(number), recent, metadata.featureLevel, changes))
+        .toList();
   }
 
   public GroupMetadata metadata() {
@@ -101,12 +127,12 @@ public final class Applier {
     return RecentEffects.encode(open, numbers, effects);
   }
 
-  private boolean follow(List<Entry> entries, PackedEffects effects, long mostBytes) {
+  private boolean follow(List<Entry> entries, PackedEffects effects, LongPredicate fits) {
     Version1 version1 = new Version1(metadata);
     for (Entry entry : entries) {
       if (entry.op() > metadata.op) {
         apply(entry, version1, effects);
-        if (plainBytes() > mostBytes) {
+        if (!fits.test(plainBytes())) {
           return false;
         }
       }
@@ -115,16 +141,16 @@ public final class Applier {
   }
 
   /** Gives each destination the rows of its open effects. */
-  private boolean unpack(PackedEffects effects, boolean emittedToo, long mostBytes) {
+  private boolean unpack(PackedEffects effects, boolean emittedToo, LongPredicate fits) {
     List<Wanted> wanted = new ArrayList<>();
     metadata.destinations.forEach(destination -> destination.takeWanted(emittedToo, wanted));
     wanted.sort(Comparator.comparingInt(Wanted::number));
-    for (int i = 0; i < wanted.size() && plainBytes() <= mostBytes; i++) {
+    for (int i = 0; i < wanted.size() && fits.test(plainBytes()); i++) {
       EffectRow row = effects.row(wanted.get(i).number());
       wanted.get(i).destination().onUnpacked(wanted.get(i).sequence(), row);
       effectBytes += row.heapBytes();
     }
-    return plainBytes() <= mostBytes;
+    return fits.test(plainBytes());
   }
 
   private long plainBytes() {
@@ -168,6 +194,23 @@ public final class Applier {
       effects.readTail(block, in);
     }
     effects.endEntry();
+  }
+
+  /** How much larger an entry's steps are unpacked. It reads only the start of the entry. */
+  public static long packedStepsGrowth(byte[] body) {
+    ByteReader in = new ByteReader(body);
+    if (FeatureLevel.read(in, "an entry") == 1) {
+      return 0;
+    }
+    in.varint(); // The clock.
+    in.varint(); // The expiry watermark.
+    in.varint(); // The rise of the last command ID.
+    if (in.varint32() > 0) {
+      return 0;
+    }
+    Block.readFrom(in, body, 0, RowHash.UNKEYED, BlockCompressor.PLAIN.dictionary());
+    int length = in.varint32();
+    return Math.max(0, BlockReader.plainBytes(body, in.skip(length), length) - length);
   }
 
   private void readSteps(byte[] steps, int offset, int length, PackedEffects effects) {

@@ -2,9 +2,7 @@ package dev.semel.engine.entry;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockReader;
-import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -21,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Below the third feature level each effect has a plain row, which counts as a page of one.
  */
 public final class EffectPage {
-  /** Reading one effect opens its whole page, so a page ends once it holds this much. */
-  private static final int FULL_BYTES = 32 << 10;
-
   private final byte[] key;
   private final long[] sequences;
   private final IntFunction<EffectRow> rows;
@@ -75,38 +70,8 @@ public final class EffectPage {
         .toList();
   }
 
-  /** The change that leaves this page with only these effects, which are some of its own. */
-  Change holding(List<StoredEffect> left) {
-    if (left.isEmpty()) {
-      return new Change(key, null, Row.PERMANENT);
-    } else if (!RowKey.isPage(key)) {
-      return new Change(key, left.getFirst().row().encode(), Row.PERMANENT);
-    }
-    EffectTail.Writer tail = new EffectTail.Writer();
-    left.forEach(effect -> tail.add(effect.row()));
-    return new Change(key, encode(left, tail), Row.PERMANENT);
-  }
-
-  /** Adds the new pages for effects that come after all the stored ones. */
-  static void addPages(
-      int destination, List<StoredEffect> effects, int featureLevel, List<Change> changes) {
-    EffectTail.Writer tail = new EffectTail.Writer();
-    for (int i = 0, first = 0, bytes = 0; i < effects.size(); i++) {
-      StoredEffect effect = effects.get(i);
-      if (featureLevel < FeatureLevel.THIRD) {
-        byte[] key = RowKey.ofEffect(destination, effect.sequence());
-        changes.add(new Change(key, effect.row().encode(), Row.PERMANENT));
-        continue;
-      }
-      bytes += tail.add(effect.row());
-      if (bytes >= FULL_BYTES || i == effects.size() - 1) {
-        byte[] key = RowKey.ofPage(destination, effect.sequence());
-        changes.add(new Change(key, encode(effects.subList(first, i + 1), tail), Row.PERMANENT));
-        tail.clear();
-        first = i + 1;
-        bytes = 0;
-      }
-    }
+  byte[] key() {
+    return key;
   }
 
   /** Writes their count, and each one's distance from the one before. */
@@ -124,13 +89,6 @@ public final class EffectPage {
       found.add(sequence);
     }
     return found.toLongArray();
-  }
-
-  private static byte[] encode(List<StoredEffect> effects, EffectTail.Writer tail) {
-    ByteWriter out = new ByteWriter();
-    writeSequences(effects.stream().mapToLong(StoredEffect::sequence).toArray(), out);
-    BlockCompressor.PLAIN.pack(tail.plain(), out);
-    return out.toArray();
   }
 
   private EffectTail.Reader open(byte[] value, int offset) {

@@ -54,6 +54,11 @@ public final class InheritedRows {
     return ofPermanent;
   }
 
+  /** The memory of the permanent rows. The blocks are those that the log holds anyway. */
+  public long heapBytes() {
+    return permanent.heapBytes();
+  }
+
   void index() {
     int added = blocks.subList(indexed, blocks.size()).stream().mapToInt(Block::keyCount).sum();
     newestLink.ensureCapacity(newestLink.size() + added);

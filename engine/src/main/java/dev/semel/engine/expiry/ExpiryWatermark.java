@@ -1,5 +1,6 @@
 package dev.semel.engine.expiry;
 
+import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
@@ -15,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Decides how far the expiry watermark may advance. Records whose buckets are at or below the
  * watermark have expired.
  *
- * <p>An open effect with an outcome handler holds the watermark at the time of its command, because
- * the handler may need any record that the command could see. One stuck effect would then stop
- * expiry in the whole group. So after a while a {@link TtlExtender} extends the records that such
- * effects may need, and the watermark passes them.
+ * <p>An open effect with an outcome handler keeps the records that were alive when its command ran,
+ * because the handler may need any of them. Later commands see a record that is kept so, and their
+ * effects keep it in turn. So the watermark moves in two steps. It takes the time of the oldest
+ * open effect's command as its goal, and goes there once the effects that were open then have
+ * closed. A third step would let a key that always has an effect open keep every record for ever.
+ *
+ * <p>One stuck effect would stop expiry in the whole group. So after a while a {@link TtlExtender}
+ * extends the records that such effects may need, and the watermark passes them.
  */
 public final class ExpiryWatermark {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -44,6 +49,21 @@ public final class ExpiryWatermark {
 
   private @Nullable TtlExtender extender;
   private long extendedThroughSeconds;
+
+  /** How far the open effects let the watermark go. */
+  private long releasedSeconds;
+
+  /** The next goal, and the time at which it was taken. */
+  private long goalSeconds;
+
+  private long goalTakenSeconds = -1;
+
+  /** When a slow effect with a handler last closed. One may have, just before this view. */
+  private long slowClosedSeconds;
+
+  /** An effect is slow if its command is older than this. It is renewed with the watermark. */
+  private long slowBeforeSeconds;
+
   private long checkpointOp;
   private long dueNanos;
 
@@ -65,6 +85,7 @@ public final class ExpiryWatermark {
     this.openEffects = openEffects;
     this.retentionSeconds = limits.idempotencyRetention().toSeconds();
     this.dueNanos = ports.nanos();
+    this.slowClosedSeconds = clock.seconds();
   }
 
   public void onCheckpoint(long op) {
@@ -72,6 +93,9 @@ public final class ExpiryWatermark {
   }
 
   public void onClosed(EffectRow effect) {
+    if (effect.intent().hasHandler() && CommandId.seconds(effect.commandId()) < slowBeforeSeconds) {
+      slowClosedSeconds = clock.seconds();
+    }
     if (extender != null && !extender.tryInclude(effect)) {
       extender = null; // Effects close faster than their records can be extended.
     }
@@ -84,7 +108,18 @@ public final class ExpiryWatermark {
     }
     if (nowNanos - dueNanos >= 0) {
       dueNanos = nowNanos + PERIOD_NANOS;
-      advance(Math.max(extendedThroughSeconds, heldAtSeconds.getAsLong()));
+      release(heldAtSeconds.getAsLong());
+      advance(Math.max(extendedThroughSeconds, releasedSeconds));
+    }
+  }
+
+  private void release(long oldestOpenSeconds) {
+    long now = clock.seconds();
+    if (oldestOpenSeconds > goalTakenSeconds) {
+      releasedSeconds = oldestOpenSeconds == Long.MAX_VALUE ? now : goalSeconds;
+      goalSeconds = Math.min(now, oldestOpenSeconds);
+      // In a burst, command IDs run ahead of the clock.
+      goalTakenSeconds = Math.max(now, CommandId.seconds(clock.lastCommandId()));
     }
   }
 
@@ -101,15 +136,18 @@ public final class ExpiryWatermark {
     clock.allowWatermark(limitSeconds);
     long holdSeconds = holdSeconds();
     long overdueSeconds = clock.seconds() - holdSeconds;
+    slowBeforeSeconds = clock.seconds() - holdSeconds / 4;
     if (extender != null && limitSeconds >= extender.throughSeconds()) {
       extender = null;
     } else if (extender == null
         && limitSeconds < overdueSeconds
         && !clock.hasExpired(overdueSeconds)) {
       // The target is half of the hold time before now. Effects of ordinary traffic are younger
-      // than that, so their records are not rewritten.
-      extender =
-          new TtlExtender(rows, ports, log, clock, pending, clock.seconds() - holdSeconds / 2);
+      // than that, so their records are not rewritten. But a younger one may have begun while a
+      // slow one, which has closed since, kept its key's records.
+      long throughSeconds = clock.seconds() - holdSeconds / 2;
+      long beforeSeconds = Math.max(slowBeforeSeconds, slowClosedSeconds + 1);
+      extender = new TtlExtender(rows, ports, log, clock, pending, throughSeconds, beforeSeconds);
     }
   }
 }

@@ -6,7 +6,6 @@ import dev.semel.engine.entry.EffectPage;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.RecentEffects;
 import dev.semel.engine.entry.RowKey;
-import dev.semel.engine.entry.StoredEffect;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Extends the lifetimes of the records that old open effects may need, so that the expiry watermark
  * can pass those effects. An outcome handler may read any record of its app key. So for each effect
- * that has a handler and is older than {@code throughSeconds}, every record of its app key that
- * would expire by that time is written again into a later bucket.
+ * that has a handler and is older than {@code beforeSeconds}, every record of its app key that
+ * would expire by {@code throughSeconds} is written again into a later bucket.
  *
  * <p>Effects and records are read from the store, so the work waits for a checkpoint that covers
  * all that was decided before it began. Later decisions need no extension: their writes go into
@@ -42,13 +41,17 @@ final class TtlExtender {
   private static final int ROWS_PER_READ = 256;
   private static final int PAGES_PER_READ = 16;
   private static final int APP_KEYS_PER_READ = 128;
-  private static final int MOST_APP_KEYS_WAITING = 16_384;
+
+  /** The memory of the app keys that wait, which is that of 16,384 short ones. */
+  private static final int MOST_WAITING_BYTES = 4 << 20;
+
+  private static final int SEARCH_BYTES = 192;
   private static final byte[] FIRST_EFFECT = RowKey.ofEffect(0, 0);
 
   /** Where the search of an app key's records resumes; the cursor is null at its start. */
   private record Search(AppKey appKey, byte @Nullable [] cursor) {}
 
-  private record Scanned(List<StoredEffect> effects, byte @Nullable [] next) {}
+  private record Scanned(List<AppKey> appKeys, byte @Nullable [] next) {}
 
   private record Found(List<byte[]> records, List<Search> unfinished) {}
 
@@ -58,6 +61,7 @@ final class TtlExtender {
   private final GroupClock clock;
   private final PendingState pending;
   private final long throughSeconds;
+  private final long beforeSeconds;
   private final long startOp;
 
   /** The key at which the scan of stored effects resumes, or null once the scan is complete. */
@@ -66,6 +70,7 @@ final class TtlExtender {
   /** The app keys whose records must still be searched, by their prefixes. */
   private final LinkedHashMap<ByteBuffer, Search> toSearch = new LinkedHashMap<>();
 
+  private long toSearchBytes;
   private final ArrayDeque<byte[]> toWrite = new ArrayDeque<>();
   private int readsUnderWay;
   private long dueNanos;
@@ -76,13 +81,15 @@ final class TtlExtender {
       DecisionLog log,
       GroupClock clock,
       PendingState pending,
-      long throughSeconds) {
+      long throughSeconds,
+      long beforeSeconds) {
     this.rows = rows;
     this.ports = ports;
     this.log = log;
     this.clock = clock;
     this.pending = pending;
     this.throughSeconds = throughSeconds;
+    this.beforeSeconds = beforeSeconds;
     this.startOp = log.tipOp();
     this.dueNanos = ports.nanos();
   }
@@ -97,10 +104,10 @@ final class TtlExtender {
    * keys wait, in which case the caller must abandon this extender.
    */
   boolean tryInclude(EffectRow closed) {
-    if (nextEffect != null) {
-      include(closed);
+    if (nextEffect != null && mayNeedRecords(closed)) {
+      search(new Search(closed.appKey(), null));
     }
-    return toSearch.size() <= MOST_APP_KEYS_WAITING;
+    return toSearchBytes <= MOST_WAITING_BYTES;
   }
 
   /**
@@ -122,58 +129,74 @@ final class TtlExtender {
     return false;
   }
 
-  private void include(EffectRow effect) {
-    if (effect.intent().hasHandler() && CommandId.seconds(effect.commandId()) < throughSeconds) {
-      search(new Search(effect.appKey(), null));
-    }
+  private boolean mayNeedRecords(EffectRow effect) {
+    return effect.intent().hasHandler() && CommandId.seconds(effect.commandId()) < beforeSeconds;
   }
 
   private void search(Search from) {
+    ByteBuffer prefix = ByteBuffer.wrap(from.appKey().prefix());
+    toSearchBytes += toSearch.containsKey(prefix) ? 0 : bytesOf(from);
     // Any one search that ends finds all the records, so the one that has come further is kept.
-    toSearch.merge(
-        ByteBuffer.wrap(from.appKey().prefix()),
-        from,
-        (waiting, added) -> waiting.cursor() == null ? added : waiting);
+    toSearch.merge(prefix, from, (waiting, added) -> waiting.cursor() == null ? added : waiting);
+  }
+
+  private static int bytesOf(Search search) {
+    return SEARCH_BYTES + 2 * search.appKey().prefix().length;
   }
 
   private void scanEffects(byte[] from) {
     read(
         () -> readPages(from),
         scanned -> {
-          scanned.effects().forEach(effect -> include(effect.row()));
+          scanned.appKeys().forEach(appKey -> search(new Search(appKey, null)));
           nextEffect = scanned.next();
         });
   }
 
   /**
-   * Opens pages until they hold enough effects for one step. The recent effects come first, since a
-   * checkpoint may move them into pages.
+   * Opens pages until they have held enough effects for one step, and keeps only their app keys.
+   * The recent effects come first, since a checkpoint may move them into pages.
    */
   private Scanned readPages(byte[] from) {
-    List<StoredEffect> effects = new ArrayList<>();
+    List<AppKey> appKeys = new ArrayList<>();
+    int effects = 0;
     if (Arrays.equals(from, FIRST_EFFECT)) {
-      RecentEffects.read(rows).pages().forEach(page -> effects.addAll(page.effects()));
+      for (EffectPage page : RecentEffects.read(rows).pages()) {
+        effects += addAppKeys(page, appKeys);
+      }
     }
     byte[] until = RowKey.ofEffect(Integer.MAX_VALUE, 0);
     for (byte[] next = from; ; ) {
       List<Row> pages = rows.scan(next, until, PAGES_PER_READ);
       if (pages.isEmpty()) {
-        return new Scanned(effects, null);
+        return new Scanned(appKeys, null);
       }
       for (Row page : pages) {
-        effects.addAll(new EffectPage(page).effects());
+        effects += addAppKeys(new EffectPage(page), appKeys);
         next = RowKey.after(page.key());
-        if (effects.size() >= ROWS_PER_READ) {
-          return new Scanned(effects, next);
+        if (effects >= ROWS_PER_READ) {
+          return new Scanned(appKeys, next);
         }
       }
     }
+  }
+
+  /** Returns how many effects the page holds. */
+  private int addAppKeys(EffectPage page, List<AppKey> appKeys) {
+    for (int i = 0; i < page.sequences().length; i++) {
+      EffectRow effect = page.row(i);
+      if (mayNeedRecords(effect)) {
+        appKeys.add(effect.appKey());
+      }
+    }
+    return page.sequences().length;
   }
 
   private void searchRecords() {
     List<Search> starts = new ArrayList<>();
     while (!toSearch.isEmpty() && starts.size() < APP_KEYS_PER_READ) {
       starts.add(toSearch.pollFirstEntry().getValue());
+      toSearchBytes -= bytesOf(starts.getLast());
     }
     read(
         () -> findRecords(starts),
@@ -185,11 +208,17 @@ final class TtlExtender {
 
   private Found findRecords(List<Search> starts) {
     Found found = new Found(new ArrayList<>(), new ArrayList<>());
+    long keyBytes = 0;
     for (Search start : starts) {
+      if (keyBytes >= Rows.PAGE_BYTES) {
+        found.unfinished().add(start);
+        continue;
+      }
       AppKey appKey = start.appKey();
       KeyPage page =
           rows.expiringKeys(appKey.firstRecordKey(), throughSeconds, start.cursor(), ROWS_PER_READ);
       found.records().addAll(page.keys());
+      keyBytes += page.keys().stream().mapToLong(key -> key.length).sum();
       if (page.next() != null) {
         found.unfinished().add(new Search(appKey, page.next()));
       }
@@ -197,31 +226,41 @@ final class TtlExtender {
     return found;
   }
 
-  /** Extends a batch of records, and stops early if the backups or the disks cannot take more. */
+  /**
+   * Extends a batch of records. It stops early if the memory, the backups or the disks cannot take
+   * more, and after as many bytes as the loop can spare the time for.
+   */
   private void write() {
     int count = Math.min(toWrite.size(), ROWS_PER_READ);
-    for (int i = 0; i < count && log.hasRoomForFreeing(); i++) {
-      byte[] record = toWrite.remove();
-      RowRef ref = pending.find(record);
-      if (ref.isLoaded()) {
-        extend(ref);
-      } else {
-        readsUnderWay++;
-        Runnable again =
-            () -> {
-              readsUnderWay--;
-              toWrite.addFirst(record);
-            };
-        pending.whenLoaded(ref, List.of(), again, null);
-      }
+    long bytes = 0;
+    for (int i = 0; i < count && bytes < Rows.PAGE_BYTES && log.hasRoomForFreeing(); i++) {
+      bytes += extend(toWrite.remove());
     }
   }
 
-  private void extend(RowRef ref) {
-    byte[] value = pending.read(ref);
-    if (value != null && Row.expiresBy(ref.bucket(), throughSeconds)) {
-      pending.write(ref, value, clock.bucketFor(Duration.ZERO));
-      log.sealIfFull();
+  /** Returns how many bytes it has written by now. */
+  private int extend(byte[] record) {
+    RowRef ref = pending.find(record);
+    if (!ref.isLoaded()) {
+      readsUnderWay++;
+      pending.whenLoaded(ref, List.of(), () -> onLoaded(record), null);
+      return 0;
+    }
+    byte[] value = Row.expiresBy(ref.bucket(), throughSeconds) ? pending.read(ref) : null;
+    if (value == null) {
+      return 0;
+    }
+    pending.write(ref, value, clock.bucketFor(Duration.ZERO));
+    log.sealIfFull();
+    return value.length;
+  }
+
+  private void onLoaded(byte[] record) {
+    readsUnderWay--;
+    if (log.hasRoomForFreeing()) {
+      extend(record);
+    } else {
+      toWrite.addFirst(record);
     }
   }
 

@@ -172,7 +172,7 @@ public final class DecisionLog {
 
   /** Whether a deletion or a longer lifetime may be decided. They lead to more room. */
   public boolean hasRoomForFreeing() {
-    return !isAheadOfBackups() && fits(ports.diskRoom().forFreeing());
+    return !isAheadOfBackups() && !isAheadOfCheckpoints() && fits(ports.diskRoom().forFreeing());
   }
 
   private boolean fits(long roomBytes) {
@@ -222,6 +222,7 @@ public final class DecisionLog {
   }
 
   public void tick() {
+    clock.setRunning(primaryLog.inContact());
     long current = Math.floorDiv(ports.nanos(), IDLE_PERIOD_NANOS);
     if (current != period && primaryLog.inContact()) {
       boolean idle = tipOp() == periodStartOp;

@@ -5,18 +5,30 @@ import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.rows.Row;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The time for which a group has really run, and the expiry that follows from it. It goes on from
- * the last entry by the monotonic clock, so no wall clock can expire a record.
+ * the last entry by the monotonic clock, so no wall clock can expire a record. It stands still
+ * while the primary is paused or has no majority, since no client can be served then.
  */
 public final class GroupClock {
   private static final long LONGEST_LIFETIME_SECONDS = 1L << 40;
 
+  /** A primary reads the clock at each tick, so a longer gap between two readings is a pause. */
+  private static final long LONGEST_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final PrimaryPorts ports;
   private final long startMillis;
-  private final long startNanos;
+  private long readNanos;
+  private long runNanos;
+  private boolean running = true;
+
+  /** For each time at which the clock stood still, how long it had in all by then, in this view. */
+  private final TreeMap<Long, Long> stoppedNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
   private long lastCommandId;
 
   /** As of the last entry, so that a row seen to be gone stays gone in every later view. */
@@ -27,13 +39,38 @@ public final class GroupClock {
   public GroupClock(PrimaryPorts ports, GroupMetadata inherited) {
     this.ports = ports;
     this.startMillis = inherited.clockMillis();
-    this.startNanos = ports.nanos();
+    this.readNanos = ports.nanos();
     this.lastCommandId = inherited.lastCommandId();
     this.watermarkSeconds = inherited.watermarkSeconds();
   }
 
   public long millis() {
-    return startMillis + TimeUnit.NANOSECONDS.toMillis(ports.nanos() - startNanos);
+    long gapNanos = ports.nanos() - readNanos;
+    long stepNanos = running ? Math.min(gapNanos, LONGEST_STEP_NANOS) : 0;
+    readNanos += gapNanos;
+    runNanos += stepNanos;
+    long millis = startMillis + TimeUnit.NANOSECONDS.toMillis(runNanos);
+    if (stepNanos < gapNanos) {
+      stoppedNanos.put(millis, stoppedNanos.lastEntry().getValue() + gapNanos - stepNanos);
+    }
+    return millis;
+  }
+
+  /**
+   * The time since the clock showed {@code earlierMillis}, with the time for which it has stood
+   * still in this view. It is for what ages outside the group, such as a provider's keys.
+   */
+  public long elapsedSince(long earlierMillis) {
+    long runMillis = millis() - earlierMillis;
+    long stopped =
+        stoppedNanos.lastEntry().getValue() - stoppedNanos.lowerEntry(earlierMillis).getValue();
+    return runMillis + TimeUnit.NANOSECONDS.toMillis(stopped);
+  }
+
+  /** Says whether the primary has a majority. Call it at every tick. */
+  void setRunning(boolean hasMajority) {
+    millis();
+    running = hasMajority;
   }
 
   public long seconds() {

@@ -2,6 +2,8 @@ package dev.semel.engine.state;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Pages in the order in which they were filled, which is the order in which they are dropped. */
 final class PageQueue {
@@ -23,10 +25,6 @@ final class PageQueue {
     return bytes;
   }
 
-  RowPage oldest() {
-    return pages.getFirst();
-  }
-
   RowPage newest() {
     return newest;
   }
@@ -41,26 +39,29 @@ final class PageQueue {
         Long.highestOneBit(bytes / PAGES_WHILE_SMALL), SMALLEST_PAGE_BYTES, RowPage.FULL_BYTES);
   }
 
-  /** When the oldest page got its last row. It must not be the only page. */
-  long oldestEndedNanos() {
-    Iterator<RowPage> inOrder = pages.iterator();
-    inOrder.next();
-    return inOrder.next().startedNanos;
-  }
-
-  int size() {
-    return pages.size();
-  }
-
   void add(RowPage page) {
     pages.add(page);
     newest = page;
     bytes += page.bytes.length;
   }
 
-  RowPage removeOldest() {
-    RowPage page = pages.remove();
-    bytes -= page.bytes.length;
-    return page;
+  /**
+   * Removes the oldest pages that are not pinned, while the queue is over its limit. It stops at
+   * the first that {@code mayGo} refuses, and returns true if it came to the newest, which stays.
+   */
+  boolean trim(long mostBytes, Predicate<RowPage> mayGo, Consumer<RowPage> removed) {
+    for (Iterator<RowPage> inOrder = pages.iterator(); bytes > mostBytes; ) {
+      RowPage page = inOrder.next();
+      if (!inOrder.hasNext()) {
+        return true;
+      } else if (!mayGo.test(page)) {
+        return false;
+      } else if (page.pins == 0) {
+        inOrder.remove();
+        bytes -= page.bytes.length;
+        removed.accept(page);
+      }
+    }
+    return false;
   }
 }

@@ -11,6 +11,7 @@ import dev.semel.rows.KeyHash;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ public final class PendingState {
    * would stall its loop each time that it grew.
    */
   private static final int LEAST_SHARES = 8;
+
+  /** The loop itself loads this much between two ticks. Reader threads load the rest. */
+  private static final int MOST_PEEKED_BYTES = 2 << 20;
+
+  /** However small the node's memory is, a run may use a few of the largest records. */
+  private static final long LEAST_RUN_BYTES = 8L * Limits.DECISION_BYTES;
 
   private final Rows rows;
   private final PrimaryPorts ports;
@@ -45,8 +52,8 @@ public final class PendingState {
   private final long startNanos;
   private long checkpointOp;
 
-  /** What the budget has been told of. */
-  private long countedBytes;
+  private final MemoryAccount inheritedMemory;
+  private long peekedBytes;
 
   private boolean version1Rows = true;
 
@@ -68,8 +75,10 @@ public final class PendingState {
     inheritedOp = log.tipOp();
     startNanos = ports.nanos();
     salt = ports.random().nextLong();
-    index = new RowIndex(startNanos);
-    fetcher = new RowFetcher(rows, ports, counters, log, index);
+    index = new RowIndex(memory, startNanos);
+    fetcher = new RowFetcher(this::source, ports, counters, memory, log, index);
+    inheritedMemory = new MemoryAccount(memory);
+    inheritedMemory.add(inherited.heapBytes());
     budget = memory;
     budget.addPrimaries(1);
   }
@@ -100,6 +109,11 @@ public final class PendingState {
     return sum;
   }
 
+  /** The most that the records of one run may come to, since all must be in memory at once. */
+  public long mostRunBytes() {
+    return Math.max(LEAST_RUN_BYTES, budget.bytes() / 2);
+  }
+
   /** A copy of the value, or null if the row is absent or has expired. */
   public byte @Nullable [] read(RowRef ref) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is read");
@@ -119,15 +133,26 @@ public final class PendingState {
   }
 
   /**
-   * Waits for one row, and keeps others in memory until the work has run or been given up. If it
-   * waits again in that run, they stay. Otherwise a handler that needs two rows from a busy disk
-   * could lose the first each time that it waited for the second.
+   * Waits for one row, and keeps others in memory until the work has run or been given up.
+   * Otherwise a handler that needs two rows from a busy disk could lose the first each time that it
+   * waited for the second.
    *
-   * @param client refused by {@link #abandonRetries}; null for work that cannot be given up
+   * @param client refused by {@link #abandonRetries}, or for want of memory; null for work that
+   *     cannot be given up
    */
   public void whenLoaded(
       RowRef ref, List<RowRef> keep, Runnable again, @Nullable Consumer<GroupReply> client) {
     fetcher.await(ref, keep, again, client);
+  }
+
+  /** Whether work waits whose row has come. */
+  public boolean hasWorkToResume() {
+    return fetcher.hasReady();
+  }
+
+  /** Runs such work for as long as there is time, and at least one piece. */
+  public void resume(BooleanSupplier hasTime) {
+    fetcher.resume(hasTime);
   }
 
   /** How many clients' requests wait for the disk. They have changed nothing so far. */
@@ -150,6 +175,24 @@ public final class PendingState {
   }
 
   public void tick() {
+    peekedBytes = 0;
+    evict();
+    if (fetcher.isBlocked()) {
+      fetcher.shed();
+      evict();
+    }
+    fetcher.startBatches();
+  }
+
+  /** Gives the memory back to the node. Called once, when the primary stops. */
+  public void stop() {
+    index.close();
+    fetcher.close();
+    inheritedMemory.close();
+    budget.addPrimaries(-1);
+  }
+
+  private void evict() {
     long now = ports.nanos();
     // The cache gives way, so that a full one cannot keep the budget tight.
     long cacheBytes = limits.cacheBytes() / (budget.isTight() ? 2 : 1);
@@ -157,47 +200,44 @@ public final class PendingState {
     long keepNanos = budget.isTight() || share == 0 ? 0 : RowIndex.KEEP_NANOS;
     if (checkpointOp >= inheritedOp && now - startNanos >= keepNanos) {
       inherited = null;
+      inheritedMemory.close();
     }
     version1Rows = inherited != null || rows.mayHoldVersion1Rows();
     // While the inherited rows are kept, dropping a later write would uncover one of them.
     long storedOp = inherited == null ? checkpointOp : Math.min(checkpointOp, inheritedOp);
 
     index.evict(now, storedOp, share / 5, keepNanos, share / 5 * 4);
-    count(index.bytes());
-
-    fetcher.startBatches();
-  }
-
-  /** Gives the memory back to the node. Called once, when the primary stops. */
-  public void stop() {
-    count(0);
-    budget.addPrimaries(-1);
-  }
-
-  private void count(long bytes) {
-    budget.use(bytes - countedBytes);
-    countedBytes = bytes;
   }
 
   /** Looks for a row that the index lacks. */
   @SuppressWarnings("ReferenceEquality")
   private RowRef load(RowRef ref) {
-    if (fetcher.isFetching(ref)) {
-      ref.loaded = false;
-      return ref;
-    }
-    Change logged = inherited == null ? null : inherited.find(ref.key);
-    if (logged != null) {
-      index.put(ref, logged.value(), logged.bucket(), inheritedOp);
-      return ref;
-    }
-    Row row = rows.peek(ref.key);
+    boolean mayPeek =
+        !fetcher.isFetching(ref) && peekedBytes < MOST_PEEKED_BYTES && index.hasRoomForStored();
+    Row row = mayPeek ? find(ref.key, inherited, rows::peek) : Rows.NOT_IN_MEMORY;
     if (row == Rows.NOT_IN_MEMORY) {
       ref.loaded = false;
-      fetcher.fetch(ref);
+      fetcher.readAhead(ref);
     } else if (row != null) {
       index.putStored(ref, row);
+      peekedBytes += row.value().length;
     }
     return ref;
+  }
+
+  /** For a batch that starts now. Its rows cannot be written until it ends, so it stays right. */
+  private RowFetcher.Source source() {
+    InheritedRows logged = inherited;
+    return key -> find(key, logged, rows::get);
+  }
+
+  private static @Nullable Row find(
+      byte[] key, @Nullable InheritedRows inherited, RowFetcher.Source store) {
+    Change logged = inherited == null ? null : inherited.find(key);
+    if (logged == null) {
+      return store.get(key);
+    }
+    byte[] value = logged.value();
+    return value == null ? null : new Row(key, value, logged.bucket());
   }
 }

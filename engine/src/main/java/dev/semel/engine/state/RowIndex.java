@@ -1,23 +1,27 @@
 package dev.semel.engine.state;
 
 import dev.semel.base.Invariant;
+import dev.semel.engine.port.Limits;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a primary has in memory. A look-up costs one cache miss for an absent row, and two
  * for a row that is there.
  *
- * <p>Rows lie in two queues of pages. Small permanent rows, such as accounts, are needed again
+ * <p>Rows lie in three queues of pages. Small permanent rows, such as accounts, are needed again
  * after minutes, and stay for as long as they fit. All others are needed by the outcomes that come
- * within seconds. A page is dropped only when the store has all that was written to it.
+ * within seconds. A page is dropped only when the store has all that was written to it, so those
+ * that were only read have a queue of their own, which never waits for a checkpoint.
  */
 final class RowIndex {
   /** Ninety-nine outcomes in a hundred come within two seconds of the rows that they need. */
@@ -32,18 +36,29 @@ final class RowIndex {
   private static final int CACHE_LINE_BYTES = 64;
   private static final byte[] NO_BYTES = new byte[0];
 
-  /** The oldest page of each queue that a waiting handler needs. */
-  record Pin(RowPage recent, RowPage permanent) {
+  /** The pages that hold a waiting handler's rows. */
+  static final class Pin {
+    private final List<RowPage> pages = new ArrayList<>(2);
+    private long bytes;
+
+    long bytes() {
+      return bytes;
+    }
+
     void release() {
-      recent.pins--;
-      permanent.pins--;
+      pages.forEach(page -> page.pins--);
+      pages.clear();
+      bytes = 0;
     }
   }
 
+  private final MemoryBudget budget;
+  private final MemoryAccount account;
   private final RowCells cells = new RowCells();
   private final IntArrayList freeIds = new IntArrayList();
   private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
   private final PageQueue recent;
+  private final PageQueue stored;
   private final PageQueue permanent;
 
   // These are indexed by page ID.
@@ -57,14 +72,29 @@ final class RowIndex {
   /** A permanent row that is used in a page before this position moves to the newest page. */
   private long ageingPosition;
 
-  RowIndex(long nowNanos) {
+  RowIndex(MemoryBudget budget, long nowNanos) {
+    this.budget = budget;
+    account = new MemoryAccount(budget);
     this.nowNanos = nowNanos;
     recent = new PageQueue(newPage(0, 0, false));
+    stored = new PageQueue(newPage(0, 0, false));
     permanent = new PageQueue(newPage(0, 0, true));
   }
 
   long bytes() {
-    return recent.bytes() + permanent.bytes() + cells.bytes();
+    return recent.bytes() + stored.bytes() + permanent.bytes() + cells.bytes();
+  }
+
+  /** Whether more rows may be loaded. With the node's memory spent, it still has its own part. */
+  boolean hasRoomForStored() {
+    return stored.bytes() < Limits.DECISION_BYTES
+        || !budget.isSpent()
+        || stored.bytes() < budget.partBytes();
+  }
+
+  /** Gives the memory back to the node. */
+  void close() {
+    account.close();
   }
 
   /** Points the reference at its row, and returns true; or returns false if it is not here. */
@@ -108,7 +138,7 @@ final class RowIndex {
   void put(RowRef ref, byte @Nullable [] value, long bucket, long op) {
     if (value == null) {
       append(recent, ref, null, Change.NOTHING, op);
-    } else if (bucket != Row.PERMANENT || ref.key.length + value.length > SMALL_ROW_BYTES) {
+    } else if (!isSmallAndPermanent(ref, value, bucket)) {
       append(recent, ref, value, bucket, op);
     } else if (holdsPermanent[ref.pageId] && ref.tryOverwrite(value)) {
       page(ref.pageId).lastOp = op;
@@ -120,26 +150,28 @@ final class RowIndex {
   /** Sets a row to what the store has, which is nothing if {@code row} is null. */
   void putStored(RowRef ref, @Nullable Row row) {
     if (row == null) {
-      put(ref, null, Change.NOTHING, 0);
+      append(stored, ref, null, Change.NOTHING, 0);
     } else {
-      put(ref, row.value(), row.bucket(), 0);
+      boolean stays = isSmallAndPermanent(ref, row.value(), row.bucket()) && !budget.isSpent();
+      append(stays ? permanent : stored, ref, row.value(), row.bucket(), 0);
     }
   }
 
-  /** Keeps these rows, whatever an earlier pin keeps, and every row that is added from now on. */
-  Pin pin(List<RowRef> rows, @Nullable Pin earlier) {
-    RowPage oldestRecent = earlier == null ? recent.newest() : earlier.recent;
-    RowPage oldestPermanent = earlier == null ? permanent.newest() : earlier.permanent;
-    for (RowRef ref : rows) {
-      if (holdsPermanent[ref.pageId]) {
-        oldestPermanent = older(oldestPermanent, page(ref.pageId));
-      } else if (ref.pageId != RowRef.NO_PAGE) {
-        oldestRecent = older(oldestRecent, page(ref.pageId));
-      }
+  /** Keeps these rows until the pin is released. */
+  Pin pin(List<RowRef> rows) {
+    Pin pin = new Pin();
+    rows.forEach(ref -> extend(pin, ref));
+    return pin;
+  }
+
+  void extend(Pin pin, RowRef ref) {
+    if (ref.pageId != RowRef.NO_PAGE
+        && (pin.pages.isEmpty() || pin.pages.getLast().id != ref.pageId)) {
+      RowPage page = page(ref.pageId);
+      page.pins++;
+      pin.pages.add(page);
+      pin.bytes += page.bytes.length;
     }
-    oldestRecent.pins++;
-    oldestPermanent.pins++;
-    return new Pin(oldestRecent, oldestPermanent);
   }
 
   /**
@@ -150,28 +182,26 @@ final class RowIndex {
    */
   void evict(long now, long storedOp, long recentBytes, long keepNanos, long permanentBytes) {
     nowNanos = now;
-    evict(recent, storedOp, recentBytes, keepNanos);
+    evict(recent, storedOp, recentBytes / 2, keepNanos);
+    evict(stored, storedOp, recentBytes / 2, keepNanos);
     evict(permanent, storedOp, permanentBytes, 0);
     // Rows in use leave the last quarter, so that its pages are stored by the time that they go.
     ageingPosition = permanent.end() - permanentBytes / 4 * 3;
+    account.set(bytes());
   }
 
   private void evict(PageQueue queue, long storedOp, long mostBytes, long keepNanos) {
-    while (queue.bytes() > mostBytes) {
-      RowPage oldest = queue.oldest();
-      if (queue.size() == 1) {
-        if (oldest.isEmpty()) {
-          return;
-        }
-        grow(queue, 0);
-      }
-      if (oldest.lastOp > storedOp
-          || oldest.pins > 0
-          || (!oldest.isEmpty() && nowNanos - queue.oldestEndedNanos() < keepNanos)) {
-        return;
-      }
-      drop(queue.removeOldest());
+    Predicate<RowPage> mayGo =
+        page ->
+            page.lastOp <= storedOp && (page.isEmpty() || nowNanos - page.endedNanos >= keepNanos);
+    if (queue.trim(mostBytes, mayGo, this::drop) && !queue.newest().isEmpty()) {
+      grow(queue, 0);
+      queue.trim(mostBytes, mayGo, this::drop);
     }
+  }
+
+  private static boolean isSmallAndPermanent(RowRef ref, byte[] value, long bucket) {
+    return bucket == Row.PERMANENT && ref.key.length + value.length <= SMALL_ROW_BYTES;
   }
 
   /** The slot of the row's cell, or the free one where it belongs. */
@@ -201,7 +231,9 @@ final class RowIndex {
   }
 
   private void grow(PageQueue queue, int pageBytes) {
+    queue.newest().endedNanos = nowNanos;
     queue.add(newPage(pageBytes, queue.end(), holdsPermanent[queue.newest().id]));
+    account.set(bytes());
   }
 
   private RowPage newPage(int pageBytes, long position, boolean isPermanent) {
@@ -215,7 +247,7 @@ final class RowIndex {
     boolean reuse = !spare.isEmpty() && spare.getFirst().length == pageBytes;
     arrays[id] = reuse ? spare.pop() : new byte[pageBytes];
     holdsPermanent[id] = isPermanent;
-    RowPage page = new RowPage(id, arrays[id], position, nowNanos);
+    RowPage page = new RowPage(id, arrays[id], position);
     pages[id] = page;
     return page;
   }
@@ -235,9 +267,5 @@ final class RowIndex {
 
   private RowPage page(int id) {
     return Objects.requireNonNull(pages[id], "a row is not used after its page was dropped");
-  }
-
-  private static RowPage older(RowPage one, RowPage other) {
-    return other.position < one.position ? other : one;
   }
 }

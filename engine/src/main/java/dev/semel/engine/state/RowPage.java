@@ -40,7 +40,8 @@ final class RowPage {
   /** How many bytes of pages its queue had been given before it, which orders the pages. */
   final long position;
 
-  final long startedNanos;
+  /** When its queue began the next page. */
+  long endedNanos;
 
   /** The hash of each row that was added, to find the rows' cells when the page is dropped. */
   final IntArrayList hashes = new IntArrayList();
@@ -48,16 +49,15 @@ final class RowPage {
   /** The last op that wrote to it. It may be dropped only when the store has that op. */
   long lastOp;
 
-  /** How many waiting handlers need this page and all later ones to stay. */
+  /** How many waiting handlers need this page to stay. */
   int pins;
 
   private int used;
 
-  RowPage(int id, byte[] bytes, long position, long startedNanos) {
+  RowPage(int id, byte[] bytes, long position) {
     this.id = id;
     this.bytes = bytes;
     this.position = position;
-    this.startedNanos = startedNanos;
   }
 
   static int rowBytes(byte[] key, byte @Nullable [] value) {

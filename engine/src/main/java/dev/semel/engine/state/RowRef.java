@@ -43,6 +43,11 @@ public final class RowRef {
     return bucket;
   }
 
+  /** The size of the value, or 0 if the row is absent or not loaded. */
+  public int valueBytes() {
+    return source == null ? 0 : valueLength;
+  }
+
   /** Whether both refer to the same row. */
   @Override
   public boolean equals(Object other) {

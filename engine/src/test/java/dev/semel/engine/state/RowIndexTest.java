@@ -19,7 +19,7 @@ class RowIndexTest {
 
   private record Written(byte[] value, long bucket, long op) {}
 
-  private final RowIndex index = new RowIndex(0);
+  private final RowIndex index = new RowIndex(new MemoryBudget(1 << 30), 0);
   private long hashMask = -1;
 
   @ParameterizedTest
@@ -80,21 +80,30 @@ class RowIndexTest {
   }
 
   @Test
-  void aPinKeepsItsRowsAndThoseOfThePinThatItTakesOver() {
+  void aPinKeepsItsRowsAndNoOthers() {
     RowRef recent = ref(1);
     RowRef permanent = ref(2);
     index.put(recent, new byte[8], 64, 1);
     index.put(permanent, new byte[8], Row.PERMANENT, 1);
     index.evict(0, 0, 0, 0, 0);
-    RowIndex.Pin first = index.pin(List.of(recent, permanent), null);
-    RowIndex.Pin second = index.pin(List.of(), first);
-    first.release();
-
+    RowIndex.Pin pin = index.pin(List.of(recent, permanent));
+    index.put(ref(3), new byte[1_000], 64, 1);
     index.evict(0, ALL_STORED, 0, 0, 0);
     assertThat(index.find(ref(1)) && index.find(ref(2))).isTrue();
-    second.release();
+    assertThat(index.find(ref(3))).isFalse();
+    pin.release();
     index.evict(0, ALL_STORED, 0, 0, 0);
     assertThat(index.find(ref(1)) || index.find(ref(2))).isFalse();
+  }
+
+  @Test
+  void aRowThatWasOnlyReadDoesNotWaitForACheckpoint() {
+    index.put(ref(1), new byte[8], 64, 1);
+    RowRef read = ref(2);
+    index.putStored(read, new Row(read.key, new byte[1_000], 64));
+    index.evict(0, 0, 0, 0, 0);
+    assertThat(index.find(ref(1))).isTrue();
+    assertThat(index.find(ref(2))).isFalse();
   }
 
   private static byte[] value(SplittableRandom random) {

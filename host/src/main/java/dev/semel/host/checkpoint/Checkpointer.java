@@ -33,7 +33,7 @@ public final class Checkpointer {
   private final GroupLoops groupLoops;
   private final RollbackDetector rollbackDetector;
   private final Loop loop;
-  private long releasedPosition;
+  private long releasedPlainPosition;
   private long intervalNanos;
   private long dueNanos;
   private long begunNanos;
@@ -60,15 +60,15 @@ public final class Checkpointer {
     this.groupLoops = groupLoops;
     this.rollbackDetector = rollbackDetector;
     this.loop = loop;
-    releasedPosition = log.shared().appended();
+    releasedPlainPosition = log.shared().appended();
     // The first interval depends on the node's number, so that nodes that boot together do not
     // checkpoint together and slow a majority of each group at once.
     intervalNanos = settings.checkpointNanos() * (1 + log.identity().node() % TURNS) / TURNS;
   }
 
-  /** The log written since the last finished round began. Its entries are in memory too. */
+  /** The plain size of the log since the last finished round began. Its entries are in memory. */
   public long backlogBytes() {
-    return log.shared().appended() - releasedPosition;
+    return log.shared().plainPosition() - releasedPlainPosition;
   }
 
   /** How many outcome handlers this node's groups may have to run, as of the last round. */
@@ -85,7 +85,7 @@ public final class Checkpointer {
       begunNanos = now;
       dueNanos = now + intervalNanos;
       intervalNanos = settings.checkpointNanos();
-      runRound(log.shared().appended());
+      runRound(log.shared().plainPosition(), log.shared().appended());
     }
   }
 
@@ -103,7 +103,7 @@ public final class Checkpointer {
     return groups.stream().mapToLong(GroupStatus::commit).sum();
   }
 
-  private void runRound(long position) {
+  private void runRound(long plainPosition, long position) {
     // Written before the groups' copies, and so durable whenever those are.
     if (rollbackDetector.restoredMillis() > 0) {
       log.append(List.of(new Restored(rollbackDetector.restoredMillis())));
@@ -120,7 +120,7 @@ public final class Checkpointer {
                       store.flush();
                       whenFlushed.run();
                       owedOutcomes = countOwedOutcomes();
-                      loop.execute(() -> release(position));
+                      loop.execute(() -> release(plainPosition, position));
                     }));
   }
 
@@ -130,9 +130,9 @@ public final class Checkpointer {
         .sum();
   }
 
-  private void release(long position) {
+  private void release(long plainPosition, long position) {
     log.shared().release(position);
-    releasedPosition = position;
+    releasedPlainPosition = plainPosition;
     running = false;
   }
 }

@@ -7,7 +7,8 @@ import dev.semel.engine.port.DiskRoom;
  *
  * @param storeNeedsBytes the part of the free space that the store's background work may yet take
  * @param reserveBytes what must stay free when commands stop, beside the room of the open effects
- * @param logPosition where the log ended just before the measurement
+ * @param logPosition the log's plain position just before the measurement. A backlog is in plain
+ *     bytes too, since rows that shrank together in the log may not shrink in the store.
  */
 record DiskSpace(long freeBytes, long storeNeedsBytes, long reserveBytes, long logPosition) {
   /** Half of the reserve covers what a snapshot writes between two measurements, and buffers. */

@@ -285,7 +285,7 @@ public final class HealthMonitor {
   /** This also ends the host promptly if the store's background work has failed. */
   private void measureSpace() {
     try {
-      long logPosition = log.shared().appended();
+      long logPosition = log.shared().plainPosition();
       space =
           new DiskSpace(
               logPorts.disk().freeBytes(),

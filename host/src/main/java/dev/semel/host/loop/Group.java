@@ -63,6 +63,7 @@ public final class Group
   private final Snapshots snapshots;
   private final LogRetention retention;
   private final StateStore store;
+  private final Engine engine;
   private final long silenceNanos;
   private final SnapshotSource snapshotSource;
 
@@ -103,6 +104,7 @@ public final class Group
       Snapshots snapshots,
       LogRetention retention,
       StateStore store,
+      Engine engine,
       Executor writers,
       long silenceNanos) {
     this.cluster = cluster;
@@ -110,6 +112,7 @@ public final class Group
     this.snapshots = snapshots;
     this.retention = retention;
     this.store = store;
+    this.engine = engine;
     this.silenceNanos = silenceNanos;
     this.number = number;
     executor = new GroupExecutor(number, this, firstLoop, random);
@@ -380,7 +383,7 @@ public final class Group
   private void writeToStore(Checkpoint from, Checkpoint to, List<Entry> entries) {
     Checkpoint reached = from;
     for (List<Entry> left = entries; !left.isEmpty(); ) {
-      Engine.Applied applied = Engine.apply(store.rows(number), left);
+      Engine.Applied applied = engine.applySome(store.rows(number), left);
       reached =
           applied.count() == left.size() ? to : reached.after(left.subList(0, applied.count()));
       store.write(number, reached, applied.changes());

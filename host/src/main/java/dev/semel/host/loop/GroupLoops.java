@@ -79,18 +79,21 @@ public final class GroupLoops {
     Snapshots snapshots = new Snapshots(cluster, frames, lifecycle, settings, ports);
     LogRetention retention = new LogRetention(settings.spareBytes(), cluster.groupCount());
     Group.Replicas replicas =
-        (owner, executor, stored, provenance) ->
-            new HostedReplica(
-                owner,
-                executor,
-                stored,
-                provenance,
-                cluster,
-                engine,
-                readers,
-                log::appended,
-                settings.replica(),
-                ports);
+        (owner, executor, stored, provenance) -> {
+          // What a boot has replayed awaits a checkpoint too.
+          stored.entries().forEach(entry -> log.addGrowth(Engine.growthInStore(entry)));
+          return new HostedReplica(
+              owner,
+              executor,
+              stored,
+              provenance,
+              cluster,
+              engine,
+              readers,
+              log::plainPosition,
+              settings.replica(),
+              ports);
+        };
     groups = new Group[cluster.groupCount()];
     for (int number = 0; number < groups.length; number++) {
       groups[number] =
@@ -103,6 +106,7 @@ public final class GroupLoops {
               snapshots,
               retention,
               ports.store(),
+              engine,
               writers,
               settings.silenceNanos());
     }

@@ -1,6 +1,7 @@
 package dev.semel.host.loop;
 
 import dev.semel.base.ByteWriter;
+import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
@@ -56,6 +57,9 @@ final class LoopOutput {
   /** Adds a record to the chunk. Its writer must {@link #await} that chunk first. */
   void write(LogRecord record) {
     record.writeTo(chunk);
+    if (record instanceof LogRecord.Appended appended) {
+      log.addGrowth(Engine.growthInStore(appended.entry()));
+    }
     if (chunk.size() >= FULL_BYTES) {
       flushChunk();
     }

@@ -1,5 +1,6 @@
 package dev.semel.host.status;
 
+import dev.semel.engine.Engine;
 import dev.semel.vsr.log.Entry;
 import java.util.List;
 
@@ -10,8 +11,8 @@ import java.util.List;
  * close effects and free space.
  *
  * @param lacksMemory whether too much log awaits a checkpoint
- * @param logLimit the log's position at which the disk is full. Unlike a flag, it holds however
- *     much arrives between two measurements.
+ * @param logLimit the log's plain position at which the disk is full. Unlike a flag, it holds
+ *     however much arrives between two measurements.
  */
 public record Room(boolean lacksMemory, boolean hasLittleDisk, long logLimit) {
   public static final Room ENOUGH = new Room(false, false, Long.MAX_VALUE);
@@ -30,7 +31,8 @@ public record Room(boolean lacksMemory, boolean hasLittleDisk, long logLimit) {
   }
 
   boolean allowsWhenNeeded(List<Entry> entries, long logPosition) {
-    long bytes = entries.stream().mapToLong(it -> it.body().length).sum();
+    long bytes =
+        entries.stream().mapToLong(it -> it.body().length + Engine.growthInStore(it)).sum();
     return (!lacksMemory && logPosition + bytes <= logLimit)
         || entries.stream().allMatch(it -> it.body().length <= TINY_BYTES);
   }

@@ -6,6 +6,7 @@ import dev.semel.rows.BlockReader;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
+import dev.semel.rows.Rows;
 import dev.semel.storage.blockfile.FileBytes;
 import dev.semel.storage.blockfile.FileIndex;
 import dev.semel.storage.blockfile.Frame;
@@ -93,6 +94,7 @@ final class BlockSearch {
     long firstId = from.varint();
     int firstOffset = from.varint32();
     List<byte[]> keys = new ArrayList<>();
+    long keyBytes = 0;
     for (Bucket bucket : state.buckets().reversed()) {
       if (bucket.seconds() < firstBucket || bucket.seconds() > throughSeconds) {
         continue;
@@ -103,11 +105,13 @@ final class BlockSearch {
         // A file that has been repacked since has another ID, and is read from its start.
         int start = resumed && each.file().id() == firstId ? firstOffset : 0;
         for (int offset : blocksOf(each, family, start)) {
-          if (!keys.isEmpty() && keys.size() >= limit) {
+          if (!keys.isEmpty() && (keys.size() >= limit || keyBytes >= Rows.PAGE_BYTES)) {
             ByteWriter next = new ByteWriter().varint(bucket.seconds()).varint(at);
             return new KeyPage(keys, next.varint(each.file().id()).varint(offset).toArray());
           }
+          int before = keys.size();
           open(each, offset).forEach((key, value) -> addIfOf(family, key, value, keys));
+          keyBytes += keys.subList(before, keys.size()).stream().mapToLong(key -> key.length).sum();
         }
       }
     }

@@ -69,13 +69,13 @@ final class PermanentRows {
   List<Row> scan(int generation, byte[] from, byte[] until, int limit) {
     try (OrderedStore.Cursor cursor =
         store.openCursor(stored(generation, from), stored(generation, until))) {
-      return read(cursor, limit);
+      return read(cursor, limit, Rows.PAGE_BYTES);
     }
   }
 
   List<Row> all(int generation) {
     try (OrderedStore.Cursor cursor = openCursor(generation)) {
-      return read(cursor, Integer.MAX_VALUE);
+      return read(cursor, Integer.MAX_VALUE, Long.MAX_VALUE);
     }
   }
 
@@ -143,10 +143,11 @@ final class PermanentRows {
     batch.deleteRange(stored(generation, FIRST), stored(generation + 1, FIRST));
   }
 
-  private static List<Row> read(OrderedStore.Cursor cursor, int limit) {
+  private static List<Row> read(OrderedStore.Cursor cursor, int limit, long mostBytes) {
     List<Row> rows = new ArrayList<>();
-    while (rows.size() < limit && cursor.next()) {
+    for (long bytes = 0; rows.size() < limit && bytes < mostBytes && cursor.next(); ) {
       rows.add(new Row(rowKey(cursor), cursor.value(), Row.PERMANENT));
+      bytes += rows.getLast().value().length;
     }
     return rows;
   }

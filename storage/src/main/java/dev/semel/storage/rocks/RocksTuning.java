@@ -6,6 +6,7 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
@@ -87,8 +88,9 @@ final class RocksTuning implements AutoCloseable {
           .setLevel0StopWritesTrigger(NEVER)
           .setSoftPendingCompactionBytesLimit(0)
           .setHardPendingCompactionBytesLimit(0)
-          // The rows are small, and are rewritten and read all the time.
-          .setCompressionType(CompressionType.NO_COMPRESSION)
+          // The log's own compression, so that a log of rows which shrank there fits here too.
+          .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+          .setCompressionOptions(own(new CompressionOptions()).setLevel(1))
           .setTableFormatConfig(
               new BlockBasedTableConfig()
                   // A large row gets a block of its own, so that reading a small one never loads

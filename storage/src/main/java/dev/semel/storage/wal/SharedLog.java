@@ -6,6 +6,7 @@ import dev.semel.storage.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.random.RandomGenerator;
@@ -53,6 +54,7 @@ public final class SharedLog implements AutoCloseable {
     void onFailure(IOException cause);
   }
 
+  private final AtomicLong growthBytes = new AtomicLong();
   private final Ports ports;
   private final Sizes sizes;
   private final Listener listener;
@@ -140,6 +142,18 @@ public final class SharedLog implements AutoCloseable {
   /** The position after the last chunk. */
   public long appended() {
     return appended;
+  }
+
+  /** Notes that something in the log unpacks to this many more bytes when it is stored. */
+  public void addGrowth(long bytes) {
+    if (bytes > 0) {
+      growthBytes.addAndGet(bytes);
+    }
+  }
+
+  /** Where the log would end if it were unpacked. Room is measured in these bytes. */
+  public long plainPosition() {
+    return appended() + growthBytes.get();
   }
 
   /** Every chunk up to this position survives a power cut. */

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -67,6 +68,15 @@ class RocksOrderedStoreTest {
   }
 
   @Test
+  void rowsThatShrinkInTheLogShrinkHereToo() throws Exception {
+    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE)) {
+      IntStream.range(0, 100).forEach(i -> put(store, key(0, i)));
+      store.sync();
+      assertThat(store.bytesOnDisk()).isLessThan(ROW_BYTES);
+    }
+  }
+
+  @Test
   void aFailedFlushFailsEveryLaterCallAndHoldsNoWriter() throws Exception {
     Path lost = folder.resolve("lost");
     try (RocksOrderedStore store = RocksOrderedStore.open(lost, true, () -> Long.MAX_VALUE)) {
@@ -113,7 +123,9 @@ class RocksOrderedStoreTest {
   /** RocksDB only moves files that hold a single key, so the deletion gives each a range. */
   private static void rewriteAndSync(OrderedStore store) {
     OrderedStore.Batch batch = store.newBatch();
-    batch.put(key(0, 0), new byte[ROW_BYTES]);
+    byte[] noise = new byte[ROW_BYTES];
+    new Random(1).nextBytes(noise);
+    batch.put(key(0, 0), noise);
     batch.delete(key(0, 1));
     batch.commit();
     store.sync();

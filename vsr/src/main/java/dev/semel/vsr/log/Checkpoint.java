@@ -12,6 +12,9 @@ import java.util.List;
 public record Checkpoint(long op, long view, Members members) {
   /** The checkpoint that the next committed entries lead to. */
   public Checkpoint after(List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return this;
+    }
     Members reached = members;
     for (Entry entry : entries) {
       reached = reached.after(entry);

@@ -267,7 +267,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     }
     long lifetime = destinationState.record().keyLifetimeMillis();
     long byWall = ports.wallMillis() - mark.wallMillis();
-    long byGroup = clock.millis() - mark.clockMillis();
+    long byGroup = clock.elapsedSince(mark.clockMillis());
     return byWall > byGroup - lifetime / 10
         ? lifetime - lifetime / 10 - Math.max(byWall, byGroup)
         : 0;

@@ -1,0 +1,116 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.EffectPage;
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.engine.entry.Intent;
+import dev.semel.engine.entry.RecentEffects;
+import dev.semel.engine.port.Limits;
+import dev.semel.rows.Row;
+import dev.semel.vsr.log.Entry;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A close takes three bytes of log, whatever else the closed effect's page holds. */
+class PageRewriteTest {
+  private static final int MEMORY_BYTES = 4 << 20;
+  private static final int ORDERS = 200;
+  private static final int PAY = 1;
+
+  private final TestGroup group = new TestGroup(1).newView();
+  private final MemoryRows rows = group.rows;
+  private final Engine small =
+      new Engine(List.of(), Map.of(), List.of(), Limits.DEFAULT.withMemory(0, MEMORY_BYTES, 0));
+
+  @Test
+  void oneEntryThatTouchesManyPagesIsStoredInSmallWritesThatEachLeaveAWholeState() {
+    storeOrders(20_000);
+    List<String> before = contents();
+    Entry closes = closeSmallEffects();
+
+    int splits = 0;
+    for (Engine.Applied applied;
+        (applied = small.applySome(rows, List.of(closes))).count() == 0; ) {
+      rows.write(applied.changes());
+      assertThat(contents()).as("what a crash or a snapshot would keep").isEqualTo(before);
+      splits++;
+    }
+    rows.apply(small, List.of(closes));
+
+    assertThat(splits).isGreaterThan(10);
+    assertThat(rows.largestWriteBytes).isLessThan(MEMORY_BYTES / 16);
+    assertThat(openSequences())
+        .containsExactly(LongStream.rangeClosed(1, ORDERS).map(order -> 3 * order - 1).toArray());
+  }
+
+  @Test
+  void aLargeEffectIsNotRewrittenWhenItsNeighboursClose() {
+    storeOrders(40_000);
+    rows.apply(List.of(closeSmallEffects()));
+    assertThat(rows.largestWriteBytes).isLessThan(1_000);
+    assertThat(openSequences()).hasSize(ORDERS);
+  }
+
+  /** Stores a small effect, a document and another small effect for each order. */
+  private void storeOrders(int documentBytes) {
+    group.checkpoint();
+    for (int half = 0; half < 2; half++) {
+      rows.apply(
+          List.of(
+              entry(
+                  writer -> {
+                    for (int i = 0; i < 3 * ORDERS / 2; i++) {
+                      writer.emit(PAY, effect(i % 3 == 1 ? documentBytes : 10));
+                    }
+                  })));
+    }
+    rows.apply(List.of(entry(_ -> {})));
+    rows.largestWriteBytes = 0;
+  }
+
+  private Entry closeSmallEffects() {
+    return entry(
+        writer ->
+            LongStream.rangeClosed(1, 3 * ORDERS)
+                .filter(sequence -> sequence % 3 != 2)
+                .forEach(sequence -> writer.close(PAY, sequence)));
+  }
+
+  private EffectRow effect(int bytes) {
+    byte[] noise = new byte[bytes];
+    group.random.nextBytes(noise);
+    return new EffectRow(
+        1, AppKey.of("shop", "ann"), new Intent("", "", "/", noise), EffectProgress.PLAIN);
+  }
+
+  private Entry entry(Consumer<EntryWriter> decide) {
+    GroupMetadata metadata = GroupMetadata.read(rows);
+    EntryWriter writer = new EntryWriter(metadata, metadata.rowHash());
+    decide.accept(writer);
+    return new Entry(metadata.op() + 1, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0));
+  }
+
+  private List<String> contents() {
+    return RecentEffects.withPagesSplit(List.copyOf(rows.rows.values())).stream()
+        .map(row -> HexFormat.of().formatHex(row.key()) + Arrays.hashCode(row.value()))
+        .toList();
+  }
+
+  private long[] openSequences() {
+    return rows.rows.values().stream()
+        .flatMap((Row row) -> RecentEffects.pagesIn(row).stream())
+        .map(EffectPage::sequences)
+        .flatMapToLong(Arrays::stream)
+        .toArray();
+  }
+}
