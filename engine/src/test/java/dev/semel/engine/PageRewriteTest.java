@@ -39,11 +39,12 @@ class PageRewriteTest {
     Entry closes = closeSmallEffects();
 
     int splits = 0;
-    for (Engine.Applied applied;
-        (applied = small.applySome(rows, List.of(closes))).count() == 0; ) {
+    Engine.Applied applied = small.applySome(rows, List.of(closes));
+    while (applied.count() == 0) {
       rows.write(applied.changes());
       assertThat(contents()).as("what a crash or a snapshot would keep").isEqualTo(before);
       splits++;
+      applied = small.applySome(rows, List.of(closes));
     }
     rows.apply(small, List.of(closes));
 
