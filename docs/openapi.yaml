@@ -633,7 +633,9 @@ components:
         state: { type: string, enum: [blank, starting, serving, stopping] }
         cluster: { type: string }
         disk: { type: string, description: The identity of its data folder. }
+        listens: { $ref: "#/components/schemas/Node" }
         mapVersion: { type: integer, format: int64 }
+        restoredMillis: { type: integer, format: int64, description: "When the latest restore from copies that it knows of took place, since 1970; or 0." }
         groupCount: { type: integer }
         nodeCount: { type: integer }
         nodes:

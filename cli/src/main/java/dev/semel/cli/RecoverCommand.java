@@ -68,7 +68,7 @@ final class RecoverCommand {
     output.result(
         new Result(groups),
         groups.isEmpty()
-            ? "No group is waiting for this; nothing was changed."
+            ? "No group is waiting for this; nothing was changed in any."
             : ("Groups %s serve again. Their open third-party effects are in doubt;"
                     + " see `semel effects list`.")
                 .formatted(groups));

@@ -4,12 +4,59 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.cli.testing.Traffic;
 import dev.semel.client.SemelClient;
+import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
+import dev.semel.server.data.DataFolder;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.storage.Folders;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FoundingTest extends ProcessTest {
+  @Test
+  void nodesThatDieBetweenStoringTheFirstMapAndOpeningTheirDisksNeedOnlyStarting()
+      throws Exception {
+    cluster.configure(SMALL, 3);
+    Map<Integer, String> disks = new HashMap<>();
+    try (ClusterAdmin admin = new ClusterAdmin(cluster.file())) {
+      for (NodeEntry node : cluster.file().nodes()) {
+        cluster.start(node.id());
+        awaitLog(node.id(), "is blank");
+        disks.put(node.id(), admin.client().status(node).join().disk());
+      }
+    }
+    cluster.close();
+    ClusterMap first = ClusterMap.found(cluster.file().nodes(), 8, disks);
+    // Node 3 dies before the map reaches it.
+    for (int node = 1; node <= 2; node++) {
+      try (DataFolder data = DataFolder.open(cluster.data(node))) {
+        data.writeMap(node, first);
+      }
+    }
+
+    for (int node = 1; node <= 3; node++) {
+      cluster.start(node);
+    }
+
+    assertThat(Run.on(cluster, "init").succeeded().out()).contains(first.cluster());
+    cluster
+        .await(ClusterStatus::healthy)
+        .answers()
+        .values()
+        .forEach(node -> assertThat(node.disk()).isEqualTo(disks.get(node.node())));
+
+    // A folder that has voted, and then lost its log and store, is another disk.
+    cluster.node(1).kill();
+    Folders.delete(cluster.data(1).resolve("current"));
+    cluster.start(1);
+    assertThat(cluster.await(ClusterStatus::healthy).answers().get(1).disk())
+        .isNotEqualTo(disks.get(1));
+  }
+
   @Test
   void initNeedsEveryNodeAndNeverFoundsTwice() throws Exception {
     cluster.configure(SMALL, 3);

@@ -90,6 +90,24 @@ class SecurityTest extends ProcessTest {
   }
 
   @Test
+  void certsRefusesToSignWithTheKeyOfARetiredAuthority() throws Exception {
+    cluster.configure(SECURE, 1);
+    Run.on(cluster, "certs").succeeded();
+    Credentials next = new Credentials(folder.resolve("next"));
+    Authority.complete(next, cluster.file().nodes());
+    Path certs = folder.resolve("certs");
+    Files.copy(next.folder().resolve("ca.pem"), certs.resolve("ca.pem"), REPLACE_EXISTING);
+    Files.delete(certs.resolve("node-1.pem"));
+
+    assertThat(Run.on(cluster, "certs").exitedWith(1).err())
+        .contains("ca-key.pem is not the key of the first authority");
+    assertThat(certs.resolve("node-1.pem")).doesNotExist();
+
+    Files.copy(next.folder().resolve("ca-key.pem"), certs.resolve("ca-key.pem"), REPLACE_EXISTING);
+    Run.on(cluster, "certs").succeeded();
+  }
+
+  @Test
   void aFolderWithNoMonitorTokenStillServesAndCertsAddsOne() throws Exception {
     cluster.configure(SECURE, 1);
     Run.on(cluster, "certs").succeeded();

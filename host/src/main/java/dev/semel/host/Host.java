@@ -159,6 +159,11 @@ public final class Host implements AutoCloseable {
     groupLoops.on(group, local -> local.acceptCopy(newest, wallMillis));
   }
 
+  /** The time of the latest restore from copies that this node knows of, or 0. */
+  public long restoredMillis() {
+    return rollbackDetector.restoredMillis();
+  }
+
   /**
    * Restarts a replica that stopped because a commit was lost. The log of {@code keptNode} is kept;
    * every other node drops its replica and copies that log. Call this on the kept node last.

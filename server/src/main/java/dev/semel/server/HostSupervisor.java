@@ -44,7 +44,7 @@ public final class HostSupervisor {
   private final Loop loop;
   private final LongSupplier identities;
 
-  /** The identity that blank files will get. It is used once, and dies with this process. */
+  /** The identity that blank files will get. It is used once. */
   private volatile long nextDisk;
 
   private volatile @Nullable Host host;
@@ -52,7 +52,7 @@ public final class HostSupervisor {
   private @Nullable ClusterMap map;
   private int badDisks;
 
-  /** {@code identities} gives random numbers. */
+  /** {@code identities} gives numbers that no disk has voted with. */
   public HostSupervisor(int node, HostFolder folder, Loop loop, LongSupplier identities) {
     this.node = node;
     this.folder = folder;

@@ -37,8 +37,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ public final class Node {
 
   private final Budget budget = Budget.ofThisProcess();
   private final NodeEntry self;
+  private final List<NodeEntry> listed;
   private final DataFolder folder;
   private final boolean startedBlank;
   private final Threads threads;
@@ -76,6 +79,7 @@ public final class Node {
 
   private Node(NodeOptions options, Ports ports) throws IOException {
     self = options.self();
+    listed = options.file().nodes();
     Credentials credentials = options.file().credentials();
     PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
     threads = Threads.start(options.file().loops());
@@ -85,12 +89,10 @@ public final class Node {
         EngineFactory.open(options, budget, threads, ports, bars, this::haltForStuckRun);
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
-    network = new PeerNetwork(self.id(), threads.channels(), tls, hostAccess);
+    network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
     SecureRandom random = new SecureRandom();
     OperatorClient calls = new OperatorClient(threads.bulk(), credentials);
-    maps =
-        new MapKeeper(
-            self, options.file().nodes(), calls, threads.maintenance(), random, hostAccess);
+    maps = new MapKeeper(self, listed, calls, threads.maintenance(), random, hostAccess);
     barKeeper =
         new BarKeeper(
             self.id(),
@@ -111,7 +113,11 @@ public final class Node {
                 ports.network(network),
                 ports,
                 maps::fetchFrom));
-    supervisor = new HostSupervisor(self.id(), hostFolder, threads.maintenance(), random::nextLong);
+    PrimitiveIterator.OfLong identities =
+        LongStream.concat(folder.offeredDisk(self.id(), random).stream(), random.longs())
+            .iterator();
+    supervisor =
+        new HostSupervisor(self.id(), hostFolder, threads.maintenance(), identities::nextLong);
     Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
     reporter = new StatusReporter(self, expiry, supervisor, network, bars);
     monitor = new Monitor(this::status, engineFactory.engine().counters(), threads.bulk());
@@ -223,6 +229,9 @@ public final class Node {
    * none at the moment.
    */
   private final class HostAccess implements ClusterAccess, Inbox, MapKeeper.Owner {
+    /** The map with the addresses that this node forwards to. */
+    private volatile @Nullable ClusterMap localMap;
+
     @Override
     public int self() {
       return self.id();
@@ -230,7 +239,7 @@ public final class Node {
 
     @Override
     public @Nullable ClusterMap map() {
-      return maps.map();
+      return localMap;
     }
 
     @Override
@@ -288,7 +297,9 @@ public final class Node {
 
     @Override
     public void follow(ClusterMap map) {
-      barKeeper.follow(map);
+      ClusterMap local = map.seenFrom(self, listed);
+      localMap = local;
+      barKeeper.follow(local);
       network.follow(map);
       supervisor.follow(map);
     }

@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.semel.host.Host;
+import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Bootstrap;
 import dev.semel.host.port.HostListener;
@@ -13,6 +14,7 @@ import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.blocks.BlockStore;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,8 @@ final class RealHostFolder implements HostFolder {
    * over the files in place, is not detected as a copy.
    */
   private static final long FINGERPRINT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long BOOT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** What each of this node's hosts is opened with. */
   record Parts(
@@ -91,6 +95,7 @@ final class RealHostFolder implements HostFolder {
             parts.budget().fit(HostSettings.DEFAULTS).with(parts.replicaSettings()),
             portsOn(opened, new Listener(onBadDisk, parts.onNewerMapAt())));
     keepRenewingFingerprint(opened, host);
+    withdrawOfferOnceBooted(opened, host);
     return host;
   }
 
@@ -120,6 +125,24 @@ final class RealHostFolder implements HostFolder {
   @Override
   public String toString() {
     return parts.folder().toString();
+  }
+
+  private void withdrawOfferOnceBooted(OpenDisk opened, Host host) {
+    if (!opened.equals(disk)) {
+      return;
+    }
+    if (host.position().equals(DurablePosition.NONE)) {
+      parts
+          .threads()
+          .maintenance()
+          .schedule(BOOT_POLL_NANOS, () -> withdrawOfferOnceBooted(opened, host));
+      return;
+    }
+    try {
+      parts.folder().withdrawOffer();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void keepRenewingFingerprint(OpenDisk opened, Host host) {

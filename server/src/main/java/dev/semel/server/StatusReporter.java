@@ -58,10 +58,12 @@ final class StatusReporter {
     return new NodeStatus(
         self.id(),
         Release.VERSION,
+        self,
         state,
         map == null ? null : map.cluster(),
         HexFormat.of().toHexDigits(now.disk()),
         map == null ? 0 : map.version(),
+        host == null ? 0 : host.restoredMillis(),
         map == null ? 0 : map.groups(),
         map == null ? 0 : map.nodes().size(),
         map == null ? List.of() : map.nodesAround(self.id()),

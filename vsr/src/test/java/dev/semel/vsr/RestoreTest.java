@@ -138,6 +138,16 @@ class RestoreTest extends Script {
   }
 
   @Test
+  void aJumpAloneProvesThatALongerLogOfTheEpochBeforeWasLost() {
+    long op = a.append("x");
+    a.append("y");
+
+    a.replica.onMessage(b.self, new CommitPoint(RESTORE_VIEW, op, a.replica.view()));
+
+    assertThat(a.replica.provenance().divergence()).isNotNull();
+  }
+
+  @Test
   void aStoppedReplicaTellsANonMemberThatShowsItsCommits() {
     ScriptedNode stray = addNode();
     a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));

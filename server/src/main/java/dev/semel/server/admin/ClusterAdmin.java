@@ -25,6 +25,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Looks at a cluster and changes it, from outside. Every method blocks. */
 public final class ClusterAdmin implements AutoCloseable {
@@ -189,14 +190,22 @@ public final class ClusterAdmin implements AutoCloseable {
           "the map cannot change now: group %d holds it, and %s"
               .formatted(authority.group(), authority.trouble()));
     }
-    result(client.propose(clusterStatus.map().node(primary).orElseThrow(), next));
+    result(client.propose(addressOf(primary, clusterStatus.map()), next));
     // Nodes would find the map by themselves within seconds, so failures here do not matter.
     next.nodes().stream()
         .filter(node -> clusterStatus.answers().containsKey(node.id()))
-        .map(node -> client.refresh(node, primary).exceptionally(_ -> null))
+        .map(node -> client.refresh(addressOf(node.id(), next), primary).exceptionally(_ -> null))
         .toList()
         .forEach(CompletableFuture::join);
     return next;
+  }
+
+  /** The nodes that answer, and listen where the cluster file lists them. */
+  List<NodeEntry> runningAsListed(ClusterStatus status) {
+    return status.answers().values().stream()
+        .flatMap(node -> Stream.ofNullable(node.listens()))
+        .filter(node -> file.nodes().stream().anyMatch(node::hasAddressesOf))
+        .toList();
   }
 
   /** Sends a recovery decision to each of these nodes, in this order. */

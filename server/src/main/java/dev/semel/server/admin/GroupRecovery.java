@@ -1,7 +1,9 @@
 package dev.semel.server.admin;
 
 import dev.semel.server.admin.RecoveryRoutes.Decision;
+import dev.semel.server.map.MapChanges;
 import dev.semel.server.map.NodeEntry;
+import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.recovery.GroupLogs;
 import dev.semel.vsr.recovery.LogOutline;
 import dev.semel.vsr.recovery.RestorePoint;
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,36 +69,37 @@ public final class GroupRecovery {
       Thread.sleep(POLL);
       now = admin.clusterStatus();
     }
+    // A repeat of an interrupted run finds every group serving, and still has this to do.
+    long restoredMillis =
+        now.answers().values().stream().mapToLong(NodeStatus::restoredMillis).max().orElse(0);
+    if (restoredMillis > 0) {
+      List<NodeEntry> running = admin.runningAsListed(now);
+      admin.change(map -> MapChanges.afterRestore(map, restoredMillis, running));
+    }
     return List.copyOf(accepted);
   }
 
   /**
-   * Lets every group that has stopped for a lost commit, and that the node holds, keep that node's
-   * history. It goes on from the longest log of that history, since the node itself may lag.
+   * Lets every group that has stopped for a lost commit keep a node's history, and fails at the end
+   * if some cannot. It goes on from the longest log of that history, since the node itself may lag.
    */
   public List<Integer> keep(int node) throws IOException, InterruptedException, TimeoutException {
     ClusterStatus status = requireEveryNode(admin.settledStatus());
     Set<Integer> groups = new TreeSet<>();
     Map<Integer, Map<Integer, RestorePoint>> byKeeper = new TreeMap<>();
-    for (NodeStatus.Group stopped : stoppedAt(status, node)) {
+    List<String> refusals = new ArrayList<>();
+    for (ClusterStatus.Group stopped : status.stalledBy(StalledGroup.LOST_COMMIT)) {
       Map<Integer, NodeStatus.Group> replicas = status.replicasOf(stopped.group());
-      replicas.values().removeIf(replica -> replica.divergence() == null);
       GroupLogs logs = logsOf(replicas).orElseThrow();
-      int keeper = logs.longestWithHistoryOf(node, Objects.requireNonNull(stopped.divergence()));
-      requireMajority(replicas, keeper);
-      byKeeper
-          .computeIfAbsent(keeper, _ -> new TreeMap<>())
-          .put(stopped.group(), logs.endOf(keeper));
-      groups.add(stopped.group());
-    }
-    if (groups.isEmpty() && !status.stalledBy(StalledGroup.LOST_COMMIT).isEmpty()) {
-      throw new IllegalArgumentException(
-          "node %d holds no replica that has stopped; nodes %s do"
-              .formatted(
-                  node,
-                  answering(status).stream()
-                      .filter(other -> !stoppedAt(status, other).isEmpty())
-                      .toList()));
+      try {
+        int keeper = keeper(node, replicas, logs);
+        byKeeper
+            .computeIfAbsent(keeper, _ -> new TreeMap<>())
+            .put(stopped.group(), logs.endOf(keeper));
+        groups.add(stopped.group());
+      } catch (IllegalArgumentException refusal) {
+        refusals.add("group %d stays stopped: %s".formatted(stopped.group(), refusal.getMessage()));
+      }
     }
     for (Map.Entry<Integer, Map<Integer, RestorePoint>> kept : byKeeper.entrySet()) {
       keepLogs(status, kept.getKey(), kept.getValue());
@@ -106,6 +110,10 @@ public final class GroupRecovery {
         .filter(group -> status.replicasOf(group).values().stream().anyMatch(this::isRestoring))
         .forEach(groups::add);
     admin.await(now -> down(now).stream().noneMatch(it -> groups.contains(it.group())), timeout);
+    if (!refusals.isEmpty()) {
+      String done = groups.isEmpty() ? "" : "groups " + groups + " serve again, but\n";
+      throw new IllegalArgumentException(done + String.join("\n", refusals));
+    }
     return List.copyOf(groups);
   }
 
@@ -211,11 +219,23 @@ public final class GroupRecovery {
         > replica.members().size() / 2;
   }
 
-  private static void requireMajority(Map<Integer, NodeStatus.Group> replicas, int node) {
-    NodeStatus.Group replica = Objects.requireNonNull(replicas.get(node));
-    if (!replica.members().contains(node) || !hasMajority(replica, replicas)) {
-      throw new IllegalArgumentException(cannotGoOn(replica, node));
+  /** The node whose log a group goes on from, if it is to keep the history of {@code named}. */
+  private static int keeper(int named, Map<Integer, NodeStatus.Group> replicas, GroupLogs logs) {
+    if (!logs.byNode().containsKey(named)) {
+      throw new IllegalArgumentException(
+          "node %d holds no replica of it; nodes %s do".formatted(named, logs.byNode().keySet()));
     }
+    Divergence proof =
+        replicas.values().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.divergence()))
+            .findFirst()
+            .orElseThrow();
+    int keeper = logs.longestWithHistoryOf(named, proof);
+    NodeStatus.Group kept = Objects.requireNonNull(replicas.get(keeper));
+    if (!kept.members().contains(keeper) || !hasMajority(kept, replicas)) {
+      throw new IllegalArgumentException(cannotGoOn(kept, keeper));
+    }
+    return keeper;
   }
 
   private static String cannotGoOn(NodeStatus.Group replica, int node) {

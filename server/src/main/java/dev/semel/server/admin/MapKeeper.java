@@ -216,7 +216,8 @@ public final class MapKeeper {
   private Stream<NodeEntry> others() {
     ClusterMap current = map;
     return Stream.concat(
-            current == null ? Stream.empty() : current.nodes().stream(), seeds.stream())
+            current == null ? Stream.empty() : current.seenFrom(self, seeds).nodes().stream(),
+            seeds.stream())
         .filter(node -> node.id() != self.id())
         .distinct();
   }

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * What one node says of itself at {@code GET /v1/status}.
  *
  * @param version that of the program; absent at a node that calls itself 1.0.0
+ * @param listens the node as its own cluster file has it; absent at an earlier release
  * @param cluster absent until the node has a map
  * @param disk its disk identity in hex; for a blank node, the one that it offers to be founded with
+ * @param restoredMillis the time of the latest restore from copies that it knows of, or 0
  * @param nodes this node, unless it has been removed, and those that the map puts in its groups
  * @param groups those of which it holds a replica
  * @param condition the health of the node
@@ -31,10 +33,12 @@ import org.jspecify.annotations.Nullable;
 public record NodeStatus(
     int node,
     @Nullable String version,
+    @Nullable NodeEntry listens,
     State state,
     @Nullable String cluster,
     String disk,
     long mapVersion,
+    long restoredMillis,
     int groupCount,
     int nodeCount,
     List<NodeEntry> nodes,

@@ -9,6 +9,7 @@ import dev.semel.server.map.StatusJson;
 import dev.semel.storage.ChecksummedFile;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.Folders;
+import dev.semel.vsr.log.Member;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,6 +20,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +34,8 @@ public final class DataFolder implements Closeable {
   private static final String SET_ASIDE = "set-aside-";
   private static final String MAP = "cluster-map";
   private static final int MAP_FORMAT = 1;
+  private static final String OFFER = "offered-disk";
+  private static final int OFFER_FORMAT = 1;
   private static final String CLUSTER = "cluster";
   private static final int CLUSTER_FORMAT = 1;
 
@@ -126,6 +131,38 @@ public final class DataFolder implements Closeable {
         && setAside().isEmpty();
   }
 
+  /**
+   * The disk identity that this folder offers to be founded with, which a blank folder draws. The
+   * first map names it, so it must outlast a crash until the log records it.
+   */
+  public OptionalLong offeredDisk(int node, RandomGenerator random) throws IOException {
+    try {
+      Optional<Member> offer =
+          ChecksummedFile.read(
+              root.resolve(OFFER), OFFER_FORMAT, in -> new Member(in.varint32(), in.int64()));
+      if (offer.isPresent() && offer.get().node() == node) {
+        return OptionalLong.of(offer.get().disk());
+      }
+    } catch (DamagedDisk unreadable) {
+      withdrawOffer();
+    }
+    if (!isBlank()) {
+      return OptionalLong.empty();
+    }
+    long disk = random.nextLong();
+    Folders.replace(
+        root.resolve(OFFER),
+        ChecksummedFile.wrap(OFFER_FORMAT, out -> out.varint(node).int64(disk)));
+    return OptionalLong.of(disk);
+  }
+
+  /** Once a log has had the offered identity, no blank log may get it again. */
+  public void withdrawOffer() throws IOException {
+    if (Files.deleteIfExists(root.resolve(OFFER))) {
+      Folders.sync(root);
+    }
+  }
+
   public Optional<MapFile> readMap() throws IOException, DamagedDisk {
     return ChecksummedFile.read(
         root.resolve(MAP),
@@ -147,6 +184,7 @@ public final class DataFolder implements Closeable {
       number++;
     }
     Path aside = root.resolve(SET_ASIDE + number);
+    withdrawOffer();
     Files.move(root.resolve(CURRENT), aside, StandardCopyOption.ATOMIC_MOVE);
     Folders.sync(root);
     return aside;

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * safety.
  *
  * @param cluster twelve hex digits that name this cluster for good
- * @param version 1 when founded, and one more after each change
+ * @param version 1 when founded, and one more after each change; a restore makes it jump
  * @param placement for each group its wanted nodes; in version 1, in the order in which they lead
  * @param founders in version 1 alone, the disk identity (in hex) that each node was founded with
  */
@@ -68,6 +68,31 @@ public record ClusterMap(
   /** The version after this one. */
   public ClusterMap next(List<NodeEntry> nextNodes, List<List<Integer>> nextPlacement) {
     return new ClusterMap(FORMAT, cluster, version + 1, nextNodes, nextPlacement, Map.of());
+  }
+
+  /**
+   * This map with the addresses that a node should use. One that is not where the map has it may
+   * have moved with the rest, or be part of a trial of a backup, so it goes by its cluster file.
+   */
+  public ClusterMap seenFrom(NodeEntry self, List<NodeEntry> listed) {
+    return node(self.id()).filter(it -> !it.peer().equals(self.peer())).isEmpty()
+        ? this
+        : new ClusterMap(format, cluster, version, nodesAt(listed), placement, founders);
+  }
+
+  /** The nodes, with the addresses of those entries that have their numbers. */
+  List<NodeEntry> nodesAt(List<NodeEntry> entries) {
+    return nodes.stream()
+        .map(
+            node ->
+                entries.stream()
+                    .filter(it -> it.id() == node.id())
+                    .findAny()
+                    .map(
+                        it ->
+                            new NodeEntry(it.id(), it.http(), it.peer(), node.zone(), node.state()))
+                    .orElse(node))
+        .toList();
   }
 
   /** Whether the other map could follow this one: what founding fixed is the same in both. */

@@ -1,9 +1,12 @@
 package dev.semel.server.map;
 
 import dev.semel.server.map.NodeEntry.State;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -12,6 +15,8 @@ import java.util.Set;
  * IllegalArgumentException} that says why.
  */
 public final class MapChanges {
+  private static final Instant VERSION_ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
+
   private MapChanges() {}
 
   /** Adds nodes. For one that is there already, takes its new addresses or zone. */
@@ -26,6 +31,9 @@ public final class MapChanges {
 
   /** Gives a new node exactly the replicas of an old one, as far as zones allow. */
   public static ClusterMap replace(ClusterMap map, int leaver, NodeEntry added) {
+    if (map.node(leaver).isEmpty() && map.node(added.id()).isPresent()) {
+      return map; // An earlier run has finished.
+    }
     List<NodeEntry> nodes = marked(map, List.of(leaver), State.LEAVING);
     if (map.node(added.id()).isPresent()) {
       if (leaver != added.id() && nodes.equals(map.nodes())) {
@@ -59,6 +67,23 @@ public final class MapChanges {
       }
     }
     return next;
+  }
+
+  /**
+   * Ends a restore, which may have put nodes at new addresses. Clients, and nodes that were left
+   * out, may hold any version of the history that was given up. So the version jumps to one that is
+   * made from the restore's time, in seconds.
+   */
+  public static ClusterMap afterRestore(
+      ClusterMap map, long restoredMillis, List<NodeEntry> running) {
+    long least = Duration.between(VERSION_ORIGIN, Instant.ofEpochMilli(restoredMillis)).toSeconds();
+    List<NodeEntry> nodes = map.nodesAt(running);
+    if (map.version() >= least && nodes.equals(map.nodes())) {
+      return map;
+    }
+    NodeEntry.checkDistinct(nodes);
+    long version = Math.max(least, map.version() + 1);
+    return new ClusterMap(map.format(), map.cluster(), version, nodes, map.placement(), Map.of());
   }
 
   /** Drops the leaving nodes. Only for when no group has one as a member any more. */
@@ -106,8 +131,13 @@ public final class MapChanges {
   private static List<NodeEntry> with(List<NodeEntry> nodes, List<NodeEntry> addedNodes) {
     List<NodeEntry> all = new ArrayList<>(nodes);
     for (NodeEntry added : addedNodes) {
-      all.replaceAll(node -> node.id() == added.id() ? added : node);
-      if (!all.contains(added)) {
+      // A drained node stays so. Adding one that is leaving takes its removal back.
+      all.replaceAll(
+          node ->
+              node.id() != added.id()
+                  ? node
+                  : added.in(node.state() == State.DRAINING ? State.DRAINING : State.ACTIVE));
+      if (all.stream().noneMatch(node -> node.id() == added.id())) {
         all.add(added);
       }
     }

@@ -60,6 +60,10 @@ public record NodeEntry(int id, Address http, Address peer, String zone, State s
     }
   }
 
+  public boolean hasAddressesOf(NodeEntry other) {
+    return http.equals(other.http) && peer.equals(other.peer);
+  }
+
   public NodeEntry in(State next) {
     return new NodeEntry(id, http, peer, zone, next);
   }

@@ -15,9 +15,11 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +36,13 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
   private final PeerChannels channels;
   private final @Nullable PeerTls tls;
   private final Inbox inbox;
-  private final IntConsumer onPeerSeen;
+
+  /** Says why a caller of this cluster is refused, or else notes that it is up. */
+  private final Function<Hello, Optional<String>> screening;
+
   private final ConnectionWarnings warnings;
 
-  /** The latest connection for each sender and channel ID. */
+  /** The latest connection for each sender and channel ID. Its key has no address. */
   private final Map<Hello, Channel> admitted = new ConcurrentHashMap<>();
 
   /** The connections not yet admitted, oldest first. Only the listener's loop uses it. */
@@ -50,14 +55,14 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       PeerChannels channels,
       @Nullable PeerTls tls,
       Inbox inbox,
-      IntConsumer onPeerSeen,
+      Function<Hello, Optional<String>> screening,
       ConnectionWarnings warnings) {
     this.self = self;
     this.cluster = cluster;
     this.channels = channels;
     this.tls = tls;
     this.inbox = inbox;
-    this.onPeerSeen = onPeerSeen;
+    this.screening = screening;
     this.warnings = warnings;
   }
 
@@ -80,8 +85,14 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
             new ReadTimeoutHandler(Hello.HANDSHAKE_SECONDS), frames, new Reader(channel, frames));
   }
 
-  void closeAll() {
-    admitted.values().forEach(Channel::close);
+  /** Closes the connections of the callers that match. */
+  void close(Predicate<Hello> callers) {
+    admitted.forEach(
+        (hello, channel) -> {
+          if (callers.test(hello)) {
+            channel.close();
+          }
+        });
   }
 
   private final class Reader extends SimpleChannelInboundHandler<Frames.Payload> {
@@ -124,7 +135,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       } else if (hello.to() != self) {
         refuse("the caller wants node " + hello.to() + ", and this is node " + self);
       } else {
-        admit(hello);
+        screening.apply(hello).ifPresentOrElse(this::refuse, () -> admit(hello));
       }
     }
 
@@ -135,15 +146,14 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     }
 
     private void admit(Hello hello) {
-      sender = hello;
+      sender = new Hello(hello.cluster(), hello.from(), hello.to(), hello.channelId(), null);
       unidentified.remove(channel);
       frames.allow(Network.MAX_FRAME_BYTES);
       channel.pipeline().remove(ReadTimeoutHandler.class);
-      Channel superseded = admitted.put(hello, channel);
+      Channel superseded = admitted.put(sender, channel);
       if (superseded != null) {
         superseded.close();
       }
-      onPeerSeen.accept(hello.from());
       // The caller is silent until it has the answer, so no frame is in flight during the move.
       channel
           .deregister()

@@ -2,14 +2,17 @@ package dev.semel.server.peer;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.server.map.Address;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame of a connection, from the node that dialled. The answer is an empty frame, or the
  * reason for a refusal as text.
  *
  * @param channelId which of the sender's channels the connection carries
+ * @param address where the sender listens for nodes; a release before feature level 4 does not say
  */
-record Hello(String cluster, int from, int to, int channelId) {
+record Hello(String cluster, int from, int to, int channelId, @Nullable Address address) {
   /**
    * Covers this handshake, the framing, and the host's messages within the frames. A caller offers
    * a range, its oldest version first and its newest last, so that releases can share a cluster.
@@ -25,15 +28,16 @@ record Hello(String cluster, int from, int to, int channelId) {
   private static final int MAGIC = 0x53454D4C;
 
   byte[] encode() {
-    return new ByteWriter()
-        .int32(MAGIC)
-        .varint(PROTOCOL)
-        .text(cluster)
-        .varint(from)
-        .varint(to)
-        .int32(channelId)
-        .varint(PROTOCOL)
-        .toArray();
+    ByteWriter out =
+        new ByteWriter()
+            .int32(MAGIC)
+            .varint(PROTOCOL)
+            .text(cluster)
+            .varint(from)
+            .varint(to)
+            .int32(channelId)
+            .varint(PROTOCOL);
+    return (address == null ? out : out.text(address.toString())).toArray();
   }
 
   static Hello decode(byte[] frame) {
@@ -45,12 +49,20 @@ record Hello(String cluster, int from, int to, int channelId) {
     if (oldest > PROTOCOL) {
       throw unspoken(oldest);
     }
-    Hello hello = new Hello(in.text(), in.varint32(), in.varint32(), in.int32());
+    String cluster = in.text();
+    int from = in.varint32();
+    int to = in.varint32();
+    int channelId = in.int32();
     int newest = in.hasMore() ? in.varint32() : oldest;
     if (newest < PROTOCOL) {
       throw unspoken(newest);
     }
-    return hello;
+    try {
+      return new Hello(
+          cluster, from, to, channelId, in.hasMore() ? Address.parse(in.text()) : null);
+    } catch (IllegalArgumentException e) {
+      throw new ByteReader.Malformed("the caller's address is not a host and a port");
+    }
   }
 
   private static ByteReader.Malformed unspoken(int nearest) {

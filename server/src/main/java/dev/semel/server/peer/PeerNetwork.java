@@ -13,7 +13,9 @@ import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +23,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The real {@link Network}. Each direction of each channel has its own connection, made on first
  * use, so a node is connected only to the nodes that it has something to say to.
+ *
+ * <p>A node is known at one address at a time, and a caller that listens elsewhere is refused: it
+ * is a stray copy, or a machine that the node has moved from. That address is the map's. The
+ * cluster file's stands in until the node has called from the map's, because the map can change
+ * only through a group that serves.
  */
 public final class PeerNetwork implements Network, AutoCloseable {
-  private final int self;
+  private final NodeEntry self;
+  private final List<NodeEntry> listed;
   private final PeerChannels channels;
   private final @Nullable PeerTls tls;
   private final ConnectionWarnings warnings = new ConnectionWarnings();
@@ -35,14 +43,29 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private volatile Map<Integer, Peer> peers = Map.of();
   private @Nullable Channel listener;
 
-  /** A node's address, and the links to it by channel ID. */
-  private record Peer(Address address, Map<Integer, PeerLink> links) {}
+  /**
+   * Another node.
+   *
+   * @param mapped its address in the map
+   * @param address the address at which it is known
+   * @param confirmed whether it has called from the map's address
+   * @param links by channel ID
+   */
+  private record Peer(
+      Address mapped, Address address, boolean confirmed, Map<Integer, PeerLink> links) {}
 
-  public PeerNetwork(int self, PeerChannels channels, @Nullable PeerTls tls, Inbox inbox) {
+  /** {@code listed} are the nodes of the cluster file. */
+  public PeerNetwork(
+      NodeEntry self,
+      List<NodeEntry> listed,
+      PeerChannels channels,
+      @Nullable PeerTls tls,
+      Inbox inbox) {
     this.self = self;
+    this.listed = listed;
     this.channels = channels;
     this.tls = tls;
-    acceptor = new Acceptor(self, () -> cluster, channels, tls, inbox, this::onPeerSeen, warnings);
+    acceptor = new Acceptor(self.id(), () -> cluster, channels, tls, inbox, this::screen, warnings);
   }
 
   /** Binds the address. No connection is admitted before the first call of {@link #follow}. */
@@ -66,20 +89,19 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
   /** Takes the cluster's name and its nodes' addresses from a map. */
   public synchronized void follow(ClusterMap map) {
-    Map<Integer, Peer> gone = new HashMap<>(peers);
     Map<Integer, Peer> next = new HashMap<>();
+    ClusterMap local = map.seenFrom(self, listed);
     for (NodeEntry node : map.nodes()) {
-      Peer known = gone.get(node.id());
-      if (known != null && known.address().equals(node.peer())) {
-        next.put(node.id(), known);
-        gone.remove(node.id());
-      } else {
-        next.put(node.id(), new Peer(node.peer(), new ConcurrentHashMap<>()));
-      }
+      Peer known = peers.get(node.id());
+      Address address = local.node(node.id()).orElseThrow().peer();
+      next.put(
+          node.id(),
+          known != null && known.mapped().equals(node.peer())
+              ? known
+              : new Peer(node.peer(), address, false, linksTo(address, known)));
     }
     cluster = map.cluster();
-    peers = next;
-    gone.values().forEach(PeerNetwork::closeLinks);
+    replacePeers(next);
   }
 
   @Override
@@ -103,13 +125,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     if (listener != null) {
       listener.close().awaitUninterruptibly();
     }
-    peers.values().forEach(PeerNetwork::closeLinks);
-    peers = Map.of();
-    acceptor.closeAll();
+    replacePeers(Map.of());
   }
 
   private PeerLink linkTo(Peer peer, int node, int channelId) {
@@ -117,18 +137,54 @@ public final class PeerNetwork implements Network, AutoCloseable {
     if (link != null) {
       return link;
     }
-    Hello hello = new Hello(cluster, self, node, channelId);
+    Hello hello = new Hello(cluster, self.id(), node, channelId, self.peer());
     return peer.links()
         .computeIfAbsent(
             channelId,
             _ -> new PeerLink(hello, peer.address(), channels.loopOf(channelId), tls, warnings));
   }
 
-  private void onPeerSeen(int node) {
+  private synchronized Optional<String> screen(Hello caller) {
+    int node = caller.from();
     Peer peer = peers.get(node);
-    if (peer != null) {
-      peer.links().values().forEach(PeerLink::onPeerSeen);
+    if (peer == null) {
+      return Optional.of("node " + node + " is not in the cluster map");
     }
+    Address address = caller.address();
+    if (address != null) {
+      boolean mapped = address.equals(peer.mapped());
+      boolean inFile = listed.stream().anyMatch(it -> it.id() == node && it.peer().equals(address));
+      if (!mapped && (peer.confirmed() || !inFile)) {
+        return Optional.of(
+            "node %d is at %s, and the caller at %s; if it has moved, run `semel nodes add %d`"
+                .formatted(node, peer.mapped(), address, node));
+      }
+      Map<Integer, Peer> next = new HashMap<>(peers);
+      next.put(node, new Peer(peer.mapped(), address, mapped, linksTo(address, peer)));
+      replacePeers(next);
+    }
+    peer.links().values().forEach(PeerLink::onPeerSeen);
+    return Optional.empty();
+  }
+
+  private static Map<Integer, PeerLink> linksTo(Address address, @Nullable Peer known) {
+    return known != null && known.address().equals(address)
+        ? known.links()
+        : new ConcurrentHashMap<>();
+  }
+
+  /** Closes the connections, in both directions, of nodes that have left or moved. */
+  private synchronized void replacePeers(Map<Integer, Peer> next) {
+    Map<Integer, Peer> before = peers;
+    peers = next;
+    before.forEach(
+        (node, was) -> {
+          Peer now = next.get(node);
+          if (now == null || !now.address().equals(was.address())) {
+            closeLinks(was);
+            acceptor.close(caller -> caller.from() == node);
+          }
+        });
   }
 
   private static void closeLinks(Peer peer) {

@@ -18,6 +18,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -48,6 +49,7 @@ import org.bouncycastle.util.IPAddress;
 
 /** Makes a cluster's credentials. A certificate or token that exists is never replaced. */
 public final class Authority {
+  private static final String SIGNATURE = "SHA256withECDSA";
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3650);
   private static final Duration NODE_LIFETIME = Duration.ofDays(825);
 
@@ -101,7 +103,7 @@ public final class Authority {
 
   private void certify(NodeEntry node) throws IOException, GeneralSecurityException {
     PrivateKey signer = readAuthorityKey();
-    X509Certificate issuer = Credentials.read(files.authority());
+    X509Certificate issuer = issuerWith(signer);
     KeyPair keys = newKeys();
     X500Principal name = new X500Principal("CN=Semel node " + node.id());
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
@@ -116,6 +118,21 @@ public final class Authority {
             .addExtension(Extension.subjectAlternativeName, false, hostsOf(node));
     writeKey(files.key(node.id()), keys.getPrivate());
     writeSigned(files.certificate(node.id()), certificate, signer);
+  }
+
+  /** Only the file's first authority signs, since any other is on its way in or out. */
+  private X509Certificate issuerWith(PrivateKey key) throws IOException, GeneralSecurityException {
+    X509Certificate authority = Credentials.read(files.authority());
+    Signature proof = Signature.getInstance(SIGNATURE);
+    proof.initSign(key);
+    byte[] signed = proof.sign();
+    proof.initVerify(authority.getPublicKey());
+    if (!proof.verify(signed)) {
+      throw new IOException(
+          "%s is not the key of the first authority in %s; put that authority's key in its place"
+              .formatted(files.authorityKey(), files.authority()));
+    }
+    return authority;
   }
 
   private static GeneralNames hostsOf(NodeEntry node) {
@@ -170,7 +187,7 @@ public final class Authority {
   private void writeSigned(Path file, X509v3CertificateBuilder certificate, PrivateKey signer)
       throws IOException, GeneralSecurityException {
     try {
-      JcaContentSignerBuilder signature = new JcaContentSignerBuilder("SHA256withECDSA");
+      JcaContentSignerBuilder signature = new JcaContentSignerBuilder(SIGNATURE);
       write(
           file, pem("CERTIFICATE", certificate.build(signature.build(signer)).getEncoded()), false);
     } catch (OperatorCreationException e) {

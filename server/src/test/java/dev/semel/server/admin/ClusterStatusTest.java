@@ -139,10 +139,12 @@ class ClusterStatusTest {
         new NodeStatus(
             node,
             null,
+            node(node),
             NodeStatus.State.SERVING,
             MAP.cluster(),
             "",
             2,
+            0,
             1,
             MAP.nodes().size(),
             MAP.nodesAround(node),

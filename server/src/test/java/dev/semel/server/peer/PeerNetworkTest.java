@@ -60,9 +60,13 @@ class PeerNetworkTest {
     final PeerNetwork network;
 
     End(int id, PeerTls tls) throws IOException {
-      network = new PeerNetwork(id, channels, tls, this);
+      this(nodes.get(id - 1), nodes, tls);
+    }
+
+    End(NodeEntry self, List<NodeEntry> file, PeerTls tls) throws IOException {
+      network = new PeerNetwork(self, file, channels, tls, this);
       network.follow(map);
-      network.listen(nodes.get(id - 1).peer().resolve());
+      network.listen(self.peer().resolve());
       ends.add(this);
     }
 
@@ -152,12 +156,14 @@ class PeerNetworkTest {
   @Test
   void anotherClusterOrAMisdirectedCallIsRefusedWithTheReason() throws Exception {
     End two = new End(2, null);
-    byte[] newer = new Hello(map.cluster(), 1, 2, 0).encode();
+    byte[] newer = new Hello(map.cluster(), 1, 2, 0, null).encode();
     newer[4]++;
 
-    assertThat(answerTo(framed(new Hello("0123456789ab", 1, 2, 0).encode()), framed(new byte[1])))
+    assertThat(
+            answerTo(
+                framed(new Hello("0123456789ab", 1, 2, 0, null).encode()), framed(new byte[1])))
         .contains("the caller is of cluster 0123456789ab");
-    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 3, 0).encode())))
+    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 3, 0, null).encode())))
         .contains("wants node 3, and this is node 2");
     assertThat(answerTo(framed(newer))).contains("speaks protocol " + (Hello.PROTOCOL + 1));
     assertThat(answerTo("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8))).isEmpty();
@@ -166,7 +172,7 @@ class PeerNetworkTest {
 
   @Test
   void aCallerIsHeardIfItsRangeOfVersionsHoldsThisOne() {
-    Hello hello = new Hello(map.cluster(), 1, 2, 0);
+    Hello hello = new Hello(map.cluster(), 1, 2, 0, null);
     byte[] later = hello.encode();
     later[later.length - 1]++;
     assertThat(Hello.decode(later)).isEqualTo(hello);
@@ -174,6 +180,60 @@ class PeerNetworkTest {
     byte[] firstRelease = Arrays.copyOf(later, later.length - 1);
     firstRelease[4] = 1;
     assertThatThrownBy(() -> Hello.decode(firstRelease)).hasMessageContaining("speaks protocol 1");
+  }
+
+  @Test
+  void nodesThatHaveAllMovedFindEachOtherByTheClusterFile() throws Exception {
+    List<NodeEntry> file = List.of(node(1), node(2));
+    End live = new End(2, null);
+    End one = new End(file.get(0), file, null);
+    End two = new End(file.get(1), file, null);
+
+    sendUntilHeard(one, 2, two);
+    sendUntilHeard(two, 1, one);
+    assertThat(live.arrivals).isEmpty();
+  }
+
+  @Test
+  void aNodeThatStayedFollowsAMovedOneToTheAddressInItsFile() throws Exception {
+    List<NodeEntry> file = List.of(node(1), nodes.get(1));
+    End moved = new End(file.get(0), file, null);
+    End stayed = new End(file.get(1), file, null);
+
+    sendUntilHeard(moved, 2, stayed);
+    sendUntilHeard(stayed, 1, moved);
+  }
+
+  @Test
+  void aCopyOfANodeAtAnotherAddressIsRefused() throws Exception {
+    NodeEntry stale = node(1);
+    End two = new End(nodes.get(1), List.of(stale, nodes.get(1)), null);
+    sendUntilHeard(new End(1, null), 2, two);
+
+    for (NodeEntry copy : List.of(stale, node(1))) {
+      assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, copy.peer()).encode())))
+          .contains("node 1 is at " + nodes.get(0).peer());
+    }
+    assertThat(two.disconnections).isEmpty();
+  }
+
+  @Test
+  void aNodeThatTheMapHasForgottenIsCutOff() throws Exception {
+    End two = new End(2, null);
+    sendUntilHeard(new End(1, null), 2, two);
+
+    two.network.follow(
+        new ClusterMap(
+            ClusterMap.FORMAT,
+            map.cluster(),
+            2,
+            nodes.subList(1, 2),
+            List.of(List.of(2)),
+            Map.of()));
+
+    assertThat(two.disconnections.take()).isEqualTo(1);
+    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, null).encode())))
+        .contains("node 1 is not in the cluster map");
   }
 
   @Test
@@ -202,7 +262,7 @@ class PeerNetworkTest {
     damaged[damaged.length - 1] ^= 1;
 
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port())) {
-      socket.getOutputStream().write(framed(new Hello(map.cluster(), 1, 2, 0).encode()));
+      socket.getOutputStream().write(framed(new Hello(map.cluster(), 1, 2, 0, null).encode()));
       assertThat(socket.getInputStream().readNBytes(8)).isEqualTo(framed(new byte[0]));
       socket.getOutputStream().write(damaged);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);

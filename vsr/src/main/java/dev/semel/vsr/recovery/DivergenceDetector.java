@@ -4,6 +4,7 @@ import dev.semel.base.Interval;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.CommitPoint;
 import dev.semel.vsr.message.Message.Prepare;
 import dev.semel.vsr.state.ReplicaLog;
@@ -50,7 +51,10 @@ public final class DivergenceDetector {
     if (point.entryView() < log.lowestCommittedViewAt(point.op())) {
       return new Divergence(op, from.node(), self);
     }
-    if (point.entryView() > log.highestCommittedViewAt(point.op())) {
+    // A restore's jump shows in the sender's epoch before any entry of that epoch has committed.
+    boolean tookOtherEpoch =
+        point.op() <= log.commit() && Members.epochOf(point.view()) > log.members().epoch();
+    if (tookOtherEpoch || point.entryView() > log.highestCommittedViewAt(point.op())) {
       return new Divergence(op, self, from.node());
     }
     if (point.op() > log.commit() && log.commit() > 0) {

@@ -56,11 +56,13 @@ public record LogOutline(
 
   /** Whether the two replicas are sure to have committed different logs. */
   boolean conflictsWith(LogOutline other) {
-    return contradicts(other.commit) || other.contradicts(commit);
+    return contradicts(other) || other.contradicts(this);
   }
 
-  private boolean contradicts(EntryId entry) {
-    return entry.view() < viewAt(Math.min(entry.op(), commit.op()))
+  private boolean contradicts(LogOutline other) {
+    EntryId entry = other.commit;
+    return (entry.op() <= commit.op() && other.epoch > epoch)
+        || entry.view() < viewAt(Math.min(entry.op(), commit.op()))
         || (entry.op() <= commit.op() && entry.view() > viewAt(Math.max(entry.op(), base.op())));
   }
 
