@@ -61,10 +61,29 @@ class RecoverTest extends ProcessTest {
     start(2, 3);
     awaitStall(StalledGroup.RESTARTED);
     assertThat(Run.on(cluster, "status").exitedWith(1).out())
-        .contains("wait for one of nodes [1]", "restart-wait");
+        .contains("wait for nodes [1]", "restart-wait");
 
     start(1);
     assertThat(add().text()).isEqualTo("4");
+  }
+
+  @Test
+  void aWaitForEverEndsOnceEveryNodeThatStatusNamesIsUpThoughWithAnEmptyFolder() throws Exception {
+    cluster.configure(ONE_GROUP + "restart-wait = 'forever'", 5).startAll();
+    add();
+    cluster.close();
+    Folders.delete(cluster.data(4));
+    Folders.delete(cluster.data(5));
+    start(1, 2, 3);
+    awaitStall(StalledGroup.RESTARTED);
+    assertThat(Run.on(cluster, "status").exitedWith(1).out())
+        .contains("wait for nodes [4, 5]", "Start every node", "on an empty folder");
+
+    start(4);
+    cluster.await(it -> String.valueOf(it.groups().getFirst().trouble()).endsWith("nodes [5]"));
+    start(5);
+    assertThat(add().text()).isEqualTo("2");
+    cluster.await(ClusterStatus::healthy);
   }
 
   @Test

@@ -100,8 +100,8 @@ public final class Replica {
   }
 
   /**
-   * Whether this replica has restarted, and may be delaying a view change until an absent member
-   * returns.
+   * Whether this replica has restarted or was cut off, and may be delaying a view change until an
+   * absent member returns.
    */
   public boolean awaitsAbsentMember() {
     return role() instanceof ViewChange
@@ -246,6 +246,7 @@ public final class Replica {
    * To be called every few milliseconds, or every few dozen while the replica {@link #isSteady}.
    */
   public void tick() {
+    state.noteIfCutOff();
     role().proceed();
     if (role() instanceof Stopped) {
       return;
@@ -382,6 +383,7 @@ public final class Replica {
     if (!catchUp.accepts(committed)) {
       return;
     }
+    catchUp.onAnswer();
     roles.stepDown();
     for (Entry entry : committed.entries()) {
       Invariant.check(log.adopt(List.of(entry)), "committed logs agree");
@@ -389,7 +391,6 @@ public final class Replica {
       roles.followLog();
     }
     if (catchUp.isSource(committed.view())) {
-      catchUp.expedite();
       fetchCommitted(from);
     }
   }

@@ -145,7 +145,7 @@ final class Roles {
   }
 
   private void lead(NewPrimary won) {
-    long firstUnusedView = bootView + FORGOTTEN_VIEWS;
+    long firstUnusedView = Math.max(bootView, state.cutOffView()) + FORGOTTEN_VIEWS;
     if (won.mayHaveForgottenViews() && state.view() < firstUnusedView) {
       long view = state.members().nextViewLedBy(state.self, firstUnusedView);
       enterView(view, "it skips the views that an old disk may have forgotten");

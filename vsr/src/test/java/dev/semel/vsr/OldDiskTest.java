@@ -25,14 +25,14 @@ class OldDiskTest extends Script {
   private final List<ScriptedNode> all = List.of(a, b, c, d, e);
 
   @Test
-  void threeRestartedReplicasWaitForAFourth() {
+  void threeRestartedReplicasWaitForTheOthers() {
     commitAtThreeAndRollOneBack();
     List.of(c, d, e).forEach(ScriptedNode::restart);
     runMillis(55_000);
     assertThat(all).allMatch(node -> node.primaryLog == null);
     assertThat(List.of(c, d, e)).allMatch(node -> node.replica.awaitsAbsentMember());
 
-    b.restart();
+    List.of(a, b).forEach(ScriptedNode::restart);
     runMillis(2_000);
     assertThat(primary().committed()).containsExactly("x");
   }

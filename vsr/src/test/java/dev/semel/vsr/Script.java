@@ -35,6 +35,9 @@ public abstract class Script {
   /** Every message sent since the group had its first primary, lost ones too. */
   final List<Post> sent = new ArrayList<>();
 
+  /** The members whose nodes are up with another disk. */
+  final Set<Member> replaced = new HashSet<>();
+
   public final ScriptedNode a = addNode();
   public final ScriptedNode b = addNode();
   public final ScriptedNode c = addNode();
@@ -123,6 +126,12 @@ public abstract class Script {
     ScriptedNode first = nodes.get(one.node());
     ScriptedNode second = nodes.get(other.node());
     return first.up && second.up && cutOff.contains(first) == cutOff.contains(second);
+  }
+
+  /** A split makes nodes fall silent, while a crash closes their connections. */
+  final boolean isCutOff(Member one, Member other) {
+    ScriptedNode second = nodes.get(other.node());
+    return cutOff.contains(nodes.get(one.node())) != cutOff.contains(second);
   }
 
   final void post(Member from, Member to, Message message) {

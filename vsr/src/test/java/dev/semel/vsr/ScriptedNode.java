@@ -146,6 +146,16 @@ public final class ScriptedNode implements ReplicaHost {
 
   @Override
   public boolean isReplaced(Member member) {
+    return script.replaced.contains(member);
+  }
+
+  @Override
+  public boolean hasFallenSilent(Member member) {
+    return script.isCutOff(self, member);
+  }
+
+  @Override
+  public boolean isShortOfRoom(Member member) {
     return false;
   }
 

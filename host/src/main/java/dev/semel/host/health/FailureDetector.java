@@ -51,7 +51,7 @@ public final class FailureDetector {
     boolean admitted;
     boolean hearsUs;
 
-    /** Whether the node has been heard since {@link #noteIfLost} last found it silent. */
+    /** Whether the node has been heard since it was last found silent or disconnected. */
     boolean inTouch;
 
     boolean wantsReplies;
@@ -123,7 +123,7 @@ public final class FailureDetector {
       return;
     }
     Peer from = peer(envelope.fromNode());
-    noteIfLost(from);
+    noteIfSilent(envelope.fromNode(), from);
     boolean wasHeard = isHeard(from);
     DurablePosition vouched = aboutUs ? remembered : DurablePosition.NONE;
     boolean news =
@@ -138,6 +138,7 @@ public final class FailureDetector {
     from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(heartbeat.nodeHealth());
     if (isHeard(from) && !wasHeard) {
       from.inTouch = true;
+      cluster.setSilent(envelope.fromNode(), false);
       storePositions(List.of(rollbackDetector.positionOf(envelope.position().disk())));
     }
     if (news || isHeard(from) != wasHeard) {
@@ -152,14 +153,15 @@ public final class FailureDetector {
   public void onDisconnected(int node) {
     Peer peer = peers.get(node);
     if (peer != null) {
+      noteIfSilent(node, peer);
       peer.silentAfterNanos = 0;
-      noteIfLost(peer);
+      loseTouch(peer);
     }
   }
 
   /** To be called every {@link #HEARTBEAT_NANOS}. */
   public void sendHeartbeats() {
-    peers.values().forEach(this::noteIfLost);
+    peers.forEach(this::noteIfSilent);
     peers.forEach(this::send);
     if (!wanted.isEmpty() && wanted.stream().map(this::peer).allMatch(this::isUp)) {
       rollbackDetector.onCheckedByAll();
@@ -218,11 +220,16 @@ public final class FailureDetector {
     return silenceNanos + SILENCE_FOR_EACH_OF_LAG * Math.max(0, lagNanos - Health.LAGGING_NANOS);
   }
 
-  private void noteIfLost(Peer peer) {
+  private void noteIfSilent(int node, Peer peer) {
     if (peer.inTouch && !isHeard(peer)) {
-      peer.inTouch = false;
-      rollbackDetector.onLostTouch(peer.lastPosition.disk());
+      cluster.setSilent(node, true);
+      loseTouch(peer);
     }
+  }
+
+  private void loseTouch(Peer peer) {
+    peer.inTouch = false;
+    rollbackDetector.onLostTouch(peer.lastPosition.disk());
   }
 
   private boolean isUp(Peer peer) {

@@ -126,7 +126,7 @@ public final class HostedReplica {
             provenance,
             executor.random.nextLong(),
             settings,
-            new ReplicaPorts(executor, cluster::health, logPosition, this::onDurable));
+            new ReplicaPorts(executor, cluster, logPosition, this::onDurable));
   }
 
   void submit(GroupRequest request, Consumer<GroupReply> then) {
@@ -319,6 +319,7 @@ public final class HostedReplica {
         case ReplicaEvent.LeadStarted(PrimaryLog primaryLog) -> startEngine(primaryLog);
         case ReplicaEvent.LeadProgressed _ -> onLeadProgressed(requireNonNull(engine));
         case ReplicaEvent.LeadEnded _ -> closeEngine();
+        case ReplicaEvent.EntriesUndelivered _ -> cluster.entriesUndelivered.set(true);
         case ReplicaEvent.SnapshotNeeded(Member source, boolean urgent) ->
             owner.takeSnapshot(source, urgent);
         // Leave in a later task, because the caller may still use this replica.

@@ -5,6 +5,7 @@ import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.status.KnownCluster;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -14,7 +15,6 @@ import dev.semel.vsr.port.ReplicaHost;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * What a group's replica sees of its node.
@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  */
 record ReplicaPorts(
     GroupExecutor executor,
-    Supplier<ClusterHealth> clusterHealth,
+    KnownCluster cluster,
     LongSupplier logPosition,
     LongConsumer whenDurable)
     implements ReplicaHost {
@@ -39,20 +39,31 @@ record ReplicaPorts(
 
   @Override
   public Health healthOf(Member member) {
-    return clusterHealth.get().healthOf(member);
+    return cluster.health().healthOf(member);
   }
 
   @Override
   public boolean isReplaced(Member member) {
-    ClusterHealth.Node node = clusterHealth.get().up().get(member.node());
+    ClusterHealth.Node node = cluster.health().up().get(member.node());
     return node != null && !node.member().equals(member);
+  }
+
+  @Override
+  public boolean hasFallenSilent(Member member) {
+    return cluster.hasFallenSilent(member.node());
+  }
+
+  @Override
+  public boolean isShortOfRoom(Member member) {
+    ClusterHealth.Node node = cluster.health().of(member);
+    return node != null && node.nodeHealth().shortOfRoom();
   }
 
   @Override
   public void send(Member to, Message message) {
     // A node that does not know a message drops the rest of its frame too.
     boolean isNew = message instanceof Message.Vouch || message instanceof Message.CopyReport;
-    if (!isNew || clusterHealth.get().featureLevelOf(to) >= FeatureLevel.THIRD) {
+    if (!isNew || cluster.health().featureLevelOf(to) >= FeatureLevel.THIRD) {
       executor.send(to, message);
     }
   }
@@ -74,6 +85,6 @@ record ReplicaPorts(
 
   @Override
   public boolean hasRoomFor(Members members, List<Entry> entries) {
-    return clusterHealth.get().hasRoomFor(members, entries, logPosition);
+    return cluster.health().hasRoomFor(members, entries, logPosition);
   }
 }

@@ -3,6 +3,9 @@ package dev.semel.host.policy;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.base.Backoff;
+import java.time.Duration;
+
 /**
  * The thresholds of a node's controllers, each with its reason. No promise rests on any of them.
  */
@@ -213,6 +216,12 @@ public interface Policy {
 
     /** How long a node that was unwell or full takes no groups that are only spread. */
     long COOL_DOWN_NANOS = SECONDS.toNanos(15);
+
+    /**
+     * How long a node leads nothing after its entries have failed to arrive. Only leading shows
+     * whether they do again, and each such try stops a group for seconds.
+     */
+    Backoff UNDELIVERED_REST = Backoff.exponential(Duration.ofMinutes(1), Duration.ofHours(1));
 
     /** How long the founders of a cluster may take to find each other. */
     long FOUNDING_NANOS = SECONDS.toNanos(5);

@@ -37,19 +37,25 @@ public final class LogRetention {
       wantedOp = Math.min(snapshotOp, primary.oldestNeededOp(/* silentToo= */ true));
     }
     long op = log.checkpoint().op();
+    // A backup may have to take over, and cannot tell how much a member that is unwell lacks.
+    boolean mayBeNeeded =
+        primary == null
+            && replica.members().slots().stream()
+                .anyMatch(m -> clusterHealth.healthOf(m) != Health.HEALTHY);
+    // Backups get only half of the budget, so they are the first to let go as it fills.
     // Entries for silent members, which may never return, get only three quarters of the budget.
     // The rest is kept for members that are catching up.
-    if (tryHold(group, log.spareBytesAfter(wantedOp), budgetBytes / 4 * 3)) {
+    if (mayBeNeeded && tryHold(group, log.spareBytesAfter(log.baseOp()), budgetBytes / 2)) {
+      op = log.baseOp();
+    } else if (tryHold(group, log.spareBytesAfter(wantedOp), budgetBytes / 4 * 3)) {
       op = wantedOp;
     } else if (tryHold(group, log.spareBytesAfter(awaitedOp), budgetBytes)) {
       op = awaitedOp;
     } else {
       release(group);
     }
-    // While any member is unhealthy, a backup keeps a few entries too, in case it has to take over.
-    if (primary == null
-        && replica.members().slots().stream()
-            .anyMatch(m -> clusterHealth.healthOf(m) != Health.HEALTHY)) {
+    // Beside the budget, each backup keeps the last few entries.
+    if (mayBeNeeded) {
       op = Math.min(op, oldestOpWithin(log, budgetBytes / 4 / clusterHealth.heldGroups()));
     }
     log.forgetThrough(op);

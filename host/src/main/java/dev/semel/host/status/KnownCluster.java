@@ -3,6 +3,9 @@ package dev.semel.host.status;
 import dev.semel.host.port.Assignment;
 import dev.semel.vsr.log.Member;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -19,7 +22,11 @@ public final class KnownCluster {
 
   public final LongAdder handOvers = new LongAdder();
 
+  /** Set by a group's loop when its primary's entries do not arrive. The control loop clears it. */
+  public final AtomicBoolean entriesUndelivered = new AtomicBoolean();
+
   private final AtomicIntegerArray primaries;
+  private final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
   private volatile Assignment assignment;
   private volatile ClusterHealth health;
 
@@ -56,6 +63,20 @@ public final class KnownCluster {
   /** From the control loop. */
   public void publish(ClusterHealth judged) {
     health = judged;
+  }
+
+  /** Whether a node's heartbeats have stopped while its connection stayed open. */
+  public boolean hasFallenSilent(int node) {
+    return silentNodes.contains(node);
+  }
+
+  /** From the control loop. */
+  public void setSilent(int node, boolean silent) {
+    if (silent) {
+      silentNodes.add(node);
+    } else {
+      silentNodes.remove(node);
+    }
   }
 
   /** The node that is believed to lead a group, or -1. */

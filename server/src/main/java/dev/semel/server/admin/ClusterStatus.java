@@ -223,6 +223,7 @@ public record ClusterStatus(
           group, best.primary(), best.view(), members, sound, moves, copies, null, null);
     }
     int half = members.size() / 2;
+    List<Integer> absent = members.stream().filter(node -> !isServing(node)).toList();
     StalledGroup stall = null;
     String trouble = "it is choosing a primary";
     if (lost != null) {
@@ -237,12 +238,11 @@ public record ClusterStatus(
       stall = StalledGroup.COPIES;
       trouble =
           "the data folders of nodes %s are copies, which may be out of date".formatted(copies);
-    } else if (sound.size() == half + 1
+    } else if (!absent.isEmpty()
         && replicas.values().stream().filter(it -> it.state().equals("waiting")).count() > half) {
       stall = StalledGroup.RESTARTED;
       trouble =
-          "its members have all restarted, and wait for one of nodes %s"
-              .formatted(members.stream().filter(node -> !up.contains(node)).toList());
+          "its members have restarted or were cut off, and wait for nodes %s".formatted(absent);
     }
     return new Group(group, null, null, members, sound, moves, copies, stall, trouble);
   }

@@ -7,14 +7,17 @@ import java.util.Locale;
 public enum StalledGroup {
   RESTARTED(
       """
-      A group whose running members have all restarted cannot tell whether one of their disks has
-      gone back in time. Start another of its nodes. Otherwise it goes on by itself after the
-      cluster file's `restart-wait`, which is 60s unless set."""),
+      A group whose running members have all restarted or were cut off cannot tell whether their
+      disks have gone back in time. Start every node that it waits for; one whose data is gone for
+      good, on an empty folder. Otherwise it goes on by itself after the cluster file's
+      `restart-wait`, which is 60s unless set. To end a longer wait without those nodes, shorten
+      that setting and restart the running ones."""),
   COPIES(
       """
       A copied data folder may lack acknowledged commands. Most of a group's members are on copies,
-      so it goes on by itself only if all its members are up and one has kept running. Otherwise run
-      `semel recover copies`, which gives up whatever was committed after the copies were taken.
+      so it goes on by itself only if all its members are up and one has kept running and in touch.
+      Otherwise run `semel recover copies`, which gives up whatever was committed after the copies
+      were taken.
       Copies that were taken from stopped nodes, which have not run on the originals since, lack nothing."""),
   LOST_COMMIT(
       """

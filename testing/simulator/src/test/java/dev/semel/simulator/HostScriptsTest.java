@@ -22,7 +22,6 @@ import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.ReplicaSettings;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -54,12 +53,7 @@ class HostScriptsTest {
   @Test
   void aHotGroupKeepsMoreThanAnEvenShareOfLogForAMemberThatIsAway() {
     ScriptedCluster semel = new ScriptedCluster(5, 32, SETTINGS);
-    int primary = semel.primary(0).node();
-    // Only a primary keeps that log, so the group must not be handed over to spread the load.
-    Set<Integer> others = new HashSet<>(Set.of(1, 2, 3, 4, 5));
-    others.remove(primary);
-    semel.assign(semel.cluster.assignment().groups(), others);
-    Machine away = semel.cluster.machine(primary % 5 + 1);
+    Machine away = semel.cluster.machine(semel.primary(0).node() % 5 + 1);
     away.kill();
     semel.run(2 * SECOND);
     for (int stored = 0; stored < SPARE_BYTES / 3; stored += RECORD_BYTES) {
@@ -68,6 +62,26 @@ class HostScriptsTest {
     }
 
     away.start();
+    semel.await("it has caught up", () -> semel.isWhole(0));
+    assertThat(semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED)).isZero();
+  }
+
+  @Test
+  void aNewPrimaryHasKeptTheLogForAMemberThatIsAway() {
+    ScriptedCluster semel = new ScriptedCluster(5, 32, SETTINGS);
+    Machine away = semel.cluster.machine(semel.primary(0).node() % 5 + 1);
+    away.kill();
+    semel.run(2 * SECOND);
+    for (int stored = 0; stored < SPARE_BYTES / 3; stored += RECORD_BYTES) {
+      semel.store(0, RECORD_BYTES);
+      semel.run(50 * MILLI);
+    }
+    Machine first = semel.primary(0);
+    first.kill();
+    semel.run(3 * SECOND);
+
+    away.start();
+    first.start();
     semel.await("it has caught up", () -> semel.isWhole(0));
     assertThat(semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED)).isZero();
   }
@@ -109,7 +123,9 @@ class HostScriptsTest {
         semel.cluster.assignment().groups().stream()
             .filter(nodes -> nodes.containsAll(List.of(1, 2, 3)))
             .count();
-    long startNanos = semel.world.now();
+    // No member can vouch, so those groups begin only after the restart wait.
+    long startNanos = semel.world.now() + SETTINGS.replica().restartWaitNanos();
+    semel.run(SETTINGS.replica().restartWaitNanos() - SECOND);
     IntStream.range(0, groups).forEach(semel::primary);
 
     // A snapshot takes a second. Grace periods and snapshots begun too soon take a few more.
@@ -166,10 +182,9 @@ class HostScriptsTest {
   }
 
   @Test
-  void afterAPowerCutEveryGroupServesSoonAfterTheFourthBoot() {
+  void afterAPowerCutEveryGroupServesSoonAfterTheLastBoot() {
     int groups = 16;
     ScriptedCluster semel = new ScriptedCluster(5, groups, SETTINGS);
-    // The longest gaps exceed the bound below, so a group that waits for its fifth member fails.
     for (long gapMillis = 0; gapMillis <= 3_000; gapMillis += 100) {
       IntStream.range(0, groups).forEach(group -> semel.store(group, RECORD_BYTES));
       List<Machine> machines = semel.cluster.machines();
@@ -177,11 +192,11 @@ class HostScriptsTest {
       for (int i = 0; i < machines.size(); i++) {
         semel.world.after(i * gapMillis * MILLI, machines.get(i)::start);
       }
-      long fourthBootNanos = semel.world.now() + 3 * gapMillis * MILLI;
+      long lastBootNanos = semel.world.now() + 4 * gapMillis * MILLI;
 
       IntStream.range(0, groups).forEach(semel::primary);
       // One grace period to boot, and one for a later node's report.
-      assertThat(semel.world.now() - fourthBootNanos)
+      assertThat(semel.world.now() - lastBootNanos)
           .isLessThan(2 * SETTINGS.replica().graceNanos() + SECOND / 2);
       semel.run(5 * SECOND);
     }

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.GroupStatus.State;
 import dev.semel.simulator.cluster.ClusterShape;
+import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.FakeNetwork.Hazard;
 import dev.semel.simulator.world.Prng;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.ReplicaSettings;
@@ -69,6 +71,36 @@ class OldDiskScriptsTest {
 
     nodes(1, 2).forEach(Machine::start);
     assertThat(semel.count(0, "a key that neither run has used")).isEqualTo(21);
+  }
+
+  @Test
+  void nodesThatWereCutOffWaitForTheHolders() {
+    // The wait must not be counted from their boot.
+    semel.run(30 * SECOND);
+    Runnable heal = semel.cluster.network().add(Hazard.cut((from, to, _) -> from > 3 != to > 3));
+    semel.run(2 * SECOND);
+    FakeDataFolder old = node(3).data().copy();
+    count(10);
+    nodes(1, 2, 3).forEach(Machine::cutPower);
+    node(3).tamper(old);
+    heal.run();
+    node(3).start();
+    semel.run(50 * SECOND);
+    assertThat(states(3, 4, 5)).containsOnly(State.WAITING);
+
+    nodes(1, 2).forEach(Machine::start);
+    assertThat(semel.count(0)).isEqualTo(11);
+  }
+
+  @Test
+  void nodesThatSawTheOthersStopWaitForNobody() {
+    count(10);
+    nodes(1, 2, 3).forEach(Machine::kill);
+    semel.run(2 * SECOND);
+    node(3).start();
+    long startNanos = semel.world.now();
+    assertThat(semel.count(0)).isEqualTo(11);
+    assertThat(semel.world.now() - startNanos).isLessThan(3 * SECOND);
   }
 
   @Test

@@ -246,9 +246,13 @@ final class ScriptedCluster {
 
   /** Whether the group has a primary, and five members that are up to date. */
   boolean isWhole(int group) {
+    return isWhole(group, 5);
+  }
+
+  boolean isWhole(int group, int members) {
     return leader(group)
         .flatMap(machine -> status(machine, group))
-        .filter(status -> status.healthyMembers().size() == 5)
+        .filter(status -> status.healthyMembers().size() == members)
         .isPresent();
   }
 
@@ -259,7 +263,11 @@ final class ScriptedCluster {
 
   /** Adds so much to the group's log, and nothing to its state but a receipt. */
   void overwrite(int group, int bytes) {
-    commit(group, command("one key", bytes));
+    overwrite(group, "one key", bytes);
+  }
+
+  void overwrite(int group, String key, int bytes) {
+    commit(group, command(key, bytes));
   }
 
   /** A status is a little old, so if its primary has just handed over, the successor is asked. */

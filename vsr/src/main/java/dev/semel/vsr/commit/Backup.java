@@ -76,6 +76,10 @@ public final class Backup implements Role {
     if (commit > log.commit()) {
       log.commitTo(commit);
       progressNanos = heardNanos;
+      // A prepare alone may come from a primary that is cut off too, but a commit takes a majority.
+      if (isCaughtUp()) {
+        state.onInTouch();
+      }
     }
     proceed();
   }

@@ -5,8 +5,10 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message.Prepare;
 import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
+import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
+import dev.semel.vsr.state.ReplicaTimeouts;
 import java.util.List;
 
 /** A primary's stream of entries to one backup, and what that backup has confirmed. */
@@ -31,6 +33,10 @@ final class BackupProgress {
 
   private long echoedRound;
   private long heardNanos;
+
+  /** When the backup last took an entry, or had none that it could be expected to take. */
+  private long progressNanos;
+
   private long sentOp;
   private long sentRound;
   private long sentCommit;
@@ -62,6 +68,7 @@ final class BackupProgress {
     this.backup = backup;
     firstOp = state.log.baseOp();
     heardNanos = state.now();
+    progressNanos = heardNanos;
     flushedOp = op;
     resume(op);
   }
@@ -113,8 +120,23 @@ final class BackupProgress {
     return !outOfReach && sentOp < state.log.lastOp();
   }
 
+  /**
+   * Whether entries have long failed to reach a backup that could take them, as when only small
+   * packets pass. To be called at each tick.
+   */
+  boolean isStalled() {
+    if (outOfReach
+        || acknowledgedOp >= state.log.lastOp()
+        || !state.looksAtLeast(Health.CANNOT_LEAD, backup)
+        || state.host.isShortOfRoom(backup)) {
+      progressNanos = state.now();
+    }
+    return state.now() - progressNanos > ReplicaTimeouts.STALL_NANOS;
+  }
+
   void onPrepareOk(PrepareOk ok) {
     heardNanos = state.now();
+    progressNanos = ok.op() > acknowledgedOp ? heardNanos : progressNanos;
     acknowledgedOp = Math.max(acknowledgedOp, ok.op());
     echoedRound = Math.max(echoedRound, ok.round());
     if (outOfReach && state.log.canServeAfter(acknowledgedOp)) {

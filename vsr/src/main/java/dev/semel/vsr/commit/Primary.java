@@ -10,6 +10,7 @@ import dev.semel.vsr.message.Message.FetchSnapshot;
 import dev.semel.vsr.message.Message.PrepareNack;
 import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaEvent.LeadEnded;
 import dev.semel.vsr.port.ReplicaEvent.LeadProgressed;
 import dev.semel.vsr.port.ReplicaEvent.LeadStarted;
@@ -78,6 +79,12 @@ public final class Primary implements Role, PrimaryLog {
   private @Nullable Member successor;
   private long handOverNanos = NEVER;
 
+  /** When an entry last committed, or none was waiting to. */
+  private long progressNanos;
+
+  /** Whether nothing commits because this primary's entries do not reach its backups. */
+  private boolean stalled;
+
   /**
    * @param restoreView if not 0, this view takes no commands, and only moves the group to the epoch
    *     of that view
@@ -87,6 +94,7 @@ public final class Primary implements Role, PrimaryLog {
     check(state.isViewDurable(), "a view is durable before it is led");
     this.state = state;
     view = state.view();
+    progressNanos = state.now();
     votes = new long[state.members().size()];
     ReplicaLog log = state.log;
     for (Entry entry : log.between(log.commit(), log.lastOp())) {
@@ -277,9 +285,24 @@ public final class Primary implements Role, PrimaryLog {
   @Override
   public void proceed() {
     countVotes();
+    noteStall();
     if (hasPeriodEnded(ReplicaTimeouts.RESEND_NANOS)
         && (hasPeriodEnded(ReplicaTimeouts.IDLE_ROUND_NANOS) || !areBackupsInStep())) {
       requestRound();
+    }
+  }
+
+  /** Only the primary can notice this, since a backup that gets no entry has none to wait for. */
+  private void noteStall() {
+    progressNanos = commit() == lastOp() ? state.now() : progressNanos;
+    boolean undelivered = false;
+    for (int i = 0; i < votes.length - 1; i++) {
+      undelivered |= backups.get(i).isStalled();
+    }
+    boolean was = stalled;
+    stalled = undelivered && state.now() - progressNanos > ReplicaTimeouts.STALL_NANOS;
+    if (stalled && !was) {
+      state.events.add(new ReplicaEvent.EntriesUndelivered());
     }
   }
 
@@ -304,6 +327,9 @@ public final class Primary implements Role, PrimaryLog {
 
   @Override
   public @Nullable String viewChangeReason() {
+    if (stalled) {
+      return "the primary's entries do not reach its backups";
+    }
     return state.majorityLooksAtLeast(Health.SLOW_DISK)
             && silenceNanos() < ReplicaTimeouts.SILENCE_NANOS
         ? null
@@ -331,8 +357,12 @@ public final class Primary implements Role, PrimaryLog {
     if (commit <= log.commit() && confirmed <= confirmedRound) {
       return;
     }
+    progressNanos = commit > log.commit() ? state.now() : progressNanos;
     log.commitTo(commit);
     confirmedRound = Math.max(confirmedRound, confirmed);
+    if (log.commit() >= viewStartOp) {
+      state.onInTouch();
+    }
     if (viewStartCommitted) {
       state.events.add(new LeadProgressed());
     } else if (log.commit() >= viewStartOp && !restoring) {

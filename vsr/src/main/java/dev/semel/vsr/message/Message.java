@@ -49,22 +49,23 @@ public sealed interface Message {
   /**
    * The end of the sender's durable log, for the view's primary.
    *
-   * @param restarted the sender has held no entry of a new view since it booted
-   * @param vouches the sender has caught up with a primary since it booted. Its node has therefore
-   *     seen the durable positions of the disks that wrote since, and would have detected a
-   *     rollback of any of them.
+   * @param restarted the sender has held no entry of a new view since it booted. One that caught up
+   *     and was then cut off says false, since its own disk is not in question.
+   * @param vouches the sender has caught up with a primary since it booted, and has not been cut
+   *     off from a majority since. Its node has therefore seen the durable positions of the disks
+   *     that wrote since, and would have detected a rollback of any of them.
    * @param restoreView the view to jump to if an operator has let the sender go on; otherwise 0
    */
   record DoViewChange(
       long view, long op, long lastNormalView, boolean restarted, boolean vouches, long restoreView)
       implements Message {}
 
-  /** The sender runs on copied files, so the view's primary need not wait for its report. */
+  /** The sender runs on copied files, so it is no part of a majority of reports. */
   record Abstain(long view) implements Message {}
 
   /**
-   * The end of a copy's log. It may lack what the original acknowledged, so it counts only if every
-   * member reports.
+   * The end of a copy's log. It may lack what the original acknowledged, so it is no part of a
+   * majority, unless every member reports.
    */
   record CopyReport(long view, long op, long lastNormalView) implements Message {}
 

@@ -29,6 +29,9 @@ public sealed interface ReplicaEvent {
    */
   record LeadEnded() implements ReplicaEvent {}
 
+  /** This primary is resigning, because its entries do not reach backups that answer it. */
+  record EntriesUndelivered() implements ReplicaEvent {}
+
   /**
    * Only a snapshot from {@code source} can bring this replica up to date.
    *

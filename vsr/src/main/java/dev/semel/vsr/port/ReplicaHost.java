@@ -30,6 +30,15 @@ public interface ReplicaHost {
   /** Whether the member's node is up with another disk, so that the member is gone for good. */
   boolean isReplaced(Member member);
 
+  /**
+   * Whether the member's node was heard and then was not, with no sign that its process ended. It
+   * may be running on behind a partition.
+   */
+  boolean hasFallenSilent(Member member);
+
+  /** Whether the member's node is up, and may refuse entries for want of memory or disk. */
+  boolean isShortOfRoom(Member member);
+
   void send(Member to, Message message);
 
   /**

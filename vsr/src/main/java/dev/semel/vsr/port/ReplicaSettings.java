@@ -6,7 +6,7 @@ package dev.semel.vsr.port;
  * @param graceNanos how long to wait for the rest of a group once a majority has answered, after a
  *     boot and in a view change among freshly booted replicas
  * @param windowBytes how much a primary sends to one backup ahead of its acknowledgements
- * @param restartWaitNanos how long a bare majority of restarted replicas waits for one more member,
+ * @param restartWaitNanos how long restarted replicas wait for the other members if none vouches,
  *     or {@link #FOR_EVER}
  */
 public record ReplicaSettings(long graceNanos, int windowBytes, long restartWaitNanos) {

@@ -1,6 +1,6 @@
 package dev.semel.vsr.recovery;
 
-import dev.semel.base.Interval;
+import dev.semel.base.ResendTimer;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -17,7 +17,7 @@ import java.util.List;
 public final class EpochCatchUp {
   private final ReplicaState state;
   private final DivergenceDetector detector;
-  private final Interval requests = new Interval(ReplicaTimeouts.RESEND_NANOS);
+  private final ResendTimer requests = ReplicaTimeouts.newFetchTimer();
 
   public EpochCatchUp(ReplicaState state, DivergenceDetector detector) {
     this.state = state;
@@ -32,9 +32,9 @@ public final class EpochCatchUp {
     }
   }
 
-  /** Lets the next request go out at once. */
-  public void expedite() {
-    requests.expedite();
+  /** An answer has been taken, so the next request goes out at once. */
+  public void onAnswer() {
+    requests.onAnswer(state.now());
   }
 
   /** Whether a replica in this view may have committed entries that this one should fetch. */

@@ -33,7 +33,7 @@ public final class RepairServer {
 
   public void onRecoveryRequest(Member from, RecoveryRequest request) {
     sendRecoveryResponse(from, request.nonce());
-    if (state.hasCaughtUp()) {
+    if (state.isWitness()) {
       state.host.send(from, new Vouch(state.view(), request.nonce()));
     }
   }

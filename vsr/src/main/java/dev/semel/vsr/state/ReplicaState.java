@@ -36,7 +36,16 @@ public final class ReplicaState {
 
   private boolean hasCaughtUp;
 
-  /** When a majority had answered this replica's boot. */
+  /**
+   * Whether a majority has fallen silent since this replica was last up to date. That majority may
+   * have committed entries of which this node saw no sign.
+   */
+  private boolean wasCutOff;
+
+  /** The last view that this replica was in while it was cut off. */
+  private long cutOffView;
+
+  /** When a majority had answered this replica's boot, or when it was last cut off. */
   private long recoveredNanos;
 
   /** Whether the last recovery found too few originals for a majority. */
@@ -94,15 +103,46 @@ public final class ReplicaState {
   }
 
   /**
-   * Whether this replica stays out of view changes, as a copy does if the others can do without.
+   * Whether this replica announces no view, as a copy does if the others can do without. It still
+   * shows a new primary its log.
    */
   public boolean abstains() {
     return isCopy() && !needsCopies;
   }
 
-  /** Whether this replica has been up to date with a primary since it booted. */
-  public boolean hasCaughtUp() {
-    return hasCaughtUp;
+  /**
+   * Whether this replica has been up to date with a primary since it booted, and has stayed in
+   * touch. Its node would then notice if a disk that held a commit had gone back in time.
+   */
+  public boolean isWitness() {
+    return hasCaughtUp && !wasCutOff;
+  }
+
+  /** Whether this replica can speak for its own disk, but no longer for the others'. */
+  public boolean isFormerWitness() {
+    return hasCaughtUp && wasCutOff;
+  }
+
+  public long cutOffView() {
+    return cutOffView;
+  }
+
+  /** To be called at each tick. */
+  public void noteIfCutOff() {
+    int silent = 0;
+    for (Member member : members.slots()) {
+      silent += host.hasFallenSilent(member) ? 1 : 0;
+    }
+    if (silent >= members.majority()) {
+      wasCutOff = true;
+      cutOffView = view;
+      recoveredNanos = now();
+    }
+  }
+
+  /** A message has just shown this replica to be up to date with its group. */
+  public void onInTouch() {
+    wasCutOff = false;
   }
 
   /** The view that a restore has yet to jump to, or 0. */
@@ -112,12 +152,11 @@ public final class ReplicaState {
   }
 
   /**
-   * Whether this replica's view-change report can be trusted without one more report: it has caught
-   * up with a primary since it booted, or an operator has restored it and so accepted a possible
-   * loss.
+   * Whether this replica's view-change report can be trusted without every member's: it is a
+   * witness, or an operator has restored it and so accepted a possible loss.
    */
   public boolean vouches() {
-    return hasCaughtUp || provenance.restoreView() != 0;
+    return isWitness() || provenance.restoreView() != 0;
   }
 
   /** This replica holds all that a primary has committed in the current view. */

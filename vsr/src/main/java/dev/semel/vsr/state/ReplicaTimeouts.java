@@ -2,12 +2,14 @@ package dev.semel.vsr.state;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.semel.base.ResendTimer;
+
 /**
  * A replica's timeouts. None bears on safety. A dead or silent node is noticed sooner, by the
  * host's heartbeats; these catch a group that is stuck although its nodes look well.
  */
 public final class ReplicaTimeouts {
-  /** Between repeats of any unanswered message, and so between rounds while a backup lags. */
+  /** Between repeats of an unanswered message, and so between rounds while a backup lags. */
   public static final long RESEND_NANOS = MILLISECONDS.toNanos(50);
 
   /** Between a primary's rounds while its backups have nothing to learn or to answer. */
@@ -43,4 +45,9 @@ public final class ReplicaTimeouts {
   public static final long COMPARE_NANOS = MILLISECONDS.toNanos(250);
 
   private ReplicaTimeouts() {}
+
+  /** For repeats of a request for entries. */
+  public static ResendTimer newFetchTimer() {
+    return new ResendTimer(RESEND_NANOS, SILENCE_NANOS);
+  }
 }

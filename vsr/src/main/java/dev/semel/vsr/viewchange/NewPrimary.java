@@ -2,7 +2,7 @@ package dev.semel.vsr.viewchange;
 
 import static java.util.Comparator.comparingLong;
 
-import dev.semel.base.Interval;
+import dev.semel.base.ResendTimer;
 import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message.CopyReport;
@@ -32,7 +32,7 @@ public final class NewPrimary {
   private final boolean lastResort;
 
   private final Map<Member, DoViewChange> reports = new LinkedHashMap<>();
-  private final Interval fetches = new Interval(ReplicaTimeouts.RESEND_NANOS);
+  private final ResendTimer fetches = ReplicaTimeouts.newFetchTimer();
   private long graceEndNanos = Long.MAX_VALUE;
 
   /** Members whose log was chosen, and who then answered no fetch. They count as unreachable. */
@@ -96,7 +96,7 @@ public final class NewPrimary {
     long lastOp = message.entries().getLast().op();
     if (lastOp > fetchedOp && state.log.adopt(message.entries())) {
       fetchedOp = lastOp;
-      fetches.expedite();
+      fetches.onAnswer(state.now());
       proceed();
     }
   }
@@ -120,6 +120,7 @@ public final class NewPrimary {
       // The reports of any majority hold all that has committed, so try one without this member.
       Member source = best.getKey();
       best = null;
+      fetches.reset();
       unresponsive.add(source);
       reports.remove(source);
       copyReports.remove(source);
@@ -160,7 +161,7 @@ public final class NewPrimary {
    * exist that none of them knows.
    */
   public boolean mayHaveForgottenViews() {
-    return restoreView() != 0 || needsOneMoreReport();
+    return restoreView() != 0 || needsEveryReport();
   }
 
   private boolean hasHeardEnough() {
@@ -171,7 +172,7 @@ public final class NewPrimary {
     if (restoreView() != 0) {
       return hasHeardRestoredLog();
     }
-    if (needsOneMoreReport() && !state.isRestartWaitOver()) {
+    if (needsEveryReport() && !state.isRestartWaitOver()) {
       return false;
     }
     // A restarted replica may report from a rolled-back disk, so wait for every member that could
@@ -205,14 +206,15 @@ public final class NewPrimary {
   }
 
   /**
-   * A bare majority may share only one member with the holders of a committed entry. If no reporter
-   * was running to notice that member's disk go back in time, one more report is the only check.
+   * All but one of a committed entry's holders may have bad disks. If no reporter would have
+   * noticed them go back in time, the intact holder may be any member that has not shown its log, a
+   * copy too.
    */
-  private boolean needsOneMoreReport() {
-    return reports.size() == state.members().majority()
+  private boolean needsEveryReport() {
+    return reportsWithoutRestart() < state.members().majority()
         && reports.values().stream().noneMatch(DoViewChange::vouches)
         && silentMembers()
-            .anyMatch(member -> !abstaining.contains(member) && !state.host.isReplaced(member));
+            .anyMatch(member -> !copyReports.containsKey(member) && !state.host.isReplaced(member));
   }
 
   private long reportsWithoutRestart() {

@@ -68,6 +68,10 @@ public final class ViewChange implements Role {
     if (state.abstains()) {
       if (state.votes() && !state.primary().equals(state.self) && repeats.take(state.now())) {
         state.host.send(state.primary(), new Abstain(state.view()));
+        // The log may be the only one that holds a commit, and more members may have become copies.
+        if (durable && majorityHasAnnounced()) {
+          report();
+        }
       }
     } else if (state.votes() && durable && repeats.take(state.now())) {
       deadlineNanos = Math.min(deadlineNanos, state.now() + patienceNanos);
@@ -114,7 +118,7 @@ public final class ViewChange implements Role {
             state.view(),
             log.lastOp(),
             log.lastView(),
-            log.lastView() <= bootView,
+            log.lastView() <= bootView && !state.isFormerWitness(),
             state.vouches(),
             state.pendingRestoreView());
     if (newPrimary != null) {

@@ -1,5 +1,6 @@
 package dev.semel.simulator.world;
 
+import dev.semel.host.port.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,6 +42,16 @@ public final class FakeNetwork {
 
   private record Connection(int from, int to, int channel) {}
 
+  /** The link into a node, which all its channels but the heartbeats' queue for. */
+  private static final class SlowLink {
+    final long bytesPerSecond;
+    long busyUntilNanos;
+
+    SlowLink(long bytesPerSecond) {
+      this.bytesPerSecond = bytesPerSecond;
+    }
+  }
+
   private final World world;
   private final long usualDelayNanos;
   private final Endpoints endpoints;
@@ -48,6 +59,9 @@ public final class FakeNetwork {
   private final List<Route> severed = new ArrayList<>();
   private final List<Route> shields = new ArrayList<>();
   private final Map<Connection, Long> busyUntilNanos = new HashMap<>();
+
+  private final Map<Integer, SlowLink> slowLinks = new HashMap<>();
+  private final Map<Integer, Integer> largestFrames = new HashMap<>();
 
   public FakeNetwork(World world, long usualDelayNanos, Endpoints endpoints) {
     this.world = world;
@@ -72,6 +86,16 @@ public final class FakeNetwork {
     shields.add(route);
     busyUntilNanos.keySet().removeIf(it -> route.includes(it.from(), it.to(), it.channel()));
     return () -> shields.remove(route);
+  }
+
+  /** From now on a node takes in only so many bytes a second, and loses none. */
+  public void limitRateInto(int node, long bytesPerSecond) {
+    slowLinks.put(node, new SlowLink(bytesPerSecond));
+  }
+
+  /** From now on a node's larger frames are lost, as behind a wrong MTU. */
+  public void limitFramesFrom(int node, int bytes) {
+    largestFrames.put(node, bytes);
   }
 
   /** Whether every frame on this channel is lost. */
@@ -106,9 +130,18 @@ public final class FakeNetwork {
 
   public void send(int from, int to, int channel, byte[] frame) {
     world.absorb(Arrays.hashCode(frame));
+    if (frame.length > largestFrames.getOrDefault(from, Integer.MAX_VALUE)) {
+      return;
+    }
     long now = world.now();
     Runnable arrival = () -> arrive(from, to, channel, frame);
     long delayNanos = world.prng().nextLong(usualDelayNanos / 2, 2 * usualDelayNanos);
+    SlowLink link = slowLinks.get(to);
+    if (link != null && channel != Network.HEARTBEAT_CHANNEL) {
+      link.busyUntilNanos =
+          Math.max(link.busyUntilNanos, now) + frame.length * World.SECOND / link.bytesPerSecond;
+      delayNanos += link.busyUntilNanos - now;
+    }
     for (Hazard hazard : isShielded(from, to, channel) ? List.<Hazard>of() : hazards) {
       if (!hazard.route().includes(from, to, channel) || !world.prng().chance(hazard.chance())) {
         continue;

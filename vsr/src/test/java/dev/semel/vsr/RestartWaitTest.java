@@ -1,0 +1,186 @@
+package dev.semel.vsr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.vsr.message.Message.Prepare;
+import dev.semel.vsr.port.ReplicaSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Whom a group waits for when no member can vouch for the others' disks. */
+class RestartWaitTest extends Script {
+  private final List<ScriptedNode> all = List.of(a, b, c, d, e);
+
+  @Test
+  void fourRestartedReplicasWaitForTheFifthSinceTwoDisksMayBeOld() {
+    commitAtThreeAndRollBack(b, c);
+    List.of(b, c, d, e).forEach(ScriptedNode::restart);
+    runMillis(55_000);
+    assertNoPrimary();
+
+    a.restart();
+    runMillis(2_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void fourRestartedReplicasGoOnAfterTheWait() {
+    a.append("x");
+    crash(a);
+    List.of(b, c, d, e).forEach(ScriptedNode::restart);
+    runMillis(62_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void twoCompleteCopiesOutweighOneOldDisk() {
+    commitAtThreeAndRollBack(c);
+    List.of(a, b).forEach(ScriptedNode::restartAsCopy);
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(10_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void aCopyThatBootedBesideAMajorityOfOriginalsReportsOnceTheyAreTooFew() {
+    a.append("x");
+    runMillis(500);
+    lose(post -> post.to() == c && post.message() instanceof Prepare);
+    c.restartAsCopy();
+    runMillis(500);
+    List.of(a, b).forEach(ScriptedNode::restartAsCopy);
+    heal();
+    runMillis(10_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void membersThatWereCutOffDoNotVouchForAnOldDisk() {
+    commitBehindASplitAndRollBack(c);
+    c.restart();
+    runMillis(55_000);
+    assertNoPrimary();
+
+    a.restart();
+    b.restart();
+    runMillis(2_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  void theyGoOnAfterTheWaitAndSkipTheViewsThatTheyMayHaveMissed() {
+    commitBehindASplitAndRollBack();
+    c.restart();
+    runMillis(62_000);
+    assertThat(primary().committed()).containsExactly("x");
+    assertThat(primary().primaryLog.view()).isGreaterThan(a.replica.view() + 10_000);
+  }
+
+  @Test
+  void membersThatWereCutOffDoNotVouchForCopies() {
+    commitBehindASplitAndRollBack(a, b, c);
+    List.of(a, b, c).forEach(ScriptedNode::restartAsCopy);
+    runMillis(200_000);
+    assertNoPrimary();
+  }
+
+  @Test
+  void aMajorityThatOnlyWasCutOffWaitsForNobody() {
+    for (ScriptedNode backup : List.of(c, d, e)) {
+      backup.restart();
+      runMillis(200);
+    }
+    for (ScriptedNode backup : List.of(c, d, e)) {
+      lose(_ -> true);
+      cutOff(backup);
+      runMillis(20);
+    }
+    crash(a, b);
+    heal();
+    runMillis(500);
+    assertThat(primary()).isIn(c, d, e);
+  }
+
+  @Test
+  void aMemberVouchesAgainOnceItIsBackInTouch() {
+    cutOff(e);
+    runMillis(500);
+    heal();
+    a.append("x");
+    runMillis(500);
+    crash(a, b);
+    List.of(c, d).forEach(ScriptedNode::restart);
+    runMillis(1_500);
+    assertThat(primary()).isIn(c, d, e);
+  }
+
+  @Test
+  void aWaitForEverEndsOnceEveryAbsentNodeIsUpWithAnEmptyFolder() {
+    a.append("x");
+    all.forEach(node -> node.settings = node.settings.withRestartWait(ReplicaSettings.FOR_EVER));
+    crash(a, b);
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    replaced.add(a.self);
+    runMillis(100_000);
+    assertNoPrimary();
+
+    replaced.add(b.self);
+    runMillis(15_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: holders-that-stay-away")
+  void aCommitIsKeptThoughOneHolderIsPutBackAndTheOthersStayAwayPastTheWait() {
+    commitAtThreeAndRollBack(c);
+    List.of(c, d, e).forEach(ScriptedNode::restart);
+    runMillis(62_000);
+    assertThat(primary().committed()).containsExactly("x");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: copies-beside-a-running-member")
+  void copiesThatLackACommitWaitThoughTheRunningMembersSawThemStop() {
+    // The three are seen to stop, and then run again where the other two do not hear them.
+    crash(a, b, c);
+    runMillis(500);
+    List<Runnable> rollBacks = List.of(a.snapshotDisk(), b.snapshotDisk(), c.snapshotDisk());
+    List<ScriptedNode> running = List.of(d, e);
+    lose(post -> running.contains(post.from()) != running.contains(post.to()));
+    List.of(a, b, c).forEach(ScriptedNode::restart);
+    runMillis(62_000);
+    primary().append("x");
+    rollBacks.forEach(Runnable::run);
+    List.of(a, b, c).forEach(ScriptedNode::restartAsCopy);
+    heal();
+    runMillis(30_000);
+    assertNoPrimary();
+  }
+
+  private void assertNoPrimary() {
+    assertThat(all).allMatch(node -> node.primaryLog == null);
+  }
+
+  /** Commits "x" at a, b and c while the others are down. Then all are down. */
+  private void commitAtThreeAndRollBack(ScriptedNode... victims) {
+    crash(d, e);
+    commitAndRollBack(victims);
+  }
+
+  /** The same while d and e run behind a split, which heals once the three are down. */
+  private void commitBehindASplitAndRollBack(ScriptedNode... victims) {
+    runMillis(100_000);
+    cutOff(d, e);
+    runMillis(500);
+    commitAndRollBack(victims);
+    heal();
+  }
+
+  private void commitAndRollBack(ScriptedNode... victims) {
+    List<Runnable> rollBacks = List.of(victims).stream().map(ScriptedNode::snapshotDisk).toList();
+    a.append("x");
+    crash(a, b, c);
+    rollBacks.forEach(Runnable::run);
+  }
+}
