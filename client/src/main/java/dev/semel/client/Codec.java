@@ -27,7 +27,7 @@ final class Codec {
 
   private Codec() {}
 
-  static HttpRequest request(Call call, Headers common) {
+  static String target(Call call) {
     StringBuilder target =
         new StringBuilder(96).append(ApiNames.APPS_PATH).append(escape(call.app()));
     target.append('/').append(escape(call.key())).append('/').append(escape(call.name()));
@@ -36,18 +36,22 @@ final class Codec {
       target.append(i == 0 ? '?' : '&').append(escape(parameters[i]));
       target.append('=').append(escape(parameters[i + 1]));
     }
-    if (call.idempotencyKey() == null) {
-      return HttpRequest.get(target.toString(), common);
-    }
-    if (call.settleWithin() != null) {
+    if (call.isCommand() && call.settleWithin() != null) {
       target.append("?wait=settled&timeout=").append(call.settleWithin().toMillis()).append("ms");
+    }
+    return target.toString();
+  }
+
+  static HttpRequest request(Call call, String target, Headers common) {
+    if (call.idempotencyKey() == null) {
+      return HttpRequest.get(target, common);
     }
     Headers headers =
         new Headers()
             .addAll(common)
             .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
             .add(ApiNames.IDEMPOTENCY_KEY, call.idempotencyKey());
-    return HttpRequest.post(target.toString(), headers, call.body());
+    return HttpRequest.post(target, headers, call.body());
   }
 
   private static String escape(String text) {

@@ -10,6 +10,7 @@ import dev.semel.client.routing.ClientLoop.Connection;
 import dev.semel.client.routing.Delivery;
 import dev.semel.client.routing.RequestRouter;
 import dev.semel.client.routing.Routing;
+import dev.semel.http.Body;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure;
@@ -75,6 +76,10 @@ final class LoopClient {
     } else if (delivering + awaitingRouting.size() + backingOff.size() >= maxCalls) {
       SemelException full = new SemelException(0, "overloaded", false, "too many calls are open");
       loop.execute(() -> job.fail(full));
+    } else if (job.target.length() > Body.MAX_HEAD_BYTES) {
+      // A node ends a connection, with all its calls, at a head that is far over the limit.
+      String why = "the URL is over the limit of " + Body.MAX_HEAD_BYTES + " bytes";
+      loop.execute(() -> job.fail(new SemelException(413, "too-large", false, why)));
     } else if (job.call.node() != null) {
       sendOnce(job, job.call.node());
     } else if (router != null) {
@@ -103,18 +108,21 @@ final class LoopClient {
   }
 
   private void sendOnce(PendingCall job, URI url) {
+    delivering++;
     node(url)
         .send(
-            Codec.request(job.call, credentials),
+            Codec.request(job.call, job.target, credentials),
             NANOSECONDS.toMillis(job.deadlineNanos - loop.nanos()),
             new ResponseHandler() {
               @Override
               public void onResponse(HttpResponse response) {
+                delivering--;
                 job.end(response);
               }
 
               @Override
               public void onFailure(HttpFailure failure) {
+                delivering--;
                 job.inDoubt = failure.maybeSent();
                 job.giveUp(null, String.valueOf(failure.getMessage()));
               }
@@ -183,7 +191,7 @@ final class LoopClient {
     private final PendingCall job;
 
     Sending(PendingCall job) {
-      super(Codec.request(job.call, direct), job.deadlineNanos, job.deadlineNanos);
+      super(Codec.request(job.call, job.target, direct), job.deadlineNanos, job.deadlineNanos);
       this.job = job;
     }
 

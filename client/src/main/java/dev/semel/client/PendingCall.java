@@ -5,11 +5,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One call, across all its attempts. */
+/** One call, across all its attempts. Whatever its callback throws concerns no other call. */
 final class PendingCall {
   private static final Logger LOG = LoggerFactory.getLogger(PendingCall.class);
 
   final Call call;
+  final String target;
   final long deadlineNanos;
   private final Callback callback;
 
@@ -21,6 +22,7 @@ final class PendingCall {
 
   PendingCall(Call call, long deadlineNanos, Callback callback) {
     this.call = call;
+    this.target = Codec.target(call);
     this.deadlineNanos = deadlineNanos;
     this.callback = callback;
   }
@@ -35,7 +37,7 @@ final class PendingCall {
     }
     try {
       callback.onAnswer(answer);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOG.error("A call's callback failed", e);
     }
   }
@@ -48,7 +50,7 @@ final class PendingCall {
     boolean maybeApplied = call.isCommand() && (inDoubt || failure.maybeApplied());
     try {
       callback.onFailure(failure.applied(maybeApplied));
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOG.error("A call's callback failed", e);
     }
   }

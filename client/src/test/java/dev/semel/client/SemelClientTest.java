@@ -2,6 +2,7 @@ package dev.semel.client;
 
 import static dev.semel.client.ScriptedCluster.problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -263,6 +264,76 @@ class SemelClientTest {
     assertFails(small.send(ORDER), "overloaded", false);
     small.close();
     assertFails(open, "unreachable", true);
+  }
+
+  @Test
+  void callsAtOneUrlCountAsOpen() throws Exception {
+    node(0).held = new LinkedBlockingQueue<>();
+    try (SemelClient small = builder(0).maxCallsPerThread(1).build()) {
+      var open = small.send(ORDER.at(node(0).url));
+      Runnable answer = ((BlockingQueue<Runnable>) node(0).held).take();
+
+      assertFails(small.send(ORDER.at(node(0).url).withDeadline(BRIEF)), "overloaded", false);
+      node(0).held = null;
+      answer.run();
+      open.join();
+      assertThat(small.send(ORDER.at(node(0).url)).join().op()).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void closingEndsACallThatWaitsToConnectAgain() throws Exception {
+    node(3).server.close();
+    Call atADeadNode = ORDER.at(node(3).url);
+    CompletableFuture<CompletableFuture<Answer>> waiting = new CompletableFuture<>();
+
+    var unused =
+        client
+            .send(atADeadNode)
+            .whenComplete(
+                (answer, failure) -> {
+                  waiting.complete(client.send(atADeadNode));
+                  client.close();
+                });
+
+    assertFails(waiting.get().orTimeout(20, SECONDS), "unreachable", false);
+  }
+
+  @Test
+  void anErrorInOneCallbackLeavesOtherCallsTheirDeadlines() throws Exception {
+    cluster.primary = 3;
+    CompletableFuture<Void> thrown = new CompletableFuture<>();
+    client.send(
+        ORDER.withDeadline(BRIEF),
+        new Callback() {
+          @Override
+          public void onAnswer(Answer answer) {}
+
+          @Override
+          public void onFailure(SemelException failure) {
+            thrown.complete(null);
+            throw new AssertionError("the application's own");
+          }
+        });
+    thrown.get();
+
+    assertFails(
+        client.send(ORDER.withDeadline(BRIEF)).orTimeout(20, SECONDS), "unreachable", false);
+  }
+
+  @Test
+  void aUrlOverTheLimitIsRefusedUnsent() {
+    Call call = Call.command("app", "顧".repeat(20_000), "place", "once", new byte[0]);
+
+    assertFails(client.send(call.withDeadline(BRIEF)), "too-large", false);
+  }
+
+  @Test
+  void aPageOfManyMegabytesIsRead() {
+    String json = "{\"group\":0,\"result\":\"" + "a".repeat(10 << 20) + "\"}\n";
+    node(0).script.add(HttpResponse.json(200, json.getBytes(UTF_8)));
+
+    assertThat(client.send(ORDER).join().body().length).isGreaterThan(10 << 20);
   }
 
   @Test

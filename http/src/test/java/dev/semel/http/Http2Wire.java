@@ -127,8 +127,15 @@ abstract class Http2Wire extends Loopback {
       }
     }
 
-    /** The pong comes after everything that the frames before the ping let the client send. */
+    /**
+     * Counts all that the frames so far let the other end send. Bodies go on at the end of a read,
+     * which may be after the first pong.
+     */
     int dataBeforePong() throws IOException {
+      return dataBeforeOnePong() + dataBeforeOnePong();
+    }
+
+    private int dataBeforeOnePong() throws IOException {
       write(PING, 0, 0, new byte[8]);
       int bytes = 0;
       for (Frame frame = read(); frame.type != PING || frame.flags != ACK; frame = read()) {

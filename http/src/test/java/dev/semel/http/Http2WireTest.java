@@ -25,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The corners of RFC 9113, against a peer that the test plays frame by frame. */
 class Http2WireTest extends Http2Wire {
@@ -336,6 +338,38 @@ class Http2WireTest extends Http2Wire {
 
       assertThat(client.await(GOAWAY, 0)).isEqualTo(ints(0, 1));
       assertThat(held).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bothProtocolsTakeTheSameHeadsAndAnswerALongerOne(boolean http2) throws Exception {
+    URI url = serve(new ServerOptions(), ECHO);
+    HttpClient client = client(url, new ClientOptions().http2(http2));
+    String fits = "/" + "a".repeat(Body.MAX_HEAD_BYTES - "GET / HTTP/1.1".length());
+    Headers large = Headers.of("authorization", "b".repeat(32_000));
+    String tooLong = "/" + "a".repeat(Body.MAX_HEAD_BYTES);
+
+    assertThat(client.send(HttpRequest.get(fits, large), WAIT).get().status()).isEqualTo(200);
+    assertThat(client.send(HttpRequest.get(tooLong, new Headers()), WAIT).get().status())
+        .isIn(414, 431);
+    assertThat(client.send(HttpRequest.get("/", Headers.of("a", tooLong)), WAIT).get().status())
+        .isEqualTo(431);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Upper", "two words", "a:b", "\177", ""})
+  void aHeaderNameThatHttp2ForbidsFailsItsRequest(String name) throws Exception {
+    try (Peer client = Peer.connect(serve(new ServerOptions(), ECHO))) {
+      byte[] head = block(":method=GET,:scheme=http,:path=/," + name + "=1");
+      client.write(HEADERS, END_HEADERS | END_STREAM, 1, head);
+      client.write(HEADERS, END_HEADERS | END_STREAM, 3, GET_ROOT);
+
+      Frame first;
+      do {
+        first = client.read();
+      } while (first.stream() == 0);
+      assertThat(List.of(first.stream(), first.type())).containsExactly(1, RST_STREAM);
     }
   }
 

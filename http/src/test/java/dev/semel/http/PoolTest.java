@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,44 @@ class PoolTest extends Http2Wire {
           refused = client.send(get(), WAIT);
         }
         assertIsAnsweredOnANewConnection(refused, listener);
+      }
+    }
+  }
+
+  @Test
+  void aConnectionThatOnlyFinishesItsRequestsLeavesItsPlaceToAnother() throws Exception {
+    try (ServerSocket listener = listen()) {
+      HttpClient client =
+          client(url(listener.getLocalPort()), new ClientOptions().maxConnections(1));
+      var waiting = client.send(get(), 2 * WAIT);
+      try (Peer leaving = Peer.accept(listener)) {
+        leaving.await(HEADERS, 1);
+        leaving.write(GOAWAY, 0, 0, ints(1, 0));
+        leaving.dataBeforePong();
+
+        assertIsAnsweredOnANewConnection(client.send(get(), WAIT), listener);
+        leaving.answer(1);
+        assertThat(waiting.get().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
+  void aCallersShortTimeoutsCostNoConnectionThatIsWatchedForSilence() throws Exception {
+    try (ServerSocket listener = listen()) {
+      ClientOptions options = new ClientOptions().silenceTimeout(Duration.ofMillis(WAIT));
+      HttpClient client = client(url(listener.getLocalPort()), options);
+      var waiting = client.send(get(), WAIT);
+      try (Peer slow = Peer.accept(listener)) {
+        slow.await(HEADERS, 1);
+        for (int id = 3; id <= 11; id += 2) {
+          var brief = client.send(get(), 200);
+          slow.await(HEADERS, id);
+          assertFails(brief, Kind.TIMEOUT, true);
+        }
+
+        slow.answer(1);
+        assertThat(waiting.get().status()).isEqualTo(200);
       }
     }
   }

@@ -9,6 +9,7 @@ import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,6 +18,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +108,59 @@ class ServerBudgetTest extends Loopback {
     hog.write(HEADERS, END_HEADERS | END_STREAM, 4001, GET_ROOT);
     hog.dataBeforePong();
     assertThat(held).hasSize(1);
+  }
+
+  @Test
+  void unfinishedHealthChecksAreNotExemptFromTheBudget() throws Exception {
+    Peer hog = peer(serveOnOneLoop(memory().healthPaths("/"), ECHO));
+    for (int id = 1; id < 2000; id += 2) {
+      hog.write(HEADERS, END_HEADERS, id, GET_ROOT);
+    }
+
+    assertThat(hog.dataBeforePong()).as("the text of refusals").isPositive();
+  }
+
+  @Test
+  void theHandlerHearsOfTheRefusalsThatItDidNotMake() throws Exception {
+    List<Integer> refused = new CopyOnWriteArrayList<>();
+    HttpHandler handler =
+        new HttpHandler() {
+          @Override
+          public void handle(HttpRequest request, Responder responder) {
+            responder.respond(HttpResponse.json(400, new byte[request.body().length * MEMORY]));
+          }
+
+          @Override
+          public void onRefused(int status) {
+            refused.add(status);
+          }
+        };
+    HttpClient client =
+        client(serveOnOneLoop(memory().maxBodyBytes(2 * LARGE), handler), new ClientOptions());
+
+    List<Integer> statuses =
+        List.of(
+            status(client, 0),
+            status(client, 1),
+            status(client, 2 * LARGE),
+            status(client, MEMORY));
+
+    assertThat(statuses).containsExactly(400, 503, 429, 413);
+    assertThat(refused).containsExactly(503, 429, 413);
+  }
+
+  @Test
+  void aClientThatAskedToCloseCanFinishABodyOverTheLimitAndReadItsRefusal() throws Exception {
+    URI url = serveOnOneLoop(new ServerOptions().maxBodyBytes(10), ECHO);
+    byte[] body = new byte[20 << 20];
+    Socket socket =
+        open(
+            url,
+            "POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: " + body.length + "\r\n\r\n");
+
+    socket.getOutputStream().write(body);
+
+    assertThat(rest(socket)).startsWith("HTTP/1.1 413");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -38,6 +39,19 @@ class TlsTest extends Loopback {
         new ServerOptions().tls(Tls.serving(own.certificate(), own.key())),
         new ClientOptions().tls(Tls.trusting(own.authority())),
         "https");
+  }
+
+  @Test
+  void filesThatWereLoadedAreNotNeededAgain() throws Exception {
+    Tls own = issued(authority(), "127.0.0.1");
+    URI url = serveTls(Tls.serving(own.certificate(), own.key()), ECHO);
+    ClientOptions options = new ClientOptions().tls(Tls.trusting(own.authority()));
+    client(url, options);
+
+    Files.delete(own.authority());
+
+    assertThat(client(url, options.forServerLoop(1)).send(post(new byte[1]), WAIT).get().status())
+        .isEqualTo(200);
   }
 
   @Test

@@ -34,9 +34,15 @@ public final class RequestRouter {
     link();
   }
 
-  /** Connection settings that suit nodes, which answer a probe at once unless they are gone. */
+  /**
+   * Connection settings that suit nodes, which answer a probe at once unless they are gone, and
+   * bound their answers by their own memory.
+   */
   public static ClientOptions options() {
-    return new ClientOptions().silenceTimeout(Duration.ofSeconds(3)).maxConnections(8);
+    return new ClientOptions()
+        .silenceTimeout(Duration.ofSeconds(3))
+        .maxConnections(8)
+        .maxBodyBytes(Integer.MAX_VALUE);
   }
 
   /** The time on the clock by which deliveries are judged. */

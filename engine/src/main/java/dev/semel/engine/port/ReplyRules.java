@@ -1,6 +1,6 @@
 package dev.semel.engine.port;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,13 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
 
   /** All that the JSON errors of Amazon's API Gateway and of Kong hold. */
   private static final Set<String> GATEWAY_FIELDS = Set.of("message", "requestId", "request_id");
+
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
+
+  private static final int SNIFFED_BYTES = 4096;
+  private static final Pattern NOT_ASCII = Pattern.compile("[^\\x01-\\x7f]");
+  private static final Pattern PAGE_TAG =
+      Pattern.compile("(?i)<(!doctype\\s+html|html|head|body|title|h1)[\\s>]");
 
   private static final ObjectReader JSON =
       new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -91,10 +99,18 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
             && (values.isEmpty() || values.stream().anyMatch(value.strip()::equalsIgnoreCase));
       } else if (field != null) {
         JsonNode value = json.at(field);
-        return !value.isMissingNode()
-            && (values.isEmpty() ? !value.isNull() : values.contains(value.asText()));
+        return !value.isMissingNode() && (values.isEmpty() ? !value.isNull() : isListed(value));
       }
       return true;
+    }
+
+    /** A number with a fraction or an exponent has many spellings, and loses its own when read. */
+    private boolean isListed(JsonNode value) {
+      return values.contains(value.asText())
+          || (value.isFloatingPointNumber()
+              && values.stream()
+                  .filter(NUMBER.asMatchPredicate())
+                  .anyMatch(listed -> Double.parseDouble(listed) == value.doubleValue()));
     }
   }
 
@@ -185,14 +201,27 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
         || json.propertyStream().anyMatch(field -> !GATEWAY_FIELDS.contains(field.getKey()));
   }
 
-  /** Some services label every body as HTML, so the body must also begin like markup. */
+  /**
+   * Some services label every body as HTML, and some gateways label no page so. The body's start
+   * decides, read as ASCII so that a byte-order mark and UTF-16 do not matter.
+   */
   private static boolean isWebPage(Result.Response response) {
-    String type = response.headers().apply("content-type");
-    if (type == null || !type.toLowerCase(Locale.ROOT).contains("html")) {
+    byte[] body = response.body();
+    if (body.length > 0 && body[0] == '{') {
       return false;
     }
-    String text = new String(response.body(), UTF_8).replace("\uFEFF", "").stripLeading();
-    return text.startsWith("<") || (text.isEmpty() && response.truncated());
+    String start =
+        NOT_ASCII
+            .matcher(new String(body, 0, Math.min(body.length, SNIFFED_BYTES), ISO_8859_1))
+            .replaceAll("")
+            .stripLeading();
+    String type = response.headers().apply("content-type");
+    if (type == null || !type.toLowerCase(Locale.ROOT).contains("html")) {
+      return PAGE_TAG.matcher(start).lookingAt();
+    }
+    return start.startsWith("<")
+        || (start.isEmpty() && (response.truncated() || body.length > SNIFFED_BYTES))
+        || (PAGE_TAG.matcher(start).find() && parse(response).isMissingNode());
   }
 
   private static JsonNode parse(Result.Response response) {

@@ -19,6 +19,8 @@ interface ClientConnection {
   /** Takes no more requests, and closes once the open ones have ended. */
   void retire();
 
+  boolean isRetired();
+
   /**
    * Takes the first request from the queue, and perhaps more. From now on the connection ends them,
    * at their timeouts if not before.

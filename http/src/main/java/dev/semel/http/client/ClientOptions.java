@@ -1,16 +1,24 @@
 package dev.semel.http.client;
 
 import dev.semel.http.Tls;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Settings of an {@link HttpClient}. Do not change them once a client has them. */
 public final class ClientOptions implements Cloneable {
   boolean http2 = true;
-  Tls tls = new Tls(null, null, null);
+  private Tls tls = new Tls(null, null, null);
+
+  /** By protocol. Copies share it, so that no client that is made later needs the files. */
+  private Map<String, SslContext> tlsContexts = new ConcurrentHashMap<>();
+
   int maxConnections = 256;
   boolean mayExceedMaxConnections = true;
   int maxQueued = 100_000;
@@ -39,13 +47,25 @@ public final class ClientOptions implements Cloneable {
   /** Certificates for an https origin. By default the JDK's authorities are trusted. */
   public ClientOptions tls(Tls tls) {
     this.tls = tls;
+    this.tlsContexts = new ConcurrentHashMap<>();
     return this;
   }
 
+  /** Reads the certificates now. Otherwise the first client of an https origin does. */
+  public ClientOptions loadTls() {
+    var unused = tlsContext();
+    return this;
+  }
+
+  SslContext tlsContext() {
+    String protocol = http2 ? ApplicationProtocolNames.HTTP_2 : ApplicationProtocolNames.HTTP_1_1;
+    return tlsContexts.computeIfAbsent(protocol, tls::clientContext);
+  }
+
   /**
-   * A further connection is opened only when those that exist are full, and never beyond this many.
-   * By default a request that finds 256 full connections waits a moment and then gets another, so
-   * that requests that hang cannot keep it from the server.
+   * A further connection is opened only when those that exist are full, and never beyond this many
+   * that take requests. By default a request that finds 256 full connections waits a moment and
+   * then gets another, so that requests that hang cannot keep it from the server.
    */
   public ClientOptions maxConnections(int maxConnections) {
     this.maxConnections = maxConnections;

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -32,9 +31,7 @@ final class Connector {
     this.addresses = addresses;
     this.origin = origin;
     this.options = options;
-    String protocol =
-        options.http2 ? ApplicationProtocolNames.HTTP_2 : ApplicationProtocolNames.HTTP_1_1;
-    this.tls = origin.secure() ? options.tls.clientContext(protocol) : null;
+    this.tls = origin.secure() ? options.tlsContext() : null;
     this.bootstrap =
         new Bootstrap()
             .group(loop)

@@ -115,6 +115,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   }
 
   @Override
+  public boolean isRetired() {
+    return retired;
+  }
+
+  @Override
   public void retire() {
     retired = true;
     if (current == null) {

@@ -134,6 +134,11 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
   }
 
   @Override
+  public boolean isRetired() {
+    return draining;
+  }
+
+  @Override
   public void retire() {
     draining = true;
     closeIfDrained();
@@ -255,6 +260,8 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
       return;
     } else if (headers.status < 0) {
       throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "bad status");
+    } else if (headers.tooLarge) {
+      throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "the head is too long");
     }
     lastHeardId = Math.max(lastHeardId, id);
     exchange.onHead(headers.status, headers.fields);
@@ -294,7 +301,8 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
       if (exchange.hasDeadline()) {
         liveness.demandProofOfDelivery(exchange.provingPing);
       }
-      onUnanswered();
+      // Where silence ends a connection, a timeout shows only that its caller was in a hurry.
+      onUnanswered(options.silenceTimeout == null);
       writer.reset(exchange.streamId, Http2Error.CANCEL);
       end(exchange);
       exchange.endInterrupted(Kind.TIMEOUT, HttpFailure.noResponse(origin, exchange.timeoutMillis));
@@ -313,14 +321,14 @@ final class Http2ClientConnection extends Http2Connection implements Liveness.Wa
     if (exchange == null) {
       return;
     }
-    onUnanswered();
+    onUnanswered(true);
     end(exchange);
     exchange.endInterrupted(Kind.BROKEN, why);
   }
 
-  private void onUnanswered() {
+  private void onUnanswered(boolean blamesConnection) {
     pool.onUnanswered(this);
-    if (liveness.onFailed() && !draining) {
+    if (blamesConnection && liveness.onFailed() && !draining) {
       pool.onSpoilt();
       draining = true;
     }

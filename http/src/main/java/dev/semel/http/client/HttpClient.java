@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -157,8 +158,10 @@ public final class HttpClient implements AutoCloseable {
   /** Closes every connection and fails every request, soon. Safe from any thread. */
   @Override
   public void close() {
-    if (!loop.isShuttingDown()) {
+    try {
       loop.execute(this::shutDown);
+    } catch (RejectedExecutionException ended) {
+      // The loop closed its connections when it ended.
     }
   }
 
@@ -242,11 +245,15 @@ public final class HttpClient implements AutoCloseable {
   private boolean reserveConnection() {
     if (connections.size() < options.maxConnections) {
       return true;
-    } else if (!options.mayExceedMaxConnections) {
+    }
+    // A retired connection stays open for as long as its slowest request.
+    boolean replacesRetired =
+        connections.stream().filter(it -> !it.isRetired()).count() < options.maxConnections;
+    if (!replacesRetired && !options.mayExceedMaxConnections) {
       return false;
     }
     long nowNanos = System.nanoTime();
-    if (nowNanos - queue.getFirst().sinceNanos() >= FULL_POOL_NANOS
+    if ((replacesRetired || nowNanos - queue.getFirst().sinceNanos() >= FULL_POOL_NANOS)
         && SPARE_CONNECTIONS.get() < Transport.maxOpenFiles() / 4) {
       SPARE_CONNECTIONS.incrementAndGet();
       spares++;

@@ -49,7 +49,7 @@ final class FrameReader {
   private static final int PRIORITY_BYTES = 5;
 
   /** A block somewhat over the limit on headers is still read, and so fails only its own stream. */
-  private static final int MAX_BLOCK_BYTES = Body.MAX_HEAD_BYTES * 5 / 4;
+  private static final int MAX_BLOCK_BYTES = ReceivedHeaders.MAX_BYTES * 9 / 8;
 
   /** Each continuation copies the block so far, so a peer may not send it byte by byte. */
   private static final int MAX_CONTINUATIONS = 32;

@@ -15,15 +15,22 @@ record HeaderField(String name, Kind kind, String value, boolean valid, int byte
     METHOD,
     PATH,
     STATUS,
-    OTHER_PSEUDO;
+    OTHER_PSEUDO,
+    BAD_NAME;
 
     static Kind of(String name) {
       return switch (name) {
         case ":method" -> METHOD;
         case ":path" -> PATH;
         case ":status" -> STATUS;
-        default -> name.startsWith(":") ? OTHER_PSEUDO : ORDINARY;
+        default -> name.startsWith(":") ? OTHER_PSEUDO : isAllowed(name) ? ORDINARY : BAD_NAME;
       };
+    }
+
+    /** By RFC 9113, section 8.2.1. */
+    private static boolean isAllowed(String name) {
+      return !name.isEmpty()
+          && name.chars().allMatch(c -> c > ' ' && c < 0x7f && c != ':' && (c < 'A' || c > 'Z'));
     }
   }
 

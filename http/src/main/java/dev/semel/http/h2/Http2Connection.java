@@ -53,6 +53,9 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
 
   private boolean sentBodySinceAsked;
 
+  /** The current read has changed a window that all streams share. */
+  private boolean windowsChanged;
+
   /** Bytes received since the peer's window was last topped up. */
   private int receivedBytes;
 
@@ -94,7 +97,7 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
 
   public final void open(Http2Settings settings) {
     writer.settings(
-        settings.initialWindowSize(RECEIVE_WINDOW).maxHeaderListSize(Body.MAX_HEAD_BYTES));
+        settings.initialWindowSize(RECEIVE_WINDOW).maxHeaderListSize(ReceivedHeaders.MAX_BYTES));
     writer.growConnectionWindow(RECEIVE_WINDOW - DEFAULT_WINDOW_SIZE);
   }
 
@@ -149,6 +152,11 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
     ByteBuf in = (ByteBuf) message;
     try {
       reader.read(in);
+      // Once for each read, which may hold a thousand such frames while as many streams wait.
+      if (windowsChanged) {
+        windowsChanged = false;
+        resumeBlocked();
+      }
     } catch (Http2Exception e) {
       onBroken(e);
     } finally {
@@ -244,7 +252,7 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
       Integer window = settings.initialWindowSize();
       if (window != null) {
         initialStreamWindow = window;
-        resumeBlocked();
+        windowsChanged = true;
       }
       onSettings(settings);
     }
@@ -253,7 +261,7 @@ public abstract class Http2Connection extends ChannelInboundHandlerAdapter
     public void onWindowUpdateRead(ChannelHandlerContext unused, int id, int bytes) {
       if (id == 0) {
         sendWindow += bytes;
-        resumeBlocked();
+        windowsChanged = true;
       } else if (isOpen(id)) {
         Flow flow = flowOf(id);
         flow.extraWindow += bytes;

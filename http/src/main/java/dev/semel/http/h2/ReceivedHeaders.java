@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The header block that a thread read last. It is reused, but what it refers to may be kept. */
 public final class ReceivedHeaders {
+  /** As over HTTP/1.1, the path and the other fields each have a limit of their own. */
+  static final int MAX_BYTES = 2 * Body.MAX_HEAD_BYTES + HeaderField.bytes(":path", "");
+
   /** Without the pseudo-headers. */
   public Headers fields = new Headers();
 
@@ -18,6 +21,12 @@ public final class ReceivedHeaders {
   /** The block's size as HPACK counts it, which is about what it takes to hold. */
   public int bytes;
 
+  /** Some fields were over the limit, and were left out. */
+  public boolean tooLarge;
+
+  /** Some field has a name that HTTP/2 forbids. */
+  public boolean hasBadName;
+
   /** Why the block is unacceptable, or null if it is not. */
   @Nullable String fault;
 
@@ -27,14 +36,16 @@ public final class ReceivedHeaders {
     path = null;
     status = 0;
     bytes = 0;
+    tooLarge = false;
+    hasBadName = false;
     fault = null;
   }
 
   void add(HeaderField field) {
     if (!field.valid()) {
       fault = "a header has a line break or a NUL";
-    } else if (field.bytes() > Body.MAX_HEAD_BYTES - bytes) {
-      fault = "the headers are over the limit of " + Body.MAX_HEAD_BYTES + " bytes";
+    } else if (!fits(field)) {
+      tooLarge = true;
     } else {
       bytes += field.bytes();
       switch (field.kind()) {
@@ -43,8 +54,20 @@ public final class ReceivedHeaders {
         case PATH -> path = field.value();
         case STATUS -> status = parseStatus(field.value());
         case OTHER_PSEUDO -> {}
+        case BAD_NAME -> {
+          hasBadName = true;
+          fields.add(field.name(), field.value());
+        }
       }
     }
+  }
+
+  private boolean fits(HeaderField field) {
+    if (path == null && field.kind() == HeaderField.Kind.PATH) {
+      return field.value().length() <= Body.MAX_HEAD_BYTES;
+    }
+    int pathBytes = path == null ? 0 : HeaderField.bytes(":path", path);
+    return bytes - pathBytes + field.bytes() <= Body.MAX_HEAD_BYTES;
   }
 
   private static int parseStatus(String text) {

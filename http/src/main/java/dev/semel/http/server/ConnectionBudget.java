@@ -80,7 +80,7 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
 
   /** Holds the bytes of a new request's head and returns null, or returns its refusal. */
   @Nullable HttpResponse admitHead(String target, int bytes, boolean waitsLong) {
-    if (requestsInHand == 0 && bytes <= SMALL_BYTES && healthPaths.contains(target)) {
+    if (heldBytes == 0 && bytes <= SMALL_BYTES && healthPaths.contains(target)) {
       hold(bytes);
       return null;
     }
@@ -96,11 +96,11 @@ final class ConnectionBudget extends ChannelOutboundHandlerAdapter {
     return null;
   }
 
-  /** Gives the response, or a short refusal in its place if it is large and there is no room. */
-  HttpResponse admitResponse(String method, HttpResponse response) {
+  /** Returns null, or a short refusal to send if the response is large and there is no room. */
+  @Nullable HttpResponse admitResponse(String method, HttpResponse response) {
     int bytes = response.body().length;
     if (bytes <= SMALL_BYTES || loop.admits(heldBytes + bytes, false)) {
-      return response;
+      return null;
     }
     boolean read = method.equals("GET") || method.equals("HEAD");
     return read ? refusals.noRoomForRead() : refusals.noRoomForResponse();

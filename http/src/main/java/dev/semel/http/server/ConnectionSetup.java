@@ -11,14 +11,10 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,19 +35,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
   private final Map<EventLoop, LoopConnections> byLoop;
   private final List<EventLoop> loops;
   private final Refusals refusals;
-
-  /**
-   * A TLS handshake takes milliseconds of arithmetic, so a crowd of new clients would stop a loop
-   * for seconds. The thread exists only while it has work.
-   */
-  private final Executor handshakes =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("handshakes", true));
+  private final HandshakeQueue handshakes = new HandshakeQueue();
 
   /** A client names a loop by its place in the order of {@code byLoop}. */
   ConnectionSetup(
@@ -75,7 +59,7 @@ final class ConnectionSetup extends ChannelInitializer<Channel> {
     connections.add(channel);
     ChannelPipeline pipeline = channel.pipeline();
     if (tls != null) {
-      pipeline.addLast(tls.newHandler(channel.alloc(), handshakes));
+      pipeline.addLast(tls.newHandler(channel.alloc(), handshakes.of(channel)));
     }
     Newcomer newcomer = new Newcomer(channel);
     channel.closeFuture().addListener(done -> newcomer.onClosed());

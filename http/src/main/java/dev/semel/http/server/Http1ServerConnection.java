@@ -1,5 +1,7 @@
 package dev.semel.http.server;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.semel.http.Body;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.HttpResponse;
@@ -9,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -23,12 +26,14 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.ArrayDeque;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The server's end of an HTTP/1.1 connection. Pipelined requests run one after another. */
 final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED = 16;
+  private static final int LINGER_SECONDS = 5;
 
   /** About what the objects of one header field take, beside its text. */
   private static final int FIELD_BYTES = 64;
@@ -155,7 +160,9 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     HttpUtil.setKeepAlive(out.headers(), exchange.version, keepAlive);
     if (!keepAlive) {
       // The exchange stays first in the pipeline, so that nothing behind it starts.
-      context.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
+      context
+          .writeAndFlush(out)
+          .addListener(exchange.refusal == null ? ChannelFutureListener.CLOSE : sent -> linger());
       return;
     }
     context.writeAndFlush(out, context.voidPromise());
@@ -165,6 +172,17 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
       context.executor().execute(next::start);
       throttle();
     }
+  }
+
+  /**
+   * A socket that is closed with input unread sends a reset, which may destroy the refusal before
+   * it (RFC 9112, section 9.6). So input is dropped until the client closes, for a bounded time.
+   */
+  private void linger() {
+    ending = true;
+    ((DuplexChannel) context.channel()).shutdownOutput();
+    Future<?> closing = context.executor().schedule(() -> context.close(), LINGER_SECONDS, SECONDS);
+    context.channel().closeFuture().addListener(closed -> closing.cancel(false));
   }
 
   private void throttle() {
@@ -213,6 +231,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
     Exchange(HttpRequest head) {
       super(
+          handler,
           budget,
           head.method().name(),
           originForm(head.uri()),
@@ -224,9 +243,9 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
     void start() {
       if (refusal == null) {
-        dispatch(handler);
+        dispatch();
       } else {
-        respond(refusal);
+        refuse(refusal);
       }
     }
 

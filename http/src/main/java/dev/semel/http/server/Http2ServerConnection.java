@@ -1,5 +1,7 @@
 package dev.semel.http.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.semel.http.HttpResponse;
 import dev.semel.http.h2.Http2Connection;
 import dev.semel.http.h2.ReceivedHeaders;
@@ -54,8 +56,15 @@ final class Http2ServerConnection extends Http2Connection {
       return;
     }
     lastAcceptedId = id;
-    if (headers.method == null || headers.path == null) {
-      throw Http2Exception.streamError(id, Http2Error.PROTOCOL_ERROR, "no method or path");
+    if (headers.tooLarge) {
+      Stream stream = new Stream(id, requireNonNullElse(headers.method, "GET"), "/", headers);
+      streams.put(id, stream);
+      refuse(stream, budget.refusals().headTooLarge(), endStream);
+      return;
+    }
+    if (headers.method == null || headers.path == null || headers.hasBadName) {
+      throw Http2Exception.streamError(
+          id, Http2Error.PROTOCOL_ERROR, "no method or path, or a forbidden header name");
     }
     Stream stream = new Stream(id, headers.method, headers.path, headers);
     streams.put(id, stream);
@@ -79,14 +88,14 @@ final class Http2ServerConnection extends Http2Connection {
       refuse(stream, refusal, endStream);
     } else if (endStream) {
       stream.receiving = false;
-      stream.dispatch(handler);
+      stream.dispatch();
     }
   }
 
   private void refuse(Stream stream, HttpResponse refusal, boolean endStream) {
     stream.receiving = false;
     stream.cutShort = !endStream;
-    stream.respond(refusal);
+    stream.refuse(refusal);
   }
 
   @Override
@@ -198,7 +207,7 @@ final class Http2ServerConnection extends Http2Connection {
     boolean cutShort;
 
     Stream(int id, String method, String target, ReceivedHeaders headers) {
-      super(budget, method, target, headers.fields, headers.bytes);
+      super(handler, budget, method, target, headers.fields, headers.bytes);
       this.id = id;
     }
 

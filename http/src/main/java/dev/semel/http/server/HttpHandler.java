@@ -17,4 +17,7 @@ public interface HttpHandler {
   default HttpResponse error(int status, String detail) {
     return HttpResponse.text(status, detail + "\n");
   }
+
+  /** Hears of each error that the server answers by itself, or in place of the handler's answer. */
+  default void onRefused(int status) {}
 }

@@ -26,6 +26,7 @@ abstract class ServerExchange implements Responder {
   private record Arrival(String target, Headers headers, Body body) {}
 
   final int headBytes;
+  private final HttpHandler handler;
   private final ConnectionBudget budget;
   private final String method;
 
@@ -48,7 +49,13 @@ abstract class ServerExchange implements Responder {
 
   /** {@code fieldBytes} is about what the target and the headers take in memory. */
   ServerExchange(
-      ConnectionBudget budget, String method, String target, Headers headers, int fieldBytes) {
+      HttpHandler handler,
+      ConnectionBudget budget,
+      String method,
+      String target,
+      Headers headers,
+      int fieldBytes) {
+    this.handler = handler;
     this.budget = budget;
     this.method = method;
     this.arrival = new Arrival(target, headers, new Body());
@@ -98,11 +105,11 @@ abstract class ServerExchange implements Responder {
     return refusal;
   }
 
-  final void dispatch(HttpHandler handler) {
+  final void dispatch() {
     Arrival whole = requireNonNull(arrival);
     arrival = null;
     if (contentLength >= 0 && contentLength != whole.body.length()) {
-      respond(handler.error(400, "the body's length is not its content-length"));
+      refuse(handler.error(400, "the body's length is not its content-length"));
       return;
     }
     inHand = true;
@@ -111,8 +118,14 @@ abstract class ServerExchange implements Responder {
       handler.handle(new HttpRequest(method, whole.target, whole.headers, whole.body.take()), this);
     } catch (RuntimeException e) {
       LOG.error("A request's handler failed", e);
-      respond(handler.error(500, "the server failed; its log says why"));
+      refuse(handler.error(500, "the server failed; its log says why"));
     }
+  }
+
+  /** Answers with an error of the server's own. */
+  final void refuse(HttpResponse refusal) {
+    handler.onRefused(refusal.status());
+    respond(refusal);
   }
 
   /** Frees the request's memory, unless the handler still has it. */
@@ -148,8 +161,12 @@ abstract class ServerExchange implements Responder {
     }
     release();
     if (!ended) {
+      HttpResponse refusal = budget.admitResponse(method, response);
+      if (refusal != null) {
+        handler.onRefused(refusal.status());
+      }
       // A response that cannot be written throws, and is followed by a 500.
-      write(budget.admitResponse(method, response));
+      write(refusal == null ? response : refusal);
       ended = true;
     }
   }

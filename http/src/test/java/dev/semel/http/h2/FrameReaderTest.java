@@ -109,7 +109,7 @@ class FrameReaderTest {
     for (int pieceBytes : new int[] {0, 16_000}) {
       FrameReader reader = new FrameReader(new Recorder());
       ByteBuf wire = frame(Unpooled.buffer(), HEADERS, 0, 1, new byte[0]);
-      for (int piece = 0; piece < (pieceBytes == 0 ? 100 : 3); piece++) {
+      for (int piece = 0; piece < (pieceBytes == 0 ? 100 : 5); piece++) {
         frame(wire, CONTINUATION, 0, 1, new byte[pieceBytes]);
       }
 
@@ -125,7 +125,7 @@ class FrameReaderTest {
     frame(wire, HEADERS, END_HEADERS, 3, new byte[] {(byte) 0x88});
 
     assertThat(read(ByteBufUtil.getBytes(wire), new Random(0)))
-        .containsExactly("reset 1", "headers 3 null 200 [] false");
+        .containsExactly("too large 1", "headers 3 null 200 [] false");
   }
 
   private static List<String> read(byte[] wire, Random random) {
@@ -270,6 +270,10 @@ class FrameReaderTest {
 
     @Override
     public void onHeaders(int id, ReceivedHeaders headers, boolean endStream) {
+      if (headers.tooLarge) {
+        events.add("too large " + id);
+        return;
+      }
       List<String> fields = ordinary(headers.fields);
       events.add(
           "headers %d %s %d %s %b".formatted(id, headers.path, headers.status, fields, endStream));

@@ -1,5 +1,7 @@
 package dev.semel.server.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.engine.request.GroupReply;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
@@ -7,6 +9,7 @@ import dev.semel.server.api.Access;
 import dev.semel.server.api.Problem;
 import dev.semel.server.api.RouteRequest;
 import dev.semel.server.api.Router;
+import dev.semel.server.api.SharedResponse;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.StatusJson;
@@ -30,28 +33,31 @@ public final class AdminRoutes {
   private final MapKeeper maps;
   private final Supplier<NodeStatus> status;
   private final Executor background;
+  private final SharedResponse latestMap;
 
   /** JSON is written on {@code background}, so that a large document delays no command. */
   public AdminRoutes(MapKeeper maps, Supplier<NodeStatus> status, Executor background) {
     this.maps = maps;
     this.status = status;
     this.background = background;
+    this.latestMap = new SharedResponse(background, () -> ok(requireNonNull(maps.map())));
   }
 
   public void addTo(Router router) {
     // A node halts by itself when it breaks, so one that answers at all needs no restart.
     router.add("GET", LIVE, Access.OPEN, (_, out) -> out.respond(ok(Map.of("alive", true))));
-    router.add("GET", HEALTH, Access.OPEN, (_, out) -> probe(out, NodeStatus::whyNotServing));
-    router.add("GET", READY, Access.OPEN, (_, out) -> probe(out, it -> it.whyNotReady(maps.map())));
-    router.add("GET", STATUS, Access.MONITOR, (_, out) -> later(out, () -> ok(status.get())));
+    router.add("GET", HEALTH, Access.OPEN, probe(NodeStatus::whyNotServing));
+    router.add("GET", READY, Access.OPEN, probe(it -> it.whyNotReady(maps.map())));
+    router.add(
+        "GET", STATUS, Access.MONITOR, new SharedResponse(background, () -> ok(status.get())));
     router.add("GET", MAP, Access.CLIENT, this::read);
     router.add("POST", MAP, Access.OPERATOR, this::propose);
     router.add("POST", REFRESH, Access.OPERATOR, this::refresh);
   }
 
-  private void probe(Responder out, Function<NodeStatus, Optional<String>> objection) {
-    later(
-        out,
+  private Router.Handler probe(Function<NodeStatus, Optional<String>> objection) {
+    return new SharedResponse(
+        background,
         () -> {
           NodeStatus now = status.get();
           return objection
@@ -68,7 +74,7 @@ public final class AdminRoutes {
     if (map == null || map.version() <= version) {
       out.respond(HttpResponse.text(204, ""));
     } else {
-      later(out, () -> ok(map));
+      latestMap.handle(request, out);
     }
   }
 
@@ -112,10 +118,6 @@ public final class AdminRoutes {
     String from = request.parametersAmong(List.of("from")).getOrDefault("from", "");
     maps.fetchFrom(RouteRequest.number("from", from, 1, NodeEntry.MAX_ID));
     out.respond(HttpResponse.text(204, ""));
-  }
-
-  private void later(Responder out, Supplier<HttpResponse> response) {
-    background.execute(() -> out.respond(response.get()));
   }
 
   private static HttpResponse ok(Object document) {

@@ -42,7 +42,7 @@ public final class OperatorClient {
   private record ProblemDocument(@Nullable String detail) {}
 
   public OperatorClient(EventLoop loop, @Nullable Credentials credentials) throws IOException {
-    ClientOptions options = new ClientOptions();
+    ClientOptions options = new ClientOptions().maxBodyBytes(Integer.MAX_VALUE);
     this.loop = new NettyLoop(loop, options);
     this.credentials = credentials;
     if (credentials != null) {

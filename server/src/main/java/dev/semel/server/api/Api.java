@@ -7,6 +7,7 @@ import dev.semel.client.routing.RequestRouter;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.http.Tls;
+import dev.semel.http.client.ClientOptions;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
 import io.netty.channel.EventLoop;
@@ -20,18 +21,19 @@ public final class Api {
 
   /** {@code tls} is how to trust the other nodes' APIs; null if they serve plain HTTP. */
   public Api(ClusterAccess cluster, @Nullable Tls tls) {
-    this(
-        cluster,
-        tls == null ? "http" : "https",
-        loop ->
-            new NettyLoop(
-                loop, tls == null ? RequestRouter.options() : RequestRouter.options().tls(tls)));
+    this(cluster, tls == null ? "http" : "https", clientLoops(tls));
   }
 
   /** {@code clientLoops} says how a request that arrived on a loop is forwarded from there. */
   public Api(ClusterAccess cluster, String scheme, Function<EventLoop, ClientLoop> clientLoops) {
     this.cluster = cluster;
     this.gateway = new Gateway(cluster, scheme, clientLoops);
+  }
+
+  private static Function<EventLoop, ClientLoop> clientLoops(@Nullable Tls tls) {
+    ClientOptions options =
+        tls == null ? RequestRouter.options() : RequestRouter.options().tls(tls).loadTls();
+    return loop -> new NettyLoop(loop, options);
   }
 
   /** The limits of a node's HTTP server. */

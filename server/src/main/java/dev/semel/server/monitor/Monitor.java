@@ -6,6 +6,7 @@ import dev.semel.http.server.HttpHandler;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.api.Access;
 import dev.semel.server.api.Router;
+import dev.semel.server.api.SharedResponse;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -40,11 +41,7 @@ public final class Monitor {
 
   /** Adds its routes, and returns the router with its commands and queries measured. */
   public HttpHandler watch(Router router) {
-    router.add(
-        "GET",
-        "/metrics",
-        Access.MONITOR,
-        (_, out) -> background.execute(() -> out.respond(scrape())));
+    router.add("GET", "/metrics", Access.MONITOR, new SharedResponse(background, this::scrape));
     // The files hold no data: the page fetches that with the token that its reader gives.
     serve(router, "/", "status.html", "text/html");
     serve(router, "/status.css", "status.css", "text/css");

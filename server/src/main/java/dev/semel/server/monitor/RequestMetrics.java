@@ -36,7 +36,8 @@ final class RequestMetrics implements HttpHandler {
     errors =
         Counter.builder()
             .name("semel_request_errors_total")
-            .help("Commands and queries answered with a status of 400 or more.")
+            .help(
+                "Commands and queries answered with 400 or more, and requests refused at a limit.")
             .labelNames("status")
             .withoutExemplars()
             .register(registry);
@@ -55,6 +56,11 @@ final class RequestMetrics implements HttpHandler {
   @Override
   public HttpResponse error(int status, String detail) {
     return handler.error(status, detail);
+  }
+
+  @Override
+  public void onRefused(int status) {
+    errors.labelValues(Integer.toString(status)).inc();
   }
 
   private DistributionDataPoint kindOf(HttpRequest request) {

@@ -33,6 +33,11 @@ class ReplyRulesTest {
           DONE    | 201 |                         |
           DONE    | 200 | content-type: text/html | ok
           DOUBT   | 200 | content-type: text/html | <html>Please log in
+          DOUBT   | 200 |                         | <!DOCTYPE html><title>Back soon</title>
+          DOUBT   | 200 | content-type: text/plain | <HTML lang=en>Back soon
+          DOUBT   | 200 | content-type: text/html | Warning: no database <html>Back soon
+          DONE    | 200 | content-type: text/html | {'sent':'<html>Dear Ada'}
+          DONE    | 200 | content-type: text/xml  | <header><id>7</id></header>
           REFUSED | 402 |                         |
           DOUBT   | 402 |                         | Payment required: deployment disabled
           DOUBT   | 402 | content-type: text/html | <html>This site is suspended
@@ -64,6 +69,9 @@ class ReplyRulesTest {
       textBlock =
           """
           DUPLICATE | 409 |         |                     | duplicate=[409]
+          REFUSED   | 200 |         | {'code':4.10}       | refused=[{status=200, field='code', is='4.10'}]
+          REFUSED   | 200 |         | {'code':1e3}        | refused=[{status=200, field='code', is='1e3'}]
+          DONE      | 200 |         | {'code':4.11}       | refused=[{status=200, field='code', is='4.10'}]
           DUPLICATE | 409 |         |                     | done=[409]
           DUPLICATE | 409 |         |                     | done=[{status=[200, 409]}]
           DONE      | 200 |         |                     | done=[{status=[200, 409]}]
