@@ -61,9 +61,9 @@ class CommandsTest {
   }
 
   @Test
-  void aFingerprintIsWhatEveryMemberOfItsFeatureLevelExpects() {
+  void aFingerprintBeginsWithTheHashThatEveryReleaseAccepts() {
     assertThat(storedFingerprint(FeatureLevel.FIRST)).isEqualTo("25d5042de6bdb028");
-    assertThat(storedFingerprint(FeatureLevel.THIRD)).isEqualTo("ebd63e85cf596e6b");
+    assertThat(storedFingerprint(FeatureLevel.THIRD)).isEqualTo("25d5042de6bdb028");
   }
 
   private static String storedFingerprint(int featureLevel) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
+import dev.semel.engine.command.Handlers;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.GroupReply;
@@ -53,6 +54,12 @@ class ValuesTest {
     assertThat(body(reply.join())).isEqualTo("4");
     assertThat(group.services.get("pay").actions).containsExactly("2", "3");
     assertThat(read("a")).isEqualTo("1");
+  }
+
+  @Test
+  void aKeysLengthIsCountedInCodePoints() {
+    assertThat(Handlers.check("😀".repeat(1024), 0)).isNull();
+    assertThat(Handlers.check("😀".repeat(1025), 0)).isNotNull();
   }
 
   @Test

@@ -142,7 +142,7 @@ public final class Sandbox {
   }
 
   static byte[] toJson(Object value) {
-    return value instanceof String text ? text.getBytes(UTF_8) : ValueJson.write(value);
+    return value instanceof String text ? text.getBytes(UTF_8) : ValueJson.writePlain(value);
   }
 
   private static void check(String key, byte[] body) {

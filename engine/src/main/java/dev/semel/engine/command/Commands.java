@@ -85,13 +85,9 @@ final class Commands {
     return count;
   }
 
-  void submit(GroupRequest.Command request, Handlers app, Consumer<GroupReply> then) {
-    Handlers.Command<?> declared = app.command(request.name());
-    if (declared == null) {
-      then.accept(new GroupReply.Failure(Problem.NOT_FOUND, app.lacks("command", request.name())));
-    } else {
-      new Attempt(request, app.appKey(request.key()), declared, then).run();
-    }
+  /** A null {@code app} is one that this node does not have. */
+  void submit(GroupRequest.Command request, @Nullable Handlers app, Consumer<GroupReply> then) {
+    new Attempt(request, app, then).run();
   }
 
   /**
@@ -99,21 +95,19 @@ final class Commands {
    */
   private final class Attempt implements Runnable {
     private final GroupRequest.Command request;
-    private final Handlers.Command<?> declared;
+    private final @Nullable Handlers app;
     private final Consumer<GroupReply> then;
     private final AppKey appKey;
     private final byte[] body;
     private final List<String> spellings;
+    private final Restarts restarts = new Restarts();
 
-    Attempt(
-        GroupRequest.Command request,
-        AppKey appKey,
-        Handlers.Command<?> declared,
-        Consumer<GroupReply> then) {
+    Attempt(GroupRequest.Command request, @Nullable Handlers app, Consumer<GroupReply> then) {
       this.request = request;
-      this.declared = declared;
+      this.app = app;
       this.then = then;
-      this.appKey = appKey;
+      this.appKey =
+          app == null ? AppKey.of(request.app(), request.key()) : app.appKey(request.key());
       this.body = ValueJson.normalize(request.body());
       this.spellings =
           pending.mayHoldVersion1Rows()
@@ -149,32 +143,43 @@ final class Commands {
         repeat(IdempotencyRecord.decode(idempotencyRecord, group));
         return;
       }
+      // Only now, since the command may have run under a jar that this node does not have.
+      Handlers.Command<?> declared = app == null ? null : app.command(request.name());
+      if (declared == null) {
+        fail(
+            Problem.NOT_FOUND,
+            app == null ? Handlers.noneNamed(request.app()) : app.lacks("command", request.name()));
+        return;
+      }
       String overload = overload(declared);
       if (overload == null) {
-        execute(recordRefs);
+        execute(declared, recordRefs);
       } else {
         answers.refuse(overload, then);
       }
     }
 
     private void repeat(IdempotencyRecord stored) {
-      if (Fingerprint.matches(stored.fingerprint(), request.name(), body)) {
+      if (stored.fingerprint().matches(request.name(), body)) {
         answers.toRepeat(stored, request.settleMillis(), then);
       } else {
-        String detail = "this idempotency key was used with another command or body";
-        log.await(Waiter.ofRead(new GroupReply.Failure(Problem.KEY_REUSED, detail), then));
+        fail(Problem.KEY_REUSED, "this idempotency key was used with another command or body");
       }
     }
 
-    private void execute(List<RowRef> recordRefs) {
+    /** It waits as a read does: a later primary, with another jar, may have run the command. */
+    private void fail(Problem problem, String detail) {
+      log.await(Waiter.ofRead(new GroupReply.Failure(problem, detail), then));
+    }
+
+    private void execute(Handlers.Command<?> declared, List<RowRef> recordRefs) {
       RowRef recordRef = recordRefs.getFirst();
-      HandlerRun run = runs.begin(appKey, body, declared.destinations());
+      HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
       switch (run.run(declared::run)) {
         case HandlerRun.NeedsRow(RowRef ref) ->
             pending.whenLoaded(ref, run.rowsWith(recordRefs), this, then);
         case HandlerRun.Threw(MalformedInput malformed) ->
-            then.accept(
-                new GroupReply.Failure(Problem.MALFORMED, String.valueOf(malformed.getMessage())));
+            fail(Problem.MALFORMED, String.valueOf(malformed.getMessage()));
         case HandlerRun.Threw(Throwable cause) ->
             log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
         case HandlerRun.Refused _ when ports.shortOfRoom() -> answers.refuse(SHORT_OF_ROOM, then);
@@ -195,7 +200,7 @@ final class Commands {
     private void decide(
         RowRef recordRef, long commandId, int status, List<EffectId> effects, byte[] reply) {
       long op = primaryLog.lastOp() + 1;
-      long fingerprint = Fingerprint.of(request.name(), body, log.featureLevel());
+      Fingerprint fingerprint = Fingerprint.of(request.name(), body);
       IdempotencyRecord stored =
           new IdempotencyRecord(fingerprint, op, commandId, status, effects, reply);
       long bucket = clock.bucketFor(limits.idempotencyRetention());

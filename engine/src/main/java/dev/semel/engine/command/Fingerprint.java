@@ -2,47 +2,50 @@ package dev.semel.engine.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.entry.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.OptionalLong;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 
 /**
- * Tells a repeat of a command from another command under the same idempotency key. Two CRCs are
- * enough: a client that forges a match gets only the answer that the same body would have got.
+ * Tells a repeat of a command from another command under the same idempotency key. It is the first
+ * 16 bytes of the SHA-256 of the command's name and body.
+ *
+ * @param second absent from the records of earlier releases. Their first half is either the same as
+ *     here or two CRCs, and they do not say which.
  */
-final class Fingerprint {
-  private Fingerprint() {}
-
-  static long of(String name, byte[] body, int featureLevel) {
-    byte[] head = (name + '\0').getBytes(UTF_8);
-    return featureLevel >= FeatureLevel.THIRD
-        ? crc(new CRC32C(), head, body) << Integer.SIZE | crc(new CRC32(), head, body)
-        : sha256(head, body);
-  }
-
-  /** A record does not say at which feature level it was written. */
-  static boolean matches(long stored, String name, byte[] body) {
-    return stored == of(name, body, FeatureLevel.THIRD)
-        || stored == of(name, body, FeatureLevel.FIRST);
-  }
-
-  private static long crc(Checksum crc, byte[] head, byte[] body) {
-    crc.update(head, 0, head.length);
-    crc.update(body, 0, body.length);
-    return crc.getValue();
-  }
-
-  private static long sha256(byte[] head, byte[] body) {
+record Fingerprint(long first, OptionalLong second) {
+  static Fingerprint of(String name, byte[] body) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(head);
-      return ByteBuffer.wrap(digest.digest(body)).getLong();
+      digest.update(head(name));
+      ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
+      return new Fingerprint(hash.getLong(), OptionalLong.of(hash.getLong()));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java platform has SHA-256", e);
     }
+  }
+
+  /** A client can give a body any CRC, so one is tried only where the record may hold one. */
+  boolean matches(String name, byte[] body) {
+    Fingerprint given = of(name, body);
+    if (second.isPresent()) {
+      return equals(given);
+    }
+    return first == given.first
+        || first == (crc(new CRC32C(), name, body) << Integer.SIZE | crc(new CRC32(), name, body));
+  }
+
+  private static long crc(Checksum crc, String name, byte[] body) {
+    crc.update(head(name));
+    crc.update(body);
+    return crc.getValue();
+  }
+
+  private static byte[] head(String name) {
+    return (name + '\0').getBytes(UTF_8);
   }
 }

@@ -19,10 +19,13 @@ import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +48,12 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** What a primary's runs read from and decide into. */
   record Factory(DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
     /** A null {@code allowedDestinations} allows all. */
-    HandlerRun begin(AppKey appKey, byte[] input, @Nullable List<String> allowedDestinations) {
-      return new HandlerRun(this, appKey, input, allowedDestinations);
+    HandlerRun begin(
+        AppKey appKey,
+        byte[] input,
+        @Nullable List<String> allowedDestinations,
+        Restarts restarts) {
+      return new HandlerRun(this, appKey, input, allowedDestinations, restarts);
     }
   }
 
@@ -66,6 +73,14 @@ final class HandlerRun extends WriteSet<RowRef> {
   private static final int MOST_EXPECTED_ROWS = 4;
 
   private final Factory primary;
+  private final Restarts restarts;
+
+  /**
+   * Rows on disk that the handler was told are absent, as one with a fresh name nearly always is.
+   */
+  private final Set<RowRef> guessedAbsent = new LinkedHashSet<>();
+
+  private boolean wasAbandoned;
   private @Nullable RuntimeException storeFailure;
   private @Nullable String whyNotReady;
 
@@ -73,8 +88,13 @@ final class HandlerRun extends WriteSet<RowRef> {
   private long loadedBytes;
 
   private HandlerRun(
-      Factory primary, AppKey appKey, byte[] input, @Nullable List<String> allowedDestinations) {
+      Factory primary,
+      AppKey appKey,
+      byte[] input,
+      @Nullable List<String> allowedDestinations,
+      Restarts restarts) {
     super(appKey, input, allowedDestinations);
+    this.restarts = restarts;
     this.primary = primary;
   }
 
@@ -91,10 +111,12 @@ final class HandlerRun extends WriteSet<RowRef> {
                   + primary.pending.mostRunBytes()
                   + " bytes"));
     }
-    for (Touched<RowRef> record : records()) {
-      if (!record.row().isLoaded()) {
-        return new NeedsRow(record.row());
-      }
+    RowRef missing = missingRow();
+    if (missing != null) {
+      return restarts.tryAnother(missing, rowsWith(List.of()))
+          ? new NeedsRow(missing)
+          : new Threw(
+              new NotReady("the handler names other records on disk each time that it runs"));
     }
     return end instanceof Returned && whyNotReady != null
         ? new Threw(new NotReady(whyNotReady))
@@ -191,6 +213,25 @@ final class HandlerRun extends WriteSet<RowRef> {
     }
   }
 
+  /** A row that the run used and that must be fetched first; or null. */
+  private @Nullable RowRef missingRow() {
+    List<RowRef> missing = new ArrayList<>(0);
+    for (Touched<RowRef> record : records()) {
+      if (!record.row().isLoaded()) {
+        missing.add(record.row());
+      }
+    }
+    if (!wasAbandoned && restarts.mayReadInPlace(missing.size())) {
+      for (RowRef guess : guessedAbsent) {
+        if (primary.pending.readFromStore(guess) != null) {
+          return guess;
+        }
+      }
+      missing.removeIf(primary.pending::tryLoadNow);
+    }
+    return missing.isEmpty() ? null : missing.getFirst();
+  }
+
   private End attempt(Function<Transaction, Object> handler) {
     try {
       try {
@@ -224,21 +265,37 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   @Override
   protected byte @Nullable [] read(RowRef ref) {
-    if (!ref.isLoaded() || loadedBytes > primary.pending.mostRunBytes()) {
+    if (loadedBytes > primary.pending.mostRunBytes()) {
       throw new Abandoned();
+    } else if (ref.isLoaded()) {
+      return primary.pending.read(ref);
+    } else if (HandlerStack.isInInitialiser()) {
+      return fromStore(() -> primary.pending.readFromStore(ref));
+    } else if (restarts.mayReadInPlace(guessedAbsent.size() + 1)) {
+      // The disk is read once the handler has ended, so that a slow one does not count as its hang.
+      guessedAbsent.add(ref);
+      return null;
     }
-    return primary.pending.read(ref);
+    wasAbandoned = true;
+    throw new Abandoned();
   }
 
   @Override
   protected RowRef find(String name) {
+    RowRef ref = fromStore(() -> primary.pending.find(appKey.record(name)));
+    loadedBytes += ref.valueBytes();
+    return ref;
+  }
+
+  /** A damaged store must fail the node, not the handler. So must a look-up that was cut short. */
+  private <T extends @Nullable Object> T fromStore(Supplier<T> lookUp) {
     try {
-      RowRef ref = primary.pending.find(appKey.record(name));
-      loadedBytes = (records().isEmpty() ? 0 : loadedBytes) + ref.valueBytes();
-      return ref;
+      return lookUp.get();
     } catch (RuntimeException failure) {
-      storeFailure = failure; // A damaged store must fail the node, not the handler.
-      throw new Abandoned();
+      storeFailure = failure;
+    } catch (Error failure) {
+      storeFailure = new IllegalStateException("a row's look-up failed", failure);
     }
+    throw new Abandoned();
   }
 }

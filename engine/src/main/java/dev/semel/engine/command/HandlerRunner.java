@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Gives each command, query and outcome of one view to its application's handler. */
 public final class HandlerRunner {
@@ -81,23 +80,30 @@ public final class HandlerRunner {
   }
 
   public void command(GroupRequest.Command request, Consumer<GroupReply> then) {
-    Handlers app = appFor(request.app(), request.key(), request.body().length, then);
-    if (app != null) {
-      commands.submit(request, app, then);
+    GroupReply.Failure malformed = Handlers.check(request.key(), request.body().length);
+    if (malformed == null) {
+      commands.submit(request, apps.get(request.app()), then);
+    } else {
+      then.accept(malformed);
     }
   }
 
   public void query(GroupRequest.Query request, Consumer<GroupReply> then) {
-    Handlers app = appFor(request.app(), request.key(), 0, then);
-    if (app == null) {
+    GroupReply.Failure malformed = Handlers.check(request.key(), 0);
+    if (malformed != null) {
+      then.accept(malformed);
       return;
     }
-    Function<Transaction, Object> handler = app.query(request.name(), request.parameters());
+    Handlers app = apps.get(request.app());
+    Function<Transaction, Object> handler =
+        app == null ? null : app.query(request.name(), request.parameters());
     if (handler == null) {
-      then.accept(new GroupReply.Failure(Problem.NOT_FOUND, app.lacks("query", request.name())));
+      String detail =
+          app == null ? Handlers.noneNamed(request.app()) : app.lacks("query", request.name());
+      then.accept(new GroupReply.Failure(Problem.NOT_FOUND, detail));
     } else {
       counters.count(Event.QUERY);
-      run(request, handler, then);
+      run(request, handler, new Restarts(), then);
     }
   }
 
@@ -107,7 +113,7 @@ public final class HandlerRunner {
 
   /** Runs the handler of an effect that an operator has resolved, at once if it can. */
   public void runOutcome(OpenEffect effect) {
-    outcomes.resume(effect);
+    outcomes.resume(effect, new Restarts());
   }
 
   /** Whether the last turn left outcomes that could be run now. */
@@ -128,29 +134,17 @@ public final class HandlerRunner {
     return commands.count();
   }
 
-  private @Nullable Handlers appFor(
-      String name, String key, int bodyBytes, Consumer<GroupReply> then) {
-    Handlers app = apps.get(name);
-    GroupReply.Failure failure =
-        app == null
-            ? new GroupReply.Failure(Problem.NOT_FOUND, "no application is named " + name)
-            : Handlers.check(key, bodyBytes);
-    if (failure != null) {
-      then.accept(failure);
-      return null;
-    }
-    return app;
-  }
-
   private void run(
       GroupRequest.Query request,
       Function<Transaction, Object> handler,
+      Restarts restarts,
       Consumer<GroupReply> then) {
     HandlerRun run =
-        runs.begin(AppKey.of(request.app(), request.key()), WriteSet.NO_INPUT, List.of());
+        runs.begin(AppKey.of(request.app(), request.key()), WriteSet.NO_INPUT, List.of(), restarts);
     switch (run.run(handler)) {
       case HandlerRun.NeedsRow(RowRef ref) ->
-          pending.whenLoaded(ref, run.rowsWith(List.of()), () -> run(request, handler, then), then);
+          pending.whenLoaded(
+              ref, run.rowsWith(List.of()), () -> run(request, handler, restarts, then), then);
       case HandlerRun.Threw(Throwable cause) ->
           log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
       case HandlerRun.Refused(var refusal, byte[] reply) ->

@@ -54,7 +54,8 @@ public final class Handlers {
 
     @Override
     public <T> T body(Class<T> type) {
-      return ValueJson.read(answer.body(), type);
+      HandlerStack.requireRoom();
+      return ValueJson.readAnswer(answer.body(), type);
     }
   }
 
@@ -74,6 +75,7 @@ public final class Handlers {
 
   public Handlers(Application application, Settings settings, Set<String> allDestinations) {
     app = application.name();
+    HandlerStack.requireRoom(); // Its class must not be initialised on a handler's stack.
     application.register(
         new Registry() {
           @Override
@@ -106,7 +108,7 @@ public final class Handlers {
 
   /** Why a request with this key and body cannot be given to any handler; or null. */
   public static GroupReply.@Nullable Failure check(String key, int bodyBytes) {
-    if (key.isEmpty() || key.length() > LONGEST_KEY) {
+    if (key.isEmpty() || key.codePointCount(0, key.length()) > LONGEST_KEY) {
       return new GroupReply.Failure(
           Problem.MALFORMED, "a key has 1 to " + LONGEST_KEY + " characters");
     } else if (!Unicode.isWellFormed(key)) {
@@ -149,6 +151,10 @@ public final class Handlers {
       handler.handle(transaction, new GivenOutcome(answer, effect.context()));
       return NO_REPLY;
     };
+  }
+
+  static String noneNamed(String app) {
+    return "no application is named " + app;
   }
 
   /** Says that the application has no handler of some kind, such as "query", with this name. */

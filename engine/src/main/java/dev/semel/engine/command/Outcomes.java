@@ -59,7 +59,7 @@ final class Outcomes {
     readAhead();
     for (OpenEffect effect; log.hasRoom() && (effect = outbox.takeOutcome()) != null; ) {
       if (effect.hasHandler) {
-        run(effect);
+        run(effect, new Restarts());
       } else {
         close(effect);
       }
@@ -98,7 +98,7 @@ final class Outcomes {
     readAheadSum = sum;
   }
 
-  private void run(OpenEffect effect) {
+  private void run(OpenEffect effect, Restarts restarts) {
     EffectRow row = effect.row;
     ServiceAnswer answer = requireNonNull(effect.answer);
     Handlers app = apps.get(row.appKey().app());
@@ -107,10 +107,11 @@ final class Outcomes {
       fail(effect, new IllegalStateException("this node has no such outcome handler"));
       return;
     }
-    HandlerRun run = runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS);
+    HandlerRun run =
+        runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
     switch (run.run(handler)) {
       case HandlerRun.NeedsRow(RowRef ref) ->
-          pending.whenLoaded(ref, run.rowsWith(List.of()), () -> resume(effect), null);
+          pending.whenLoaded(ref, run.rowsWith(List.of()), () -> resume(effect, restarts), null);
       case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);
       case HandlerRun.Refused(var refusal, _) -> fail(effect, refusal);
       case HandlerRun.Returned _ -> {
@@ -125,9 +126,9 @@ final class Outcomes {
   }
 
   /** Runs an outcome that has been taken, or queues it again if there is no room. */
-  void resume(OpenEffect effect) {
+  void resume(OpenEffect effect, Restarts restarts) {
     if (log.hasRoom()) {
-      run(effect);
+      run(effect, restarts);
     } else {
       outbox.queueOf(effect).acknowledgements.queue(effect);
     }

@@ -6,6 +6,7 @@ import dev.semel.api.Transaction;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.Intent;
 import dev.semel.engine.json.MalformedInput;
+import dev.semel.engine.json.StoredRecord;
 import dev.semel.engine.json.Unicode;
 import dev.semel.engine.json.ValueJson;
 import dev.semel.engine.port.Limits;
@@ -63,6 +64,7 @@ public abstract class WriteSet<R> implements Transaction {
   /** The places of the records after the usual few, which are searched in order. */
   private Map<String, Integer> laterPlaces = Map.of();
 
+  private final PartlyKnownRecords partlyKnown = new PartlyKnownRecords();
   private List<Emitted> emitted = List.of();
   private long decidedBytes;
 
@@ -118,16 +120,6 @@ public abstract class WriteSet<R> implements Transaction {
     isOnOwnThread = isOnHandlersThread;
   }
 
-  /** Forgets what was decided so far, so that the handler can run afresh. */
-  public final synchronized void restart() {
-    records.clear();
-    laterPlaces = Map.of();
-    emitted = List.of();
-    decidedBytes = 0;
-    rawInput = null;
-    violation = null;
-  }
-
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
   public final byte[] replyTo(Refusal refusal) {
     byte[] reply = ValueJson.write(Map.of("detail", refusal.detail()));
@@ -150,16 +142,19 @@ public abstract class WriteSet<R> implements Transaction {
 
   @Override
   public final <T> Optional<T> get(String name, Class<T> type) {
+    HandlerStack.requireRoom();
     byte[] value = copyOf(name);
-    if (value == null) {
-      return Optional.empty();
+    if (value == null || type == byte[].class) {
+      return Optional.ofNullable(type.cast(value));
     }
-    return Optional.of(type == byte[].class ? type.cast(value) : ValueJson.read(value, type));
+    StoredRecord<T> stored = new StoredRecord<>(value, type);
+    partlyKnown.note(name, stored);
+    return Optional.of(stored.value());
   }
 
   @Override
   public final void put(String name, Object value) {
-    write(name, ValueJson.writeRecord(value), null);
+    write(name, toRecord(name, value), null);
   }
 
   @Override
@@ -167,21 +162,25 @@ public abstract class WriteSet<R> implements Transaction {
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("a record's lifetime must be above zero");
     }
-    write(name, ValueJson.writeRecord(value), lifetime);
+    write(name, toRecord(name, value), lifetime);
   }
 
   @Override
   public final void delete(String name) {
+    HandlerStack.requireRoom();
     write(name, null, null);
+    partlyKnown.forget(name);
   }
 
   @Override
   public final void emit(Effect effect) {
+    HandlerStack.requireRoom();
     add(effect, effect.body() instanceof byte[] own ? own : ValueJson.write(effect.body()));
   }
 
   @Override
   public final synchronized void check(Effect effect) {
+    HandlerStack.requireRoom();
     checkRunning();
     String destination = effect.destination();
     if (!hasDestination(destination)) {
@@ -226,7 +225,13 @@ public abstract class WriteSet<R> implements Transaction {
 
   @Override
   public final byte[] toJson(Object value) {
+    HandlerStack.requireRoom();
     return ValueJson.write(value);
+  }
+
+  private byte[] toRecord(String name, Object value) {
+    HandlerStack.requireRoom();
+    return partlyKnown.complete(name, value, ValueJson.writeRecord(value));
   }
 
   /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */

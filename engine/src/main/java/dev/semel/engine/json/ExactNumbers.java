@@ -4,11 +4,12 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.Module;
@@ -16,11 +17,8 @@ import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.EnumDeserializer;
-import com.fasterxml.jackson.databind.deser.std.JsonNodeDeserializer;
 import com.fasterxml.jackson.databind.deser.std.StdDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.ClassUtil;
@@ -31,6 +29,7 @@ import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,34 +49,27 @@ final class ExactNumbers extends BeanDeserializerModifier {
   private static final Set<Class<?>> BOUNDED =
       Set.of(Byte.class, Float.class, Double.class, BigDecimal.class, Number.class);
 
-  private final boolean lenient;
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
-  private ExactNumbers(boolean lenient) {
-    this.lenient = lenient;
+  private final Source source;
+
+  private ExactNumbers(Source source) {
+    this.source = source;
   }
 
   /**
-   * The rules, for a mapper that has {@code ACCEPT_FLOAT_AS_INT} disabled.
-   *
-   * @param lenient also to take what providers write and has one meaning: 20.0 as a whole number,
-   *     and seconds since 1970 as an instant
+   * The rules, for a mapper that has {@code ACCEPT_FLOAT_AS_INT} disabled and {@code
+   * FAIL_ON_NUMBERS_FOR_ENUMS} enabled. Anything but an input may also hold what has one meaning:
+   * 20.0 as a whole number, and seconds since 1970 as an instant.
    */
-  static Module module(boolean lenient) {
+  static Module module(Source source) {
+    boolean lenient = source != Source.INPUT;
     return new SimpleModule("exact-numbers")
-        .setDeserializerModifier(new ExactNumbers(lenient))
+        .setDeserializerModifier(new ExactNumbers(source))
         .setSerializerModifier(new BoundedDecimals())
         .addDeserializer(double[].class, new Fractions<>(double[].class, Double[].class, lenient))
-        .addDeserializer(float[].class, new Fractions<>(float[].class, Float[].class, lenient))
-        .addDeserializer(JsonNode.class, tree(JsonNode.class))
-        .addDeserializer(ObjectNode.class, tree(ObjectNode.class))
-        .addDeserializer(ArrayNode.class, tree(ArrayNode.class));
-  }
-
-  @SuppressWarnings("unchecked") // It gives whatever its delegate gives.
-  private static <T extends JsonNode> JsonDeserializer<T> tree(Class<T> type) {
-    JsonDeserializer<?> bounded =
-        new Quantity(JsonNodeDeserializer.getDeserializer(type), type, true);
-    return (JsonDeserializer<T>) bounded;
+        .addDeserializer(float[].class, new Fractions<>(float[].class, Float[].class, lenient));
   }
 
   @Override
@@ -85,10 +77,10 @@ final class ExactNumbers extends BeanDeserializerModifier {
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
     Class<?> declared = description.getBeanClass();
     Class<?> type = declared.isPrimitive() ? ClassUtil.wrapperType(declared) : declared;
-    if (BOUNDED.contains(type) || (lenient && WHOLE.contains(type))) {
-      return new Quantity(standard, type, lenient);
-    } else if (Textual.isTime(type)) {
-      return new Textual(standard, lenient, JsonFormat.Value.empty());
+    if (BOUNDED.contains(type) || WHOLE.contains(type)) {
+      return new Quantity(standard, type, source != Source.INPUT, false);
+    } else if (Times.isTime(type)) {
+      return new Times(standard, source, JsonFormat.Value.empty());
     }
     return standard;
   }
@@ -99,11 +91,9 @@ final class ExactNumbers extends BeanDeserializerModifier {
       JavaType type,
       BeanDescription description,
       JsonDeserializer<?> standard) {
-    boolean byName =
-        standard instanceof EnumDeserializer
-            && description.findJsonValueAccessor() == null
-            && !Textual.saysHow(description.findExpectedFormat());
-    return lenient && byName ? new Textual(standard, true, JsonFormat.Value.empty()) : standard;
+    return standard instanceof EnumDeserializer && description.findJsonValueAccessor() == null
+        ? new EnumPositions(standard, description.findExpectedFormat().getShape())
+        : standard;
   }
 
   @Override
@@ -131,15 +121,28 @@ final class ExactNumbers extends BeanDeserializerModifier {
     private final Class<?> type;
     private final boolean lenient;
 
-    Quantity(JsonDeserializer<?> standard, Class<?> type, boolean lenient) {
+    /** Whether {@code @JsonFormat} has it written as a string. */
+    private final boolean quoted;
+
+    Quantity(JsonDeserializer<?> standard, Class<?> type, boolean lenient, boolean quoted) {
       super(standard);
       this.type = type;
       this.lenient = lenient;
+      this.quoted = quoted;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Quantity(standard, type, lenient);
+      return new Quantity(standard, type, lenient, quoted);
+    }
+
+    @Override
+    public JsonDeserializer<?> createContextual(
+        DeserializationContext context, @Nullable BeanProperty property)
+        throws JsonMappingException {
+      JsonFormat.Shape shape = findFormatOverrides(context, property, type).getShape();
+      JsonDeserializer<?> standard = super.createContextual(context, property).getDelegatee();
+      return new Quantity(standard, type, lenient, shape == JsonFormat.Shape.STRING);
     }
 
     @Override
@@ -147,7 +150,13 @@ final class ExactNumbers extends BeanDeserializerModifier {
         throws IOException {
       if (!lenient && parser.hasToken(JsonToken.VALUE_STRING)) {
         // Jackson takes "NaN" for a number even here, and NaN passes any check for being too large.
-        return context.reportInputMismatch(this, "a string is not a number");
+        if (!quoted || !JSON_NUMBER.matcher(parser.getText()).matches()) {
+          return context.reportInputMismatch(this, "a string is not a number");
+        }
+        try (JsonParser unquoted = Source.INPUT.newFactory().createParser(parser.getText())) {
+          unquoted.nextToken();
+          return deserialize(unquoted, context);
+        }
       }
       try {
         Object value =

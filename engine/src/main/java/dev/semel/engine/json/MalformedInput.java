@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
 import java.util.Set;
@@ -59,7 +60,7 @@ public final class MalformedInput extends RuntimeException {
   private static String syntax(String field, IOException failure) {
     return switch (failure) {
       case StreamConstraintsException limit when limit.getOriginalMessage().contains("nesting") ->
-          "the body is nested more than " + ValueJson.MAX_DEPTH + " levels deep";
+          "the body is nested more than " + Source.MAX_INPUT_DEPTH + " levels deep";
       case StreamConstraintsException _ -> field + " holds a number or a name that is too long";
       case InputCoercionException _ -> field + " is out of range";
       case JsonProcessingException json when json.getOriginalMessage().startsWith("Duplicate") ->
@@ -86,7 +87,9 @@ public final class MalformedInput extends RuntimeException {
       return "of another type";
     } else if (type.isEnum()) {
       return "one of " + Arrays.toString(type.getEnumConstants());
-    } else if (type.getPackageName().equals("java.time") || type == Date.class) {
+    } else if (type.getPackageName().equals("java.time")
+        || type == Date.class
+        || type == Calendar.class) {
       return "a date, time or duration in ISO 8601";
     } else if (type == String.class) {
       return "a string";

@@ -2,7 +2,6 @@ package dev.semel.engine.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
@@ -29,7 +28,6 @@ final class NumberBounds {
   static boolean fits(@Nullable Object value, String text) {
     return switch (value) {
       case BigDecimal decimal -> fits(decimal);
-      case JsonNode tree -> fits(tree);
       case Byte small -> small >= 0 || text.strip().startsWith("-");
       case Double wide -> fits(wide.doubleValue(), text);
       case Float narrow -> fits(narrow.doubleValue(), text);
@@ -50,15 +48,8 @@ final class NumberBounds {
   }
 
   static InputCoercionException outOfRange(JsonParser parser, Class<?> type) throws IOException {
-    String what = parser.currentToken().isStructEnd() ? "a number in it" : parser.getText();
     return new InputCoercionException(
-        parser, what + " is out of range", parser.currentToken(), type);
-  }
-
-  private static boolean fits(JsonNode tree) {
-    return tree.isBigDecimal()
-        ? fits(tree.decimalValue())
-        : tree.valueStream().allMatch(NumberBounds::fits);
+        parser, parser.getText() + " is out of range", parser.currentToken(), type);
   }
 
   private static boolean fits(double value, String text) {

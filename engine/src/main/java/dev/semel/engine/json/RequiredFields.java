@@ -1,5 +1,8 @@
 package dev.semel.engine.json;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -22,12 +25,16 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
     RecordComponent component = componentOf(member);
     return component == null
         ? super.hasRequiredMarker(member)
-        : Boolean.valueOf(!isNullable(component));
+        : Boolean.valueOf(!isNullable(component) && !isIgnored(component));
   }
 
   @Override
   public JsonSetter.Value findSetterInfo(Annotated annotated) {
     RecordComponent component = componentOf(annotated);
+    if (component != null && isIgnored(component)) {
+      return JsonSetter.Value.forValueNulls(
+          component.getType().isPrimitive() ? Nulls.AS_EMPTY : Nulls.SET);
+    }
     return component == null
         ? super.findSetterInfo(annotated)
         : JsonSetter.Value.construct(
@@ -50,6 +57,19 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
           : null;
     }
     return null;
+  }
+
+  /** An input cannot set such a component, so it must not have to. */
+  private static boolean isIgnored(RecordComponent component) {
+    JsonIgnore ignore = component.getAccessor().getAnnotation(JsonIgnore.class);
+    JsonProperty property = component.getAccessor().getAnnotation(JsonProperty.class);
+    JsonIgnoreProperties listed =
+        component.getDeclaringRecord().getAnnotation(JsonIgnoreProperties.class);
+    return (ignore != null && ignore.value())
+        || (property != null && property.access() == JsonProperty.Access.READ_ONLY)
+        || JsonIgnoreProperties.Value.from(listed)
+            .findIgnoredForDeserialization()
+            .contains(component.getName());
   }
 
   private static boolean isNullable(RecordComponent component) {

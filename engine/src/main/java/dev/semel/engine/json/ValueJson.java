@@ -1,22 +1,12 @@
 package dev.semel.engine.json;
 
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import com.fasterxml.jackson.databind.cfg.CoercionAction;
-import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.type.LogicalType;
-import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -28,36 +18,16 @@ import org.jspecify.annotations.Nullable;
  * handler never shares an array with the engine. Thread-safe.
  */
 public final class ValueJson {
-  static final int MAX_DEPTH = 32;
-
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
-  private static final ObjectMapper STRICT = strictMapper();
-  private static final ObjectMapper LENIENT =
-      JsonMapper.builder()
-          .addModule(new JavaTimeModule())
-          .addModule(ExactNumbers.module(true))
-          .addModule(new SimpleModule("hidden-fields").setSerializerModifier(new HiddenFields()))
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
-          .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
-          .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .build();
-
-  private static final ClassValue<ObjectReader> INPUT_READERS = readersOf(STRICT);
-  private static final ClassValue<ObjectReader> READERS = readersOf(LENIENT);
-  private static final ClassValue<ObjectWriter> WRITERS = writersOf(LENIENT.writer());
-
-  /**
-   * Records keep a time's zone ID, so that they read back as written. Replies and effects leave it
-   * out, because their readers expect plain ISO 8601.
-   */
-  private static final ClassValue<ObjectWriter> RECORD_WRITERS =
-      writersOf(LENIENT.writer().with(SerializationFeature.WRITE_DATES_WITH_ZONE_ID));
+  private static final ClassValue<ObjectReader> INPUT_READERS = readersOf(Mappers.INPUTS);
+  private static final ClassValue<ObjectReader> ANSWER_READERS = readersOf(Mappers.MESSAGES);
+  private static final ClassValue<ObjectReader> RECORD_READERS = readersOf(Mappers.RECORDS);
+  private static final ClassValue<ObjectReader> PLAIN_READERS = readersOf(Mappers.PLAIN);
+  private static final ClassValue<ObjectWriter> MESSAGE_WRITERS = writersOf(Mappers.MESSAGES);
+  private static final ClassValue<ObjectWriter> RECORD_WRITERS = writersOf(Mappers.RECORDS);
+  private static final ClassValue<ObjectWriter> PLAIN_WRITERS = writersOf(Mappers.PLAIN);
 
   private ValueJson() {}
 
@@ -83,13 +53,13 @@ public final class ValueJson {
       return type.cast(json);
     }
     try {
-      T input = INPUT_READERS.get(type).readValue(json);
+      T input = bind(json, Source.INPUT, INPUT_READERS.get(type));
       if (input == null) {
         throw new MalformedInput("the body must not be null");
       }
       return input;
     } catch (InvalidDefinitionException e) {
-      throw new IllegalStateException(type.getName() + " cannot be bound to JSON", e);
+      throw new IllegalStateException(type.getName() + " cannot be bound to JSON: " + reason(e), e);
     } catch (IOException e) {
       throw MalformedInput.explaining(e);
     }
@@ -100,26 +70,77 @@ public final class ValueJson {
     var _ = INPUT_READERS.get(type);
   }
 
-  /** Binds a stored record or an outcome, ignoring the fields that {@code type} lacks. */
+  /** Binds an outcome's body, ignoring the fields that {@code type} lacks. */
+  public static <T> T readAnswer(byte[] json, Class<T> type) {
+    return read(json, type, ANSWER_READERS);
+  }
+
+  /** Binds as {@link #readAnswer} does, for code outside a handler, which shares this Jackson. */
   public static <T> T read(byte[] json, Class<T> type) {
-    if (type == byte[].class) {
-      return type.cast(json.clone());
-    }
+    return read(json, type, PLAIN_READERS);
+  }
+
+  static <T> T readRecord(byte[] json, Class<T> type, UnknownFields unknown) {
+    ObjectReader reader = RECORD_READERS.get(type).withHandler(unknown);
     try {
-      return READERS.get(type).readValue(json);
+      return bind(json, Source.RECORD, reader);
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          "the JSON does not fit " + type.getName() + ": " + reason(e), e);
+      // Jackson tells this failure from others only in its message.
+      if (String.valueOf(e.getMessage()).contains("surrogate")) {
+        try (JsonParser text = Trees.parserOfText(json)) {
+          return reader.readValue(text);
+        } catch (IOException again) {
+          throw doesNotFit(type, again);
+        }
+      }
+      throw doesNotFit(type, e);
     }
   }
 
   /** Writes a reply or an effect's body. */
   public static byte[] write(@Nullable Object value) {
-    return write(value, WRITERS);
+    return write(value, MESSAGE_WRITERS);
   }
 
+  /** Writes as {@link #write} does, for code outside a handler, which shares this Jackson. */
+  public static byte[] writePlain(Object value) {
+    return write(value, PLAIN_WRITERS);
+  }
+
+  /** Writes a record, unless it would not read back as it is. */
   public static byte[] writeRecord(Object value) {
-    return write(Objects.requireNonNull(value, "value"), RECORD_WRITERS);
+    byte[] json = write(Objects.requireNonNull(value, "value"), RECORD_WRITERS);
+    try {
+      if (!(value instanceof byte[])) {
+        RoundTrip.check(value, json);
+      }
+      return json;
+    } catch (IOException e) {
+      throw new UncheckedIOException("a record could not be read back: " + reason(e), e);
+    }
+  }
+
+  private static <T> T read(byte[] json, Class<T> type, ClassValue<ObjectReader> readers) {
+    if (type == byte[].class) {
+      return type.cast(json.clone());
+    }
+    try {
+      return bind(json, Source.ANSWER, readers.get(type));
+    } catch (IOException e) {
+      throw doesNotFit(type, e);
+    }
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The reader has the type.
+  private static <T> T bind(byte[] json, Source source, ObjectReader reader) throws IOException {
+    try (JsonParser parser = source.newFactory().createParser(json)) {
+      return reader.readValue(parser);
+    }
+  }
+
+  private static UncheckedIOException doesNotFit(Class<?> type, IOException failure) {
+    return new UncheckedIOException(
+        "the JSON does not fit " + type.getName() + ": " + reason(failure), failure);
   }
 
   private static byte[] write(@Nullable Object value, ClassValue<ObjectWriter> writers) {
@@ -136,17 +157,17 @@ public final class ValueJson {
   /**
    * The cause's message, to repeat in the wrapper's, since an operator sees only the outermost one.
    */
-  private static @Nullable String reason(IOException failure) {
+  static @Nullable String reason(IOException failure) {
     return failure instanceof JacksonException json
         ? json.getOriginalMessage()
         : failure.getMessage();
   }
 
-  private static ClassValue<ObjectWriter> writersOf(ObjectWriter writer) {
+  private static ClassValue<ObjectWriter> writersOf(ObjectMapper mapper) {
     return new ClassValue<>() {
       @Override
       protected ObjectWriter computeValue(Class<?> type) {
-        return writer.forType(type);
+        return mapper.writerFor(type);
       }
     };
   }
@@ -161,33 +182,5 @@ public final class ValueJson {
             : mapper.readerFor(type);
       }
     };
-  }
-
-  private static ObjectMapper strictMapper() {
-    JsonFactory factory =
-        JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .streamReadConstraints(
-                StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-            .build();
-    return JsonMapper.builder(factory)
-        .addModule(new JavaTimeModule())
-        .addModule(ExactNumbers.module(false))
-        .annotationIntrospector(new RequiredFields())
-        .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
-        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-        .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-        .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-        .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-        .withCoercionConfig(
-            LogicalType.Textual,
-            text ->
-                text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                    .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                    .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-        .build();
   }
 }

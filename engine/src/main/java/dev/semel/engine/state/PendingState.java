@@ -120,6 +120,22 @@ public final class PendingState {
     return clock.hasExpired(ref.bucket) ? null : ref.copyValue();
   }
 
+  /** As {@link #read}, for a row that is not loaded. It waits for the disk. */
+  public byte @Nullable [] readFromStore(RowRef ref) {
+    Invariant.check(!ref.isLoaded(), "a row that the index holds may differ from the store");
+    Row row = source().get(ref.key);
+    return row == null || clock.hasExpired(row.bucket()) ? null : row.value().clone();
+  }
+
+  /** Loads a row, waiting for the disk, unless its fetch has begun or other work waits for it. */
+  public boolean tryLoadNow(RowRef ref) {
+    if (index.hasRoomForStored() && fetcher.tryCancel(ref)) {
+      index.putStored(ref, source().get(ref.key));
+      ref.loaded = true;
+    }
+    return ref.loaded;
+  }
+
   /** Decides a row's next value; null deletes it. */
   public void write(RowRef ref, byte @Nullable [] value, long bucket) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");

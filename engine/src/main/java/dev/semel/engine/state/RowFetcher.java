@@ -111,6 +111,16 @@ final class RowFetcher {
     }
   }
 
+  /** Takes back a row's fetch if it can, and returns whether none is left. */
+  boolean tryCancel(RowRef ref) {
+    Fetch fetch = fetching.get(ref);
+    if (fetch != null && !fetch.started && fetch.waits.isEmpty()) {
+      fetch.started = true; // So the queues pass it over.
+      fetching.remove(ref);
+    }
+    return !isFetching(ref);
+  }
+
   int waitingClients() {
     return waitingClients;
   }

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -55,8 +53,6 @@ class ExactNumbersTest {
       @Nullable Number number,
       @Nullable Object any,
       @Nullable Map<String, Object> free,
-      @Nullable JsonNode tree,
-      @Nullable ObjectNode object,
       @Nullable Map<BigDecimal, String> byPrice,
       @Nullable Map<Double, String> byRatio,
       @Nullable Instant at,
@@ -99,7 +95,7 @@ class ExactNumbersTest {
       state  | 1                   | must be one of
       """)
   void aNumberThatWouldChangeDoesNotBind(String field, String value, String message) {
-    assertThatThrownBy(() -> ValueJson.read(json(field, value), Fields.class))
+    assertThatThrownBy(() -> ValueJson.readAnswer(json(field, value), Fields.class))
         .isInstanceOf(UncheckedIOException.class);
     assertRefusedAsInput(field, value, message);
   }
@@ -118,7 +114,8 @@ class ExactNumbersTest {
       """)
   void aProviderMayWriteWhatHasOneMeaningButAClientMayNot(
       String field, String value, String bound, String message) {
-    assertThat(valueOf(field, ValueJson.read(json(field, value), Fields.class))).isEqualTo(bound);
+    assertThat(valueOf(field, ValueJson.readAnswer(json(field, value), Fields.class)))
+        .isEqualTo(bound);
     assertRefusedAsInput(field, value, message);
   }
 
@@ -131,7 +128,6 @@ class ExactNumbersTest {
       euros   | 1999e-2                    | 19.99
       euros   | 1e-1000                    | 1E-1000
       any     | [1, "1e9999", 0.10, null]  | [1, 1e9999, 0.10, null]
-      tree    | "1e9999"                   | 1e9999
       ratio   | 0e-5                       | 0.0
       ratio   | 4.9e-324                   | 4.9E-324
       ratios  | [0.5, 2]                   | [0.5, 2.0]
@@ -149,7 +145,8 @@ class ExactNumbersTest {
       millis  | 1799224906104              | 2027-01-06T08:41:46.104Z
       """)
   void exactValuesAndDeclaredFormatsBind(String field, String value, String bound) {
-    assertThat(valueOf(field, ValueJson.read(json(field, value), Fields.class))).isEqualTo(bound);
+    assertThat(valueOf(field, ValueJson.readAnswer(json(field, value), Fields.class)))
+        .isEqualTo(bound);
     assertThat(valueOf(field, ValueJson.readInput(json(field, value), Fields.class)))
         .isEqualTo(bound);
   }
@@ -176,9 +173,6 @@ class ExactNumbersTest {
       any     | %s
       any     | [{"a": %s}]
       free    | {"a": [%s]}
-      tree    | %s
-      tree    | {"a": [%s]}
-      object  | {"a": %s}
       byPrice | {"%s": ""}
       byRatio | {"%s": ""}
       at      | %s
@@ -190,7 +184,7 @@ class ExactNumbersTest {
     for (String number :
         List.of("1e99999999", "-1E+1001", "1e-99999999", "0.1e-1000", "1e99999999999")) {
       String value = template.formatted(number);
-      assertThatThrownBy(() -> ValueJson.read(json(field, value), Fields.class), value)
+      assertThatThrownBy(() -> ValueJson.readAnswer(json(field, value), Fields.class), value)
           .isInstanceOf(UncheckedIOException.class);
       assertRefusedAsInput(field, value, "");
     }
@@ -200,7 +194,7 @@ class ExactNumbersTest {
   @ValueSource(classes = {BigDecimal.class, Number.class, Object.class})
   void aWholeDocumentIsBoundedAndSoIsZero(Class<?> type) {
     byte[] zero = "0e-99999999".getBytes(UTF_8);
-    assertThatThrownBy(() -> ValueJson.read(zero, type)).hasMessageContaining("out of range");
+    assertThatThrownBy(() -> ValueJson.readAnswer(zero, type)).hasMessageContaining("out of range");
     assertThatThrownBy(() -> ValueJson.readInput(zero, type))
         .hasMessage("the body is out of range");
   }
@@ -209,9 +203,9 @@ class ExactNumbersTest {
   void aNumberIsBoundedAfterBufferingAndIgnoredInAnUnknownField() {
     record Amount(BigDecimal euros) {}
     record Flat(@JsonUnwrapped Amount amount) {}
-    assertThatThrownBy(() -> ValueJson.read(json("euros", "1e-99999999"), Flat.class))
+    assertThatThrownBy(() -> ValueJson.readAnswer(json("euros", "1e-99999999"), Flat.class))
         .hasMessageContaining("out of range");
-    assertThat(ValueJson.read(json("other", "1e-99999999"), Amount.class).euros()).isNull();
+    assertThat(ValueJson.readAnswer(json("other", "1e-99999999"), Amount.class).euros()).isNull();
   }
 
   @Test
@@ -227,7 +221,7 @@ class ExactNumbersTest {
 
   @Test
   void aStoredEnumMayHaveItsOwnNumber() {
-    assertThat(ValueJson.read(json("code", "200"), Fields.class).code()).isEqualTo(Code.OK);
+    assertThat(ValueJson.readAnswer(json("code", "200"), Fields.class).code()).isEqualTo(Code.OK);
   }
 
   @Test
@@ -239,14 +233,14 @@ class ExactNumbersTest {
   @Test
   void primitivesAndWholeDocumentsFollowTheSameRules() {
     record Amount(long cents) {}
-    assertThat(ValueJson.read(json("cents", "20.0"), Amount.class).cents()).isEqualTo(20);
-    assertThat(ValueJson.read(json("cents", "null"), Amount.class).cents()).isZero();
-    assertThat(ValueJson.read(json("other", "1"), Amount.class).cents()).isZero();
-    assertThatThrownBy(() -> ValueJson.read(json("cents", "19.99"), Amount.class))
+    assertThat(ValueJson.readAnswer(json("cents", "20.0"), Amount.class).cents()).isEqualTo(20);
+    assertThat(ValueJson.readAnswer(json("cents", "null"), Amount.class).cents()).isZero();
+    assertThat(ValueJson.readAnswer(json("other", "1"), Amount.class).cents()).isZero();
+    assertThatThrownBy(() -> ValueJson.readAnswer(json("cents", "19.99"), Amount.class))
         .hasMessageContaining("19.99 is not a whole number");
-    assertThatThrownBy(() -> ValueJson.read("1 299".getBytes(UTF_8), Long.class))
+    assertThatThrownBy(() -> ValueJson.readAnswer("1 299".getBytes(UTF_8), Long.class))
         .isInstanceOf(UncheckedIOException.class);
-    assertThatThrownBy(() -> ValueJson.read("19.99".getBytes(UTF_8), Long.class))
+    assertThatThrownBy(() -> ValueJson.readAnswer("19.99".getBytes(UTF_8), Long.class))
         .hasMessageContaining("19.99 is not a whole number");
   }
 
@@ -262,6 +256,6 @@ class ExactNumbersTest {
   }
 
   private static String valueOf(String field, Fields fields) {
-    return String.valueOf(ValueJson.read(ValueJson.write(fields), Map.class).get(field));
+    return String.valueOf(ValueJson.readAnswer(ValueJson.write(fields), Map.class).get(field));
   }
 }

@@ -11,6 +11,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,22 @@ class ValueJsonTest {
         .isEqualTo("[{},{}]");
     assertThat(ValueJson.write(new Object())).asString(UTF_8).isEqualTo("{}");
     assertThat(ValueJson.write(null)).asString(UTF_8).isEqualTo("null");
+  }
+
+  @Test
+  void theNamesOfFieldsAreNotKeptAfterTheyAreBound() {
+    byte[] json = "{\"a name that a client chose\":1}".getBytes(UTF_8);
+    List<Supplier<Map<?, ?>>> readers =
+        List.of(
+            () -> ValueJson.readInput(json, Map.class),
+            () -> ValueJson.readAnswer(json, Map.class),
+            () -> new StoredRecord<>(json, Map.class).value());
+    for (Supplier<Map<?, ?>> reader : readers) {
+      Object name = reader.get().keySet().iterator().next();
+      assertThat((Object) reader.get().keySet().iterator().next())
+          .isEqualTo(name)
+          .isNotSameAs(name);
+    }
   }
 
   @Test

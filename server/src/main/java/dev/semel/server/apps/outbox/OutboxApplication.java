@@ -7,6 +7,7 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.engine.json.MalformedInput;
+import dev.semel.engine.json.Verbatim;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;

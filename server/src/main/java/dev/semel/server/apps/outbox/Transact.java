@@ -1,6 +1,7 @@
 package dev.semel.server.apps.outbox;
 
 import dev.semel.engine.json.Unicode;
+import dev.semel.engine.json.Verbatim;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,7 @@ record Transact(
 
   static void checkName(String name) {
     require(
-        !name.isEmpty() && name.length() <= MAX_NAME_LENGTH,
+        !name.isEmpty() && name.codePointCount(0, name.length()) <= MAX_NAME_LENGTH,
         "a name must have 1 to " + MAX_NAME_LENGTH + " characters");
     require(Unicode.isWellFormed(name), "a name has half of a surrogate pair");
   }

@@ -1,4 +1,4 @@
-package dev.semel.server.apps.outbox;
+package dev.semel.engine.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,7 +10,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Optional;
@@ -19,14 +18,13 @@ import java.util.Optional;
  * Any JSON value, passed on with its numbers spelled as they came. A tree would turn an amount such
  * as 0.10 into the nearest double.
  */
-@JsonDeserialize(using = Verbatim.Reader.class)
-record Verbatim(@JsonValue @JsonRawValue String json) {
-  private static final JsonFactory FACTORY = new JsonFactory();
+public record Verbatim(@JsonValue @JsonRawValue String json) {
+  private static final JsonFactory GENERATORS = new JsonFactory();
 
   /** Empty unless the text is exactly one JSON value, after any byte-order mark. */
-  static Optional<Verbatim> parse(String text) {
+  public static Optional<Verbatim> parse(String text) {
     String unmarked = text.startsWith("\uFEFF") ? text.substring(1) : text;
-    try (JsonParser parser = FACTORY.createParser(unmarked)) {
+    try (JsonParser parser = Source.ANSWER.newFactory().createParser(unmarked)) {
       if (parser.nextToken() == null) {
         return Optional.empty();
       }
@@ -37,13 +35,13 @@ record Verbatim(@JsonValue @JsonRawValue String json) {
     }
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     return json.getBytes(UTF_8);
   }
 
   private static Verbatim copy(JsonParser parser) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
+    try (JsonGenerator out = GENERATORS.createGenerator(bytes)) {
       int depth = 0;
       do {
         JsonToken token = parser.currentToken();

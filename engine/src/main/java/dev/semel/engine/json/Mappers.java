@@ -1,0 +1,103 @@
+package dev.semel.engine.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.LogicalType;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.List;
+
+/** Jackson's mappers, each with the rules for one use. */
+final class Mappers {
+  /** Reads commands' inputs. */
+  static final ObjectMapper INPUTS =
+      common(Source.INPUT)
+          .annotationIntrospector(new RequiredFields())
+          .addModule(OwnJackson.module(true))
+          .addModule(new SimpleModule("aliases").setDeserializerModifier(new Aliases()))
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text ->
+                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          .build();
+
+  /** Reads providers' answers, and writes replies and effects' bodies. */
+  static final ObjectMapper MESSAGES =
+      common(Source.ANSWER).addModule(OwnJackson.module(true)).build();
+
+  /**
+   * Reads and writes records. They keep a time's zone ID, so that they read back as written.
+   * Replies and effects leave it out, because their readers expect plain ISO 8601.
+   */
+  static final ObjectMapper RECORDS =
+      common(Source.RECORD)
+          .annotationIntrospector(new UnknownFields.AlwaysReported())
+          .addModule(OwnJackson.module(false))
+          .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+          .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)
+          .build();
+
+  /** For JSON that no handler binds, so it takes trees and all of Jackson's annotations. */
+  static final ObjectMapper PLAIN =
+      common(Source.ANSWER).disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
+
+  private Mappers() {}
+
+  private static JsonMapper.Builder common(Source source) {
+    JsonMapper.Builder builder =
+        JsonMapper.builder()
+            .accessorNaming(new RecordComponents.Naming())
+            .addModule(new JavaTimeModule())
+            .addModule(ExactNumbers.module(source))
+            .addModule(
+                new SimpleModule("objects")
+                    .addDeserializer(Verbatim.class, new Verbatim.Reader())
+                    .setDeserializerModifier(new RecordComponents())
+                    .setSerializerModifier(new HiddenFields(source == Source.RECORD)))
+            .addModule(new SimpleModule("type-ids").setSerializerModifier(new TypeIds()))
+            .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+            .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
+            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+    for (Class<?> primitive :
+        List.of(
+            boolean.class,
+            byte.class,
+            short.class,
+            int.class,
+            long.class,
+            float.class,
+            double.class)) {
+      builder.withCoercionConfig(
+          primitive,
+          config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail));
+    }
+    // A record may hold an input that an earlier release took, and must read as it did then.
+    if (source != Source.RECORD) {
+      for (Class<?> date : List.of(Date.class, Calendar.class)) {
+        builder.withConfigOverride(
+            date, config -> config.setFormat(JsonFormat.Value.forLeniency(false)));
+      }
+    }
+    return builder;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.semel.engine.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+
+/** Where JSON comes from, which decides how strictly it is read. */
+enum Source {
+  /** A client can mend its input, so nothing in it is guessed. */
+  INPUT(
+      new JsonFactoryBuilder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNestingDepth(Source.MAX_INPUT_DEPTH).build())),
+
+  /** A provider may write whatever has one meaning. */
+  ANSWER(new JsonFactoryBuilder()),
+
+  /**
+   * A record was confirmed to a client, so it must open even if it is over the limits that a write
+   * is held to. Earlier releases stored such records.
+   */
+  RECORD(
+      new JsonFactoryBuilder()
+          .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .build()));
+
+  static final int MAX_INPUT_DEPTH = 32;
+
+  @SuppressWarnings("ImmutableEnumChecker") // It is only ever copied.
+  private final JsonFactory template;
+
+  Source(JsonFactoryBuilder builder) {
+    template = builder.disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
+  }
+
+  /**
+   * A factory for one document. A factory keeps thousands of the field names that it has parsed,
+   * however long they are, so a shared one would let clients fill the heap.
+   */
+  JsonFactory newFactory() {
+    return template.copy();
+  }
+}

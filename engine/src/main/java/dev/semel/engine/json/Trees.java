@@ -1,0 +1,44 @@
+package dev.semel.engine.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/** Records as trees, with every digit of their numbers. */
+final class Trees {
+  /** An escaped backslash, which must be passed over, or an escaped surrogate. */
+  private static final Pattern ESCAPES =
+      Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
+
+  private Trees() {}
+
+  static JsonNode parse(byte[] record) throws IOException {
+    try (JsonParser parser = parserOfText(record)) {
+      return Mappers.PLAIN.readTree(parser);
+    }
+  }
+
+  /**
+   * A parser that also takes a map's key with half of a surrogate pair, which earlier releases
+   * stored. Jackson refuses that as an escape, so it is given the character itself.
+   */
+  static JsonParser parserOfText(byte[] record) throws IOException {
+    String text =
+        ESCAPES
+            .matcher(new String(record, UTF_8).replaceFirst("^\uFEFF", ""))
+            .replaceAll(
+                it ->
+                    it.group(1) == null
+                        ? "$0"
+                        : Character.toString(HexFormat.fromHexDigits(it.group(1))));
+    return Source.RECORD.newFactory().createParser(text);
+  }
+
+  static byte[] write(JsonNode tree) throws IOException {
+    return Mappers.PLAIN.writeValueAsBytes(tree);
+  }
+}

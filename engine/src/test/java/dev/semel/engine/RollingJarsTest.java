@@ -1,0 +1,166 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.CommandsTest.problem;
+import static dev.semel.engine.TestGroup.body;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.semel.api.Application;
+import dev.semel.api.Transaction;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.engine.request.GroupRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** While a jar rolls out, either version may lead a group. */
+class RollingJarsTest {
+  record Line(String item, int count) {}
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Account(long cents, Map<String, Line> byName, List<Line> lines) {}
+
+  private static final String LINES =
+      """
+      [{"item":"tea","count":1,"gift":true},{"item":"jam","count":2,"gift":null}]""";
+
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+
+  RollingJarsTest() {
+    group.newView();
+  }
+
+  @Test
+  void aRepeatGetsTheFirstAnswerFromAPrimaryThatLacksItsCommandOrApplication() {
+    GroupRequest.Command payout = app.command(_ -> "paid");
+    GroupRequest.Command unsent = app.command(_ -> "paid");
+    group.ask(payout);
+
+    for (List<Application> older :
+        List.of(List.<Application>of(group.shop), List.<Application>of())) {
+      group.applications = older;
+      group.newView();
+      assertThat(body(group.ask(payout))).isEqualTo("\"paid\"");
+      assertThat(problem(group.ask(unsent))).isEqualTo(Problem.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void aPrimaryThatMayBeDeposedDoesNotSayThatACommandIsUnknownOrMalformed() {
+    group.backupsAnswer = false;
+    List<CompletableFuture<GroupReply>> replies =
+        List.of(
+            group.submit(group.command("payout", "1")), group.submit(group.command("run", "{}")));
+    group.drain();
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+
+    group.backupsAnswer = true;
+    group.drain();
+    assertThat(replies)
+        .map(reply -> problem(reply.getNow(null)))
+        .containsExactly(Problem.NOT_FOUND, Problem.MALFORMED);
+  }
+
+  @Test
+  void aRewrittenRecordKeepsTheFieldsThatItsTypeLacks() {
+    store(
+        """
+        {"points":1.50,"cents":1,"byName":{"a":{"item":"a","count":1,"gift":true},\
+        "b":{"item":"b","count":1,"gift":true}},"lines":%s,"tier":{"name":"gold"}}"""
+            .formatted(LINES));
+    rewrite(
+        Account.class,
+        old ->
+            new Account(
+                2,
+                Map.of("a", new Line("a", 5)),
+                List.of(new Line("oat", 1), new Line("jam", 3), old.lines().getFirst())));
+
+    assertThat(stored())
+        .isEqualTo(
+            """
+            {"cents":2,"byName":{"a":{"item":"a","count":5,"gift":true}},\
+            "lines":[{"item":"oat","count":1},{"item":"jam","count":3},\
+            {"item":"tea","count":1,"gift":true}],"points":1.50,"tier":{"name":"gold"}}""");
+  }
+
+  @Test
+  void anElementOfASetKeepsItsOwnFields() {
+    record Basket(Set<Line> lines) {}
+    for (String lines :
+        List.of(
+            "{\"item\":\"a\",\"count\":1,\"id\":1},{\"item\":\"b\",\"count\":1,\"id\":2}",
+            "{\"item\":\"b\",\"count\":1,\"id\":2},{\"item\":\"a\",\"count\":1,\"id\":1}")) {
+      store("{\"lines\":[" + lines + "]}");
+      rewrite(Basket.class, _ -> new Basket(Set.of(new Line("b", 1))));
+      assertThat(stored()).isEqualTo("{\"lines\":[{\"item\":\"b\",\"count\":1,\"id\":2}]}");
+    }
+  }
+
+  @Test
+  void aWriteFailsIfAChangedElementWouldLoseAField() {
+    store(LINES);
+    GroupReply changed =
+        run(
+            tx -> {
+              Line[] old = tx.get("it", Line[].class).orElseThrow();
+              tx.put("it", List.of(new Line("tea", 9), old[1]));
+            });
+    assertThat(problem(changed)).isEqualTo(Problem.HANDLER_FAILED);
+    assertThat(stored()).isEqualTo(LINES);
+
+    rewrite(Line[].class, old -> new Line[] {old[1]});
+    assertThat(stored()).isEqualTo("[{\"item\":\"jam\",\"count\":2}]");
+  }
+
+  @Test
+  void aFieldIsDroppedIfItsTypeNamesItOrTheRecordIsReplaced() {
+    @JsonIgnoreProperties("gift")
+    record Later(String item, int count) {}
+    List<Consumer<Transaction>> ways =
+        List.of(
+            tx -> tx.put("it", tx.get("it", Later.class).orElseThrow()),
+            tx -> tx.put("it", new Later(tx.get("it", Line.class).orElseThrow().item(), 1)),
+            tx -> tx.put("it", new Line("tea", 1)),
+            tx -> {
+              Line line = tx.get("it", Line.class).orElseThrow();
+              tx.delete("it");
+              tx.put("it", line);
+            });
+    for (Consumer<Transaction> way : ways) {
+      store("{\"item\":\"tea\",\"count\":1,\"gift\":true}");
+      run(way);
+      assertThat(stored()).isEqualTo("{\"item\":\"tea\",\"count\":1}");
+    }
+  }
+
+  private void store(String json) {
+    run(tx -> tx.put("it", json.getBytes(UTF_8)));
+  }
+
+  private <T> void rewrite(Class<T> type, UnaryOperator<T> change) {
+    assertThat(run(tx -> tx.put("it", change.apply(tx.get("it", type).orElseThrow()))))
+        .isInstanceOf(GroupReply.Done.class);
+  }
+
+  private String stored() {
+    return body(
+        group.ask(app.query((records, _) -> records.get("it", byte[].class).orElseThrow())));
+  }
+
+  private GroupReply run(Consumer<Transaction> handler) {
+    return group.ask(
+        app.command(
+            tx -> {
+              handler.accept(tx);
+              return 0;
+            }));
+  }
+}

@@ -1,0 +1,218 @@
+package dev.semel.engine.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.UncheckedIOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.Month;
+import java.util.Date;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An annotation is obeyed or refused, and never lets a value change. */
+class AnnotationsTest {
+  enum Plain {
+    APPROVED,
+    DECLINED,
+    @JsonEnumDefaultValue
+    UNKNOWN
+  }
+
+  enum LowerCase {
+    APPROVED;
+
+    @JsonValue
+    String text() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @JsonFormat(shape = Shape.NUMBER)
+  enum Numbered {
+    FIRST,
+    SECOND
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Fields(
+      @Nullable Plain plain,
+      @Nullable LowerCase lower,
+      @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
+          @Nullable Plain open,
+      @Nullable Month month,
+      @Nullable Numbered numbered,
+      @JsonFormat(shape = Shape.NUMBER) @Nullable List<Plain> positions,
+      @JsonFormat(pattern = "dd/MM/yyyy") @Nullable LocalDate day,
+      @JsonFormat(pattern = "d MMM uuuu HH:mm", locale = "en") @Nullable LocalDateTime local,
+      @JsonFormat(pattern = "yyyy-MM-dd HH:mm", timezone = "UTC") @Nullable Instant at,
+      @JsonFormat(shape = Shape.NUMBER_INT) @Nullable Instant millis,
+      @Nullable Date date,
+      @JsonFormat(shape = Shape.STRING) @Nullable BigDecimal amount,
+      @JsonFormat(shape = Shape.STRING) @Nullable List<Long> ids) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      plain    | "0"
+      lower    | 0
+      lower    | "0"
+      open     | 0
+      month    | "1"
+      numbered | 2
+      day      | "31/02/2027"
+      day      | "29/02/2027"
+      day      | 20270106
+      local    | "31 Apr 2027 10:00"
+      at       | "2027-02-30 10:00"
+      at       | 1799224906104
+      date     | "2027-02-30"
+      amount   | "1e9999"
+      amount   | "19.99 EUR"
+      ids      | ["1.5"]
+      """)
+  void aValueThatWouldChangeDoesNotBind(String field, String value) {
+    assertThatThrownBy(() -> ValueJson.readAnswer(json(field, value), Fields.class))
+        .isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> ValueJson.readInput(json(field, value), Fields.class))
+        .isInstanceOf(MalformedInput.class)
+        .hasMessageStartingWith(field);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      lower     | "approved"
+      numbered  | 1
+      positions | [1,0]
+      day       | "29/02/2028"
+      local     | "30 Apr 2027 10:00"
+      at        | "2027-02-28 10:00"
+      millis    | 1799224906104
+      date      | "2027-02-28T00:00:00.000+00:00"
+      amount    | "19.90"
+      ids       | ["9007199254740993"]
+      """)
+  void whatAFormatWritesBindsEverywhere(String field, String value) {
+    byte[] json = json(field, value);
+    assertThat(ValueJson.write(ValueJson.readInput(json, Fields.class))).isEqualTo(json);
+    assertThat(ValueJson.write(ValueJson.readAnswer(json, Fields.class))).isEqualTo(json);
+    assertThat(ValueJson.writeRecord(new StoredRecord<>(json, Fields.class).value()))
+        .isEqualTo(json);
+  }
+
+  @Test
+  void emptyTextIsNeitherZeroNorFalse() {
+    record Payment(long cents, boolean paid, Long tip) {}
+    for (String field : List.of("cents", "paid")) {
+      for (String blank : List.of("\"\"", "\" \"")) {
+        assertThatThrownBy(() -> new StoredRecord<>(json(field, blank), Payment.class))
+            .isInstanceOf(UncheckedIOException.class);
+      }
+    }
+    assertThat(ValueJson.readAnswer(json("tip", "\"\""), Payment.class).tip()).isNull();
+  }
+
+  @Test
+  void anInputNeedNotHaveAnIgnoredComponentAndCannotSetIt() {
+    @JsonIgnoreProperties("role")
+    record Order(String item, @JsonIgnore long price, @JsonIgnore String note, String role) {}
+    for (String rest : List.of("", ",\"price\":1,\"role\":\"admin\"")) {
+      assertThat(ValueJson.readInput(json("item", "\"tea\"" + rest), Order.class))
+          .isEqualTo(new Order("tea", 0, null, null));
+    }
+  }
+
+  @Test
+  void anInputMayGiveAFieldUnderOnlyOneOfItsNames() {
+    record Order(@JsonAlias("amount") BigDecimal cents, List<String> items) {}
+    assertThat(ValueJson.readInput(json("amount", "1.50,\"items\":[\"a\"]"), Order.class))
+        .isEqualTo(new Order(new BigDecimal("1.50"), List.of("a")));
+    for (String rest : List.of("1,\"amount\":2,\"items\":[]", "1,\"items\":[],\"amount\":2")) {
+      assertThatThrownBy(() -> ValueJson.readInput(json("cents", rest), Order.class))
+          .isInstanceOf(MalformedInput.class)
+          .hasMessageContaining("the same field twice");
+    }
+  }
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @JacksonAnnotationsInside
+  @JsonNaming(SnakeCaseStrategy.class)
+  @interface Snake {}
+
+  @Test
+  void anAnnotationThatANodeCouldNotObeyIsRefused() {
+    @JsonNaming(SnakeCaseStrategy.class)
+    record Named(long amountCents) {}
+    @Snake
+    record Bundled(long amountCents) {}
+    record Custom(@JsonSerialize(using = ToStringSerializer.class) long amountCents) {}
+    byte[] json = json("amount_cents", "1");
+
+    for (Object value : List.of(new Named(1), new Bundled(1), new Custom(1))) {
+      String why = "has @com.fasterxml.jackson.databind.annotation.Json";
+      assertThatThrownBy(() -> ValueJson.write(List.of(value))).hasMessageContaining(why);
+      assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining(why);
+      assertThatThrownBy(() -> ValueJson.readAnswer(json, value.getClass()))
+          .hasMessageContaining(why);
+      assertThatThrownBy(() -> ValueJson.readInput(json, value.getClass()))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageContaining(why);
+    }
+    assertThat(ValueJson.read(json, Named.class)).as("outside a handler").isEqualTo(new Named(1));
+  }
+
+  @Test
+  void aTreeIsRefusedButAFieldForOneMayStayNull() {
+    record Receipt(@Nullable JsonNode body) {}
+    JsonNode tree = JsonNodeFactory.instance.objectNode().put("cents", 1999);
+    byte[] json = json("body", "{\"cents\":1999}");
+    String why = "belongs to the application's own Jackson";
+
+    for (Object value : List.of(tree, new Receipt(tree), Map.of("a", tree))) {
+      assertThatThrownBy(() -> ValueJson.write(value)).hasMessageContaining(why);
+      assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining(why);
+    }
+    assertThatThrownBy(() -> ValueJson.readInput(json, Receipt.class)).hasMessageContaining(why);
+    assertThatThrownBy(() -> ValueJson.readAnswer(json, Receipt.class)).hasMessageContaining(why);
+    assertThatThrownBy(() -> new StoredRecord<>(json, JsonNode.class)).hasMessageContaining(why);
+
+    byte[] empty = ValueJson.writeRecord(new Receipt(null));
+    assertThat(new StoredRecord<>(empty, Receipt.class).value().body()).isNull();
+    assertThat(ValueJson.read(json, Receipt.class).body()).as("outside a handler").isEqualTo(tree);
+  }
+
+  private static byte[] json(String field, String value) {
+    return ("{\"" + field + "\":" + value + "}").getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,231 @@
+package dev.semel.engine.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A record reads back as it was written, or its write fails. */
+@SuppressWarnings({"unused", "EffectivelyPrivate"}) // Jackson calls the getters.
+class RecordsReadBackTest {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Credit.class, name = "credit"),
+    @JsonSubTypes.Type(value = Debit.class, name = "debit")
+  })
+  sealed interface Entry {}
+
+  record Credit(long cents) implements Entry {}
+
+  record Debit(long cents) implements Entry {}
+
+  record Account(BigDecimal balance, Map<String, Long> holds) {}
+
+  record Ledger(List<Long> entries) {
+    public List<Long> getHistory() {
+      return entries;
+    }
+  }
+
+  record Hold(@JsonFormat(shape = JsonFormat.Shape.NUMBER_INT) Instant until) {}
+
+  @Test
+  void aHelperMethodDoesNotReplaceAComponent() {
+    record Wallet(long balance, long held, boolean frozen) {
+      public long getBalance() {
+        return balance - held;
+      }
+
+      public boolean isFrozen() {
+        return frozen || held > 0;
+      }
+
+      public long getFree() {
+        return balance - held;
+      }
+    }
+    Wallet wallet = new Wallet(1000, 300, false);
+    assertReadsBack(wallet);
+    assertThat(ValueJson.write(wallet))
+        .asString(UTF_8)
+        .isEqualTo("{\"balance\":1000,\"held\":300,\"frozen\":false,\"free\":700}");
+  }
+
+  @Test
+  void aHelperMethodDoesNotAddToAList() {
+    assertReadsBack(new Ledger(List.of(100L, 20L)));
+    String both = "{\"entries\":[100],\"history\":[100]}";
+    assertThat(read(both, Ledger.class).entries()).containsExactly(100L);
+    assertThatThrownBy(() -> ValueJson.readInput(both.getBytes(UTF_8), Ledger.class))
+        .hasMessage("history is not a known field");
+  }
+
+  @Test
+  void sealedValuesKeepTheirTypesWhereErasureHidesThem() {
+    record Page<T>(List<T> items, T last) {}
+    record Declared(List<Entry> items, Entry last) {}
+    record Bare(@JsonTypeInfo(use = JsonTypeInfo.Id.NONE) Credit credit) {}
+    List<Entry> entries = List.of(new Credit(500), new Debit(500));
+
+    assertThat(read(ValueJson.writeRecord(entries), Entry[].class))
+        .containsExactlyElementsOf(entries);
+    assertThat(read(ValueJson.writeRecord(new Page<>(entries, new Debit(1))), Declared.class))
+        .isEqualTo(new Declared(entries, new Debit(1)));
+    assertReadsBack(new Declared(entries, new Debit(1)));
+    assertThat(ValueJson.write(Map.of("a", new Debit(1), "b", new Bare(new Credit(2)))))
+        .asString(UTF_8)
+        .contains("\"a\":{\"type\":\"debit\",\"cents\":1}", "\"b\":{\"credit\":{\"cents\":2}}");
+  }
+
+  @Test
+  void aListThatAnEarlierReleaseStoredWithoutTypesOpensAsOneOfThem() {
+    assertThat(read("[{\"cents\":5}]", Credit[].class)).containsExactly(new Credit(5));
+  }
+
+  @Test
+  void whatTheReaderWouldRefuseIsNotWritten() {
+    BigDecimal tooLong = new BigDecimal("100.00").add(new BigDecimal("1e-1000"));
+    for (Object value :
+        List.of(
+            tooLong,
+            new Account(tooLong, Map.of()),
+            new Account(BigDecimal.ONE, Map.of("r".repeat(60_000), 1L)),
+            new Account(BigDecimal.ONE, Map.of("Birthday \ud83c", 1L)),
+            Map.of("Birthday \ud83c", 1L))) {
+      assertNotWritten(value, "could not be read back");
+    }
+  }
+
+  @Test
+  void suchRecordsOfEarlierReleasesOpen() {
+    String digits = "100." + "0".repeat(999) + "1";
+    String name = "r".repeat(60_000);
+    String json =
+        "{\"balance\":%s,\"holds\":{\"%s\":1,\"Birthday \\uD83C\":2}}".formatted(digits, name);
+    assertThat(read(json, Account.class))
+        .isEqualTo(new Account(new BigDecimal(digits), Map.of(name, 1L, "Birthday \ud83c", 2L)));
+  }
+
+  @Test
+  void aValueThatWouldComeBackAsAnotherOrNotAtAllIsNotWritten() {
+    interface Shape {}
+    record Square(int side) implements Shape {}
+    record Drawing(Shape shape) {}
+    record Cents(long amount) {
+      Cents {
+        amount *= 100;
+      }
+    }
+    record Wait(
+        @JsonFormat(
+                shape = JsonFormat.Shape.NUMBER,
+                without = JsonFormat.Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS)
+            Duration length) {}
+    record ByShape(Map<Square, String> names) {}
+
+    assertNotWritten(new Drawing(new Square(1)), "abstract types");
+    assertNotWritten(List.of(Map.of("a", new Drawing(new Square(1)))), "abstract types");
+    assertNotWritten(new ByShape(Map.of(new Square(1), "one")), "Key deserializer");
+    assertNotWritten(new Cents(1), "would read back as another");
+    assertNotWritten(new Wait(Duration.ofSeconds(1)), "would read back as another");
+    assertNotWritten(new Hold(Instant.parse("1971-01-01T00:00:00Z")), "read back as another");
+  }
+
+  @Test
+  void aValueThatIsOnlyUnequalToItsCopyIsWritten() {
+    record Loose(Object any, byte[] bytes, Set<String> names, @JsonIgnore String note) {}
+    Set<String> names = new LinkedHashSet<>(List.of("c", "a", "b"));
+    Loose loose = new Loose(List.of(1L, 1e10, new Credit(1)), new byte[] {1}, names, "note");
+    assertThat(read(ValueJson.writeRecord(loose), Loose.class).names()).isEqualTo(names);
+  }
+
+  @Test
+  void anInstantThatIsWrittenAsMillisecondsReadsBack() {
+    Hold hold = new Hold(Instant.parse("2027-01-06T08:41:46.104Z"));
+    assertThat(ValueJson.writeRecord(hold)).asString(UTF_8).isEqualTo("{\"until\":1799224906104}");
+    assertReadsBack(hold);
+    assertThat(read("{\"until\":1799224906}", Hold.class).until())
+        .isEqualTo("2027-01-06T08:41:46Z");
+  }
+
+  @Test
+  void aDayThatAnEarlierReleaseTookReadsAsItDid() {
+    record Due(@JsonFormat(pattern = "dd/MM/yyyy") LocalDate day) {}
+    assertThat(read("{\"day\":\"31/02/2027\"}", Due.class).day()).isEqualTo("2027-02-28");
+  }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  static class Money {
+    private long cents = 1999;
+  }
+
+  static class Payment {
+    private long cents = 1999;
+  }
+
+  static class Refund extends Payment {}
+
+  static class Price extends Payment {
+    public String currency = "EUR";
+  }
+
+  static class Basket {
+    private final List<String> lines = new ArrayList<>();
+    private transient int cachedCount;
+    private String secret = "";
+
+    public List<String> getItems() {
+      return lines;
+    }
+
+    @JsonIgnore
+    public String getSecret() {
+      return secret;
+    }
+  }
+
+  @Test
+  void anObjectWhoseFieldsAreHiddenIsNotWritten() {
+    for (Object value : List.of(new Money(), new Refund())) {
+      assertNotWritten(value, "would lose all its fields");
+      assertThatThrownBy(() -> ValueJson.write(value)).hasMessageContaining("lose all its fields");
+    }
+    assertNotWritten(new Price(), "would lose fields among [cents]");
+    assertThat(ValueJson.write(new Price())).asString(UTF_8).isEqualTo("{\"currency\":\"EUR\"}");
+
+    Basket basket = new Basket();
+    basket.getItems().add("tea");
+    assertThat(read(ValueJson.writeRecord(basket), Basket.class).getItems()).containsExactly("tea");
+  }
+
+  private static void assertReadsBack(Object value) {
+    assertThat(read(ValueJson.writeRecord(value), value.getClass())).isEqualTo(value);
+  }
+
+  private static void assertNotWritten(Object value, String why) {
+    assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining(why);
+  }
+
+  private static <T> T read(String json, Class<T> type) {
+    return read(json.getBytes(UTF_8), type);
+  }
+
+  private static <T> T read(byte[] json, Class<T> type) {
+    return new StoredRecord<>(json, type).value();
+  }
+}
