@@ -94,12 +94,11 @@ final class HandlersCommand {
     if (list.inForce().isEmpty()) {
       return "No handler is barred.";
     }
-    Columns table = new Columns("ID", "HANDLER", "BARRED ON", "KEY", "NODE", "SINCE");
+    Columns table = new Columns("ID", "HANDLER", "KEY", "NODE", "SINCE");
     for (Bar bar : list.inForce()) {
       table.add(
           bar.id(),
           bar.handler(),
-          list.barsEveryKey(bar.handler()) ? "every key" : "this key",
           bar.key(),
           bar.node(),
           Instant.ofEpochMilli(bar.atMillis()).truncatedTo(ChronoUnit.SECONDS));

@@ -12,7 +12,6 @@ import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;
 import dev.semel.processes.LocalCluster;
 import dev.semel.receiver.Outcome;
-import dev.semel.server.Halt;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.apps.bars.Bar;
 import dev.semel.server.apps.bars.BarList;
@@ -38,10 +37,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A run that nothing can stop costs one node a restart at most, and reaches no other. */
+/** A run that nothing can stop halts no node, and is not begun on another. */
 class StuckHandlerTest extends ProcessTest {
   private static final List<Integer> NODES = List.of(1, 2, 3);
-  private static final int TRIAL_RUNS = 20;
+  private static final int GOOD_RUNS = 20;
 
   private final EventLoopGroup loops = Transport.loops("service", 1);
   private final AtomicInteger actions = new AtomicInteger();
@@ -81,17 +80,17 @@ class StuckHandlerTest extends ProcessTest {
   }
 
   @Test
-  void aCommandThatIsRetriedHaltsOneNodeAndStaysBarredUntilItIsLifted() throws Exception {
+  void aCommandThatIsRetriedSticksOnceAndStaysBarredUntilItIsLifted() throws Exception {
     start(1);
-    passTrial("match");
+    runWell("match");
     assertFails(command("bad", "match"));
 
-    int halted = theHaltedNode();
-    assertThat(cluster.node(halted).output())
-        .contains("halting: the command match of sticker cannot be stopped", "java.util.regex");
+    int stuck = theStuckNode();
+    assertThat(cluster.node(stuck).output())
+        .contains("The command match of sticker cannot be stopped", "java.util.regex");
     client.send(command("good", "match")).join();
     Bar bar = theBar();
-    assertThat(bar.node()).isEqualTo(halted);
+    assertThat(deadNodes()).isEmpty();
     assertThat(Run.on(cluster, "handlers", "list").out())
         .contains(bar.id(), "command match of sticker", "bad", "semel handlers lift");
     assertThat(Run.on(cluster, "status").out()).contains("match of sticker is barred on one key");
@@ -103,33 +102,37 @@ class StuckHandlerTest extends ProcessTest {
 
     // A node that is down during the lift must not bring the bar back.
     Files.createFile(folder.resolve("cure"));
-    cluster.node(halted).kill();
+    cluster.node(stuck).kill();
     assertThat(Run.on(cluster, "handlers", "lift", "nonsense").exitedWith(2).err())
         .contains("there is no bar nonsense");
     assertThat(Run.on(cluster, "handlers", "lift", bar.id()).succeeded().out())
         .contains("No handler is barred");
     client.send(command("bad", "match")).join();
-    cluster.start(halted);
+    cluster.start(stuck);
     cluster.await(
         it -> it.healthy() && it.answers().values().stream().allMatch(n -> n.warnings().isEmpty()));
-    assertThat(cluster.node(halted).output()).contains("is lifted, because an operator said so");
+    assertThat(cluster.node(stuck).output()).contains("is lifted, because an operator said so");
   }
 
   @Test
-  void anOutcomeHandlerHaltsOneNodeAndWaitsAtEveryLaterPrimary() throws Exception {
+  void anOutcomeHandlerSticksOnceAndWaitsAtEveryLaterPrimary() throws Exception {
     start(1);
-    passTrial("call");
+    runWell("call");
     client.send(command("bad", "call")).join();
 
-    int halted = theHaltedNode();
+    int stuck = theStuckNode();
     eventually(() -> assertThat(Run.on(cluster, "effects", "list").out()).contains("is barred"));
-    assertThat(deadNodes()).containsExactly(halted);
+    assertThat(deadNodes()).isEmpty();
 
     // A node with no copy of the bar must get one from the others.
-    Files.delete(cluster.data(halted).resolve("barred-handlers"));
-    cluster.start(halted);
+    for (int id : NODES) {
+      eventually(() -> assertThat(cluster.data(id).resolve("barred-handlers")).exists());
+    }
+    cluster.node(stuck).kill();
+    Files.delete(cluster.data(stuck).resolve("barred-handlers"));
+    cluster.start(stuck);
     ClusterStatus whole = cluster.await(ClusterStatus::healthy);
-    eventually(() -> assertThat(cluster.data(halted).resolve("barred-handlers")).exists());
+    eventually(() -> assertThat(cluster.data(stuck).resolve("barred-handlers")).exists());
     int primary = whole.groups().getFirst().primary();
     cluster.node(primary).kill();
     client.send(command("good", "call")).join();
@@ -141,11 +144,11 @@ class StuckHandlerTest extends ProcessTest {
     Files.createFile(folder.resolve("cure"));
     Run.on(cluster, "handlers", "lift", theBar().id()).succeeded();
     eventually(() -> assertThat(answered("bad")).isTrue());
-    assertThat(actions).hasValue(TRIAL_RUNS + 2);
+    assertThat(actions).hasValue(GOOD_RUNS + 2);
   }
 
   @ParameterizedTest
-  @CsvSource({"wait, 200", "match, 0"})
+  @CsvSource({"wait, 200", "match, 200"})
   void aHandlerThatSticksOnEveryKeyOnEveryNodeAtOnceHaltsNone(String name, int earlierRuns)
       throws Exception {
     start(3);
@@ -153,7 +156,7 @@ class StuckHandlerTest extends ProcessTest {
       client.send(command("good" + run, name)).join();
     }
 
-    IntStream.range(0, 30)
+    IntStream.range(0, 48)
         .mapToObj(key -> client.send(command("bad" + key, name)))
         .toList()
         .forEach(answer -> assertFails(answer));
@@ -174,25 +177,18 @@ class StuckHandlerTest extends ProcessTest {
     return count;
   }
 
-  /** A handler's first runs are on a spare thread, where they cannot halt a node. */
-  private void passTrial(String name) {
-    for (int run = 0; run < TRIAL_RUNS; run++) {
+  /** A handler is no more trusted for having returned often. */
+  private void runWell(String name) {
+    for (int run = 0; run < GOOD_RUNS; run++) {
       String key = "earlier" + run;
       client.send(command(key, name)).join();
       eventually(() -> assertThat(name.equals("match") || answered(key)).isTrue());
     }
   }
 
-  private int theHaltedNode() {
-    CompletableFuture.anyOf(
-            NODES.stream()
-                .map(id -> cluster.node(id).process().onExit())
-                .toArray(CompletableFuture[]::new))
-        .join();
-    assertThat(deadNodes()).hasSize(1);
-    int halted = deadNodes().getFirst();
-    assertThat(cluster.node(halted).process().exitValue()).isEqualTo(Halt.FATAL);
-    return halted;
+  private int theStuckNode() {
+    eventually(() -> assertThat(Run.on(cluster, "handlers", "list").out()).contains("sticker"));
+    return theBar().node();
   }
 
   private List<Integer> deadNodes() {

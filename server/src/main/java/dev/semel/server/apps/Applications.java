@@ -27,7 +27,7 @@ public final class Applications implements AutoCloseable {
    * Finds the applications.
    *
    * @param settings the cluster file's {@code [settings.APPLICATION]} tables
-   * @param halt ends the process, which is the only way to end a run that holds a loop
+   * @param halt ends the process, which is the only way to end a run of the node's own code
    * @throws BadSetting naming the jar or the setting at fault
    */
   public Applications(
@@ -78,7 +78,8 @@ public final class Applications implements AutoCloseable {
       throw new BadSetting(which + "is not a file");
     }
     try {
-      if (addAll(new JarLoader(jar)) == 0) {
+      JarLoader loader = new JarLoader(jar);
+      if (ContextLoader.with(loader, () -> addAll(loader)) == 0) {
         throw new IOException("it has no META-INF/services/" + Application.class.getName());
       }
     } catch (IOException | IllegalArgumentException | ServiceConfigurationError | LinkageError e) {
@@ -89,11 +90,10 @@ public final class Applications implements AutoCloseable {
 
   private int addAll(ClassLoader loader) {
     int before = byName.size();
-    boolean fromJar = loader instanceof JarLoader;
     for (Application found : ServiceLoader.load(Application.class, loader)) {
       Application guarded =
           new GuardedApplication(
-              found, handler -> new Guard(handler, fromJar, threads, bars, halt));
+              found, loader, handler -> new Guard(handler, loader, threads, bars, halt));
       if (byName.putIfAbsent(guarded.name(), guarded) != null) {
         throw new BadSetting("two applications are named " + guarded.name());
       }

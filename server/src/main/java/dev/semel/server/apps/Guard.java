@@ -6,7 +6,6 @@ import dev.semel.server.apps.bars.Bar;
 import dev.semel.server.apps.bars.Bars;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,93 +13,68 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one handler for the calling event loop. A run that takes too long is stopped, and one that
- * cannot be stopped is barred on every node. On a spare thread it is then left behind. On the
- * loop's own thread, which is far cheaper, only halting this node ends it. So a jar's handler runs
- * there only while nothing speaks against it.
+ * cannot be stopped is barred on every node. Nothing can get a thread out of a monitor or of the
+ * JDK's code, so a jar's handler runs on a spare thread while the loop waits, and is left behind if
+ * it sticks. The node's own handlers run on the loop, and only halting the node would end one.
  */
 final class Guard {
-  /**
-   * A jar's handler runs on a spare thread until it has returned this often since the node's start,
-   * its last hang and its last wait. So one that sticks on every key halts no node, however it does
-   * so.
-   */
-  static final int TRIAL_RUNS = 20;
-
   private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
 
   private final String handler;
-  private final boolean fromJar;
+  private final ClassLoader loader;
   private final HandlerThreads threads;
   private final Bars bars;
   private final Runnable halt;
   private final Quarantine quarantine = new Quarantine(System::nanoTime);
-  private final AtomicInteger trialRunsLeft = new AtomicInteger(TRIAL_RUNS);
 
-  /** Never reset, because not every library is at its best after being unwound by an error. */
-  private volatile boolean wasAbandoned;
-
-  /**
-   * Guards the handler that messages and bars will call {@code handler}.
-   *
-   * @param fromJar false for the node's own code, which always runs on the loop
-   */
-  Guard(String handler, boolean fromJar, HandlerThreads threads, Bars bars, Runnable halt) {
+  /** Guards the handler that messages and bars will call {@code handler}. */
+  Guard(String handler, ClassLoader loader, HandlerThreads threads, Bars bars, Runnable halt) {
     this.handler = handler;
-    this.fromJar = fromJar;
+    this.loader = loader;
     this.threads = threads;
     this.bars = bars;
     this.halt = halt;
   }
 
   /**
-   * Gives what {@code body} returns, which may be called a second time.
+   * Gives what {@code body} returns.
    *
    * @throws RuntimeException one that holds none of the application's code
    */
   Object run(Records records, Supplier<Object> body) {
     String key = records.key();
-    boolean hasBars = bars.hasAny(handler);
-    if (hasBars && bars.find(handler, key) != null) {
+    if (bars.find(handler, key) != null) {
       throw failure("is barred, since a run could not be stopped; see `semel handlers list`");
     }
     if (quarantine.holds(key)) {
       throw failure("is not run for now, since it hung lately");
     }
-    if (!fromJar || !(hasBars || wasAbandoned || trialRunsLeft.get() > 0)) {
+    if (!(loader instanceof JarLoader)) {
       Run run = new Run((WriteSet<?>) records, body, null);
       run.run();
-      if (!run.abandoned || run.stopped) {
-        return run.result();
-      }
+      return run.result();
     }
-    return runOnSpareThread((WriteSet<?>) records, body);
-  }
-
-  private Object runOnSpareThread(WriteSet<?> records, Supplier<Object> body) {
     CompletableFuture<Void> endedOrStuck = new CompletableFuture<>();
-    Run run = new Run(records, body, endedOrStuck);
+    Run run = new Run((WriteSet<?>) records, () -> ContextLoader.with(loader, body), endedOrStuck);
     threads
         .spare()
         .execute(
             () -> {
               try {
-                records.restart();
                 run.run();
               } finally {
                 endedOrStuck.complete(null);
               }
             });
     endedOrStuck.join();
-    Object result = run.result();
-    trialRunsLeft.updateAndGet(left -> run.waited ? TRIAL_RUNS : Math.max(0, left - 1));
-    return result;
+    return run.result();
   }
 
   private HandlerException failure(String what) {
     return new HandlerException("the " + handler + " " + what);
   }
 
-  private final class Run implements RunTimer.Listener, Waits.Listener {
+  private final class Run implements RunTimer.Listener {
     private final WriteSet<?> records;
     private final String key;
     private final Supplier<Object> body;
@@ -110,8 +84,6 @@ final class Guard {
 
     private @Nullable Object returned;
     private @Nullable RuntimeException thrown;
-    private boolean waited;
-    private boolean abandoned;
 
     /** Whether it has been told to stop, which voids whatever it decided. */
     private volatile boolean stopped;
@@ -134,13 +106,11 @@ final class Guard {
       records.confine(() -> Thread.currentThread() == own);
       RunTimer timer = threads.timer();
       timer.enter(this);
-      Waits.LISTENER.set(this);
       try {
         returned = body.get();
       } catch (Throwable failure) {
         thrown = HandlerException.replacing(failure);
       } finally {
-        Waits.LISTENER.set(null);
         Bar added = timer.leave() ? bar : null;
         if (added != null) {
           bars.withdraw(added);
@@ -158,28 +128,12 @@ final class Guard {
     }
 
     @Override
-    public void beforeWait() {
-      waited = true;
-      if (endedOrStuck == null && !StopPoints.isInInitialiser()) {
-        if (!wasAbandoned) {
-          LOG.warn(
-              "The {} may wait, so from now on it runs on a spare thread, which is slower",
-              handler);
-        }
-        wasAbandoned = true;
-        abandoned = true;
-        throw new StopPoints.Stop("the run is abandoned, and will start afresh on a spare thread");
-      }
-    }
-
-    @Override
     public void onStage(RunTimer.Stage stage, Thread runner) {
       switch (stage) {
         case RUNNING -> {}
         case TOLD_TO_STOP -> {
           stopped = true;
           quarantine.hung(key);
-          trialRunsLeft.set(TRIAL_RUNS);
           report("The {} hangs on the key {}, and is stopped", runner);
         }
         case STUCK -> {

@@ -8,7 +8,6 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.engine.json.ValueJson;
 import dev.semel.server.settings.BadSetting;
-import java.util.LinkedHashMap;
 import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -17,18 +16,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Puts a {@link Guard} around each handler of an application. The engine gets only bytes from it:
  * binding runs the application's constructors and accessors, so it happens inside the guard too.
- * The guard may start a run afresh, so each run takes its own copy of the input.
  */
 final class GuardedApplication implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedApplication.class);
 
   private final Application application;
+  private final ClassLoader loader;
   private final String name;
   private final Function<String, Guard> guards;
 
-  GuardedApplication(Application application, Function<String, Guard> guards) {
+  GuardedApplication(Application application, ClassLoader loader, Function<String, Guard> guards) {
     this.application = application;
     this.name = application.name();
+    this.loader = loader;
     this.guards = guards;
   }
 
@@ -40,7 +40,12 @@ final class GuardedApplication implements Application {
   @Override
   public void register(Registry registry, Settings settings) {
     try {
-      application.register(new GuardingRegistry(registry), settings);
+      ContextLoader.with(
+          loader,
+          () -> {
+            application.register(new GuardingRegistry(registry), settings);
+            return registry;
+          });
     } catch (IllegalArgumentException e) {
       throw new BadSetting("the application " + name + " cannot start: " + e.getMessage());
     }
@@ -93,9 +98,7 @@ final class GuardedApplication implements Application {
       registry.query(
           name,
           (records, parameters) ->
-              guard.run(
-                  records,
-                  () -> ValueJson.write(handler.handle(records, new LinkedHashMap<>(parameters)))));
+              guard.run(records, () -> ValueJson.write(handler.handle(records, parameters))));
     }
 
     @Override

@@ -3,6 +3,15 @@ package dev.semel.server.apps;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.classfile.Annotation;
+import java.lang.classfile.AnnotationElement;
+import java.lang.classfile.AnnotationValue;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
+import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -35,7 +44,10 @@ final class JarLoader extends ClassLoader {
           "org.slf4j.",
           StopPoints.class.getName(),
           StoppableRegex.class.getName(),
-          Waits.class.getName());
+          StoppableSockets.class.getName());
+
+  private static final String DATABIND_ANNOTATION =
+      "(com\\.fasterxml|tools)\\.jackson\\.databind\\.annotation\\.Json[A-Za-z]+";
 
   static {
     registerAsParallelCapable();
@@ -61,7 +73,9 @@ final class JarLoader extends ClassLoader {
       return JarLoader.class.getClassLoader().loadClass(name);
     }
     byte[] original = files.get(name.replace('.', '/') + ".class");
-    if (original == null) {
+    if (original == null && name.matches(DATABIND_ANNOTATION)) {
+      original = emptyAnnotation(name);
+    } else if (original == null) {
       throw new ClassNotFoundException(name);
     }
     byte[] stoppable = inserter.rewrite(original);
@@ -83,6 +97,30 @@ final class JarLoader extends ClassLoader {
   @Override
   protected Enumeration<URL> findResources(String name) {
     return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
+  }
+
+  /**
+   * Stands in for an annotation that the jar uses and does not hold. Java would silently leave that
+   * out, so the JSON binding could not refuse it.
+   */
+  private static byte[] emptyAnnotation(String name) {
+    Annotation kept =
+        Annotation.of(
+            ClassDesc.of(Retention.class.getName()),
+            AnnotationElement.of(
+                "value",
+                AnnotationValue.ofEnum(ClassDesc.of(RetentionPolicy.class.getName()), "RUNTIME")));
+    return ClassFile.of()
+        .build(
+            ClassDesc.of(name),
+            type ->
+                type.withFlags(
+                        AccessFlag.PUBLIC,
+                        AccessFlag.INTERFACE,
+                        AccessFlag.ABSTRACT,
+                        AccessFlag.ANNOTATION)
+                    .withInterfaceSymbols(ClassDesc.of("java.lang.annotation.Annotation"))
+                    .with(RuntimeVisibleAnnotationsAttribute.of(kept)));
   }
 
   private static boolean isShared(String className) {

@@ -12,34 +12,38 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.constantpool.LoadableConstantEntry;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.LambdaMetafactory;
 import java.net.Socket;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.locks.Lock;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a call of {@link StopPoints#poll} at the start of each method and before each backward jump.
  * Code cannot run for long without passing one or the other. The JDK's classes get no stop points,
- * so it also replaces some calls of the JDK with ones that can be stopped, and marks others that
- * may wait with {@link Waits#expect}.
+ * so it also replaces some calls of the JDK with ones that can be stopped.
  */
 final class StopPointInserter {
   private static final ClassDesc STOP_POINTS = describe(StopPoints.class);
-  private static final ClassDesc WAITS = describe(Waits.class);
+
+  /** Which of a lambda's bootstrap arguments is the method that it calls. */
+  private static final int IMPLEMENTATION = 1;
 
   /**
-   * Instance methods, each with its overloads, and the class whose static methods of the same name
-   * replace them. Those take the receiver first.
+   * Methods, each with its overloads, and the class whose static methods of the same name replace
+   * them. Those take the receiver first, if there is one.
    */
   private record Replacement(Class<?> owner, Class<?> receiver, Pattern calls) {
     Replacement(Class<?> owner, Class<?> receiver, String calls) {
@@ -49,29 +53,18 @@ final class StopPointInserter {
 
   private static final List<Replacement> REPLACEMENTS =
       List.of(
-          new Replacement(StoppableRegex.class, Pattern.class, "java/util/regex/Pattern#matcher"),
+          new Replacement(
+              StoppableRegex.class,
+              Pattern.class,
+              "java/util/regex/Pattern#(matche[rs]|split|splitAsStream|as(Match)?Predicate)"),
           new Replacement(
               StoppableRegex.class,
               String.class,
               "java/lang/String#(matches|replaceAll|replaceFirst|split)"),
-          new Replacement(Waits.class, Lock.class, "java/util/concurrent/locks/.*#lock"),
           new Replacement(
-              Waits.class, Socket.class, "(java/net/|javax/net/ssl/SSL)Socket#getInputStream"));
-
-  /**
-   * Calls for files, processes and networks, and waits for other threads that ignore interrupts.
-   */
-  private static final Pattern MAY_WAIT =
-      Pattern.compile(
-          """
-          ( java/io/(File(InputStream|OutputStream|Reader|Writer)? | RandomAccessFile)
-          | java/nio/file/Files | java/nio/channels/.* | java/lang/Process(Builder)?
-          | java/net/(?!URI|URLEncoder|URLDecoder|IDN).* | javax/(net|naming)/.* ) \\#.*
-          | java/util/concurrent/.*\\#(join | invoke | close | .*Uninterruptibly | .*[aA]waitAdvance)
-          | java/util/concurrent/locks/StampedLock\\#(read|write)Lock
-          | .*\\#parallelStream | java/util/stream/.*\\#parallel
-          """,
-          Pattern.COMMENTS);
+              StoppableSockets.class,
+              Socket.class,
+              "(java/net/|javax/net/ssl/SSL)Socket#getInputStream"));
 
   private final ClassFile classFile;
 
@@ -91,6 +84,14 @@ final class StopPointInserter {
         ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(MethodBody::new)));
   }
 
+  private static @Nullable Replacement replacementOf(String owner, String method) {
+    String name = owner + "#" + method;
+    return REPLACEMENTS.stream()
+        .filter(it -> it.calls.matcher(name).matches())
+        .findAny()
+        .orElse(null);
+  }
+
   private static ClassDesc describe(Class<?> type) {
     return ClassDesc.of(type.getName());
   }
@@ -106,18 +107,11 @@ final class StopPointInserter {
     @Override
     public void accept(CodeBuilder code, CodeElement element) {
       switch (element) {
-        case InvokeInstruction call -> {
-          if (tryReplace(code, call)) {
-            return;
-          }
-          markIfItMayWait(code, call.method());
+        case InvokeInstruction call when tryReplace(code, call) -> {
+          return;
         }
-        case InvokeDynamicInstruction lambda -> {
-          for (LoadableConstantEntry argument : lambda.invokedynamic().bootstrap().arguments()) {
-            if (argument instanceof MethodHandleEntry methodReference) {
-              markIfItMayWait(code, methodReference.reference());
-            }
-          }
+        case InvokeDynamicInstruction lambda when tryReplace(code, lambda) -> {
+          return;
         }
         case LabelTarget target -> passed.add(target.label());
         case BranchInstruction jump when passed.contains(jump.target()) -> poll(code);
@@ -127,30 +121,53 @@ final class StopPointInserter {
     }
 
     private static boolean tryReplace(CodeBuilder code, InvokeInstruction call) {
-      if (call.opcode() == Opcode.INVOKESPECIAL) {
-        return false; // The replacement of a call of super would call the subclass again.
+      String name = call.name().stringValue();
+      Replacement replacement = replacementOf(call.owner().asInternalName(), name);
+      // The replacement of a call of super would call the subclass again.
+      if (replacement == null || call.opcode() == Opcode.INVOKESPECIAL) {
+        return false;
       }
-      String name = nameOf(call.method());
-      for (Replacement replacement : REPLACEMENTS) {
-        if (replacement.calls.matcher(name).matches()) {
-          code.invokestatic(
+      MethodTypeDesc type = call.typeSymbol();
+      if (call.opcode() != Opcode.INVOKESTATIC) {
+        type = type.insertParameterTypes(0, describe(replacement.receiver));
+      }
+      code.invokestatic(describe(replacement.owner), name, type);
+      return true;
+    }
+
+    /** Replaces a method reference, such as {@code PATTERN::matcher}. */
+    private static boolean tryReplace(CodeBuilder code, InvokeDynamicInstruction lambda) {
+      if (!lambda.bootstrapMethod().owner().equals(describe(LambdaMetafactory.class))
+          || !lambda.bootstrapMethod().methodName().equals("metafactory")
+          || !(lambda.bootstrapArgs().get(IMPLEMENTATION)
+              instanceof DirectMethodHandleDesc target)) {
+        return false;
+      }
+      String owner = target.owner().descriptorString().replaceAll("^L|;$", "");
+      Replacement replacement = replacementOf(owner, target.methodName());
+      if (replacement == null) {
+        return false;
+      }
+      // The type of a handle begins with its receiver, which may be a subclass here.
+      MethodTypeDesc type = target.invocationType();
+      MethodTypeDesc captures = lambda.typeSymbol();
+      if (target.kind() != DirectMethodHandleDesc.Kind.STATIC) {
+        ClassDesc receiver = describe(replacement.receiver);
+        type = type.changeParameterType(0, receiver);
+        captures =
+            captures.parameterCount() == 0 ? captures : captures.changeParameterType(0, receiver);
+      }
+      ConstantDesc[] arguments = lambda.bootstrapArgs().toArray(ConstantDesc[]::new);
+      arguments[IMPLEMENTATION] =
+          MethodHandleDesc.ofMethod(
+              DirectMethodHandleDesc.Kind.STATIC,
               describe(replacement.owner),
-              call.name().stringValue(),
-              call.typeSymbol().insertParameterTypes(0, describe(replacement.receiver)));
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private static void markIfItMayWait(CodeBuilder code, MemberRefEntry method) {
-      if (MAY_WAIT.matcher(nameOf(method)).matches()) {
-        code.invokestatic(WAITS, "expect", MTD_void);
-      }
-    }
-
-    private static String nameOf(MemberRefEntry method) {
-      return method.owner().asInternalName() + "#" + method.name().stringValue();
+              target.methodName(),
+              type);
+      code.invokedynamic(
+          DynamicCallSiteDesc.of(
+              lambda.bootstrapMethod(), lambda.name().stringValue(), captures, arguments));
+      return true;
     }
 
     private static void poll(CodeBuilder code) {

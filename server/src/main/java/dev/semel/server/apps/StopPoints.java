@@ -1,5 +1,6 @@
 package dev.semel.server.apps;
 
+import dev.semel.engine.command.HandlerStack;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -23,7 +24,8 @@ public final class StopPoints {
   /** Throws for as long as this thread is cancelled, so catching the error does not help. */
   public static void poll() {
     if (anyCancelled && CANCELLED.contains(Thread.currentThread())) {
-      if (!isInInitialiser()) {
+      HandlerStack.requireRoom();
+      if (!HandlerStack.isInInitialiser()) {
         throw new Stop("the handler ran for too long");
       }
       resume(); // The watchdog cancels it again at its next tick.
@@ -38,7 +40,7 @@ public final class StopPoints {
     CANCELLED.add(thread);
     anyCancelled = true;
     if (Stream.of(thread.getStackTrace()).noneMatch(it -> it.getMethodName().equals(INITIALISER))) {
-      Waits.interrupt(thread);
+      StoppableSockets.interrupt(thread);
     }
   }
 
@@ -47,11 +49,6 @@ public final class StopPoints {
     CANCELLED.remove(Thread.currentThread());
     anyCancelled = !CANCELLED.isEmpty();
     Thread.interrupted();
-  }
-
-  static boolean isInInitialiser() {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(it -> it.getMethodName().equals(INITIALISER)));
   }
 
   /** Unwinds a run. The handler might catch it, so nothing relies on seeing it again. */

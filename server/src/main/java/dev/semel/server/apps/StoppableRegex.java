@@ -1,7 +1,9 @@
 package dev.semel.server.apps;
 
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What a jar's calls of the JDK's regular expressions become. The JDK's classes get no stop points,
@@ -38,6 +40,31 @@ public final class StoppableRegex {
     return regex.length() <= SHORT_SEPARATOR
         ? text.split(regex, limit)
         : Pattern.compile(regex).split(new Text(text), limit);
+  }
+
+  public static String[] split(Pattern pattern, CharSequence text) {
+    return pattern.split(new Text(text));
+  }
+
+  public static String[] split(Pattern pattern, CharSequence text, int limit) {
+    return pattern.split(new Text(text), limit);
+  }
+
+  public static Stream<String> splitAsStream(Pattern pattern, CharSequence text) {
+    return pattern.splitAsStream(new Text(text));
+  }
+
+  /** Replaces the static {@link Pattern#matches}, which has no receiver. */
+  public static boolean matches(String regex, CharSequence text) {
+    return matcher(Pattern.compile(regex), text).matches();
+  }
+
+  public static Predicate<String> asMatchPredicate(Pattern pattern) {
+    return text -> matcher(pattern, text).matches();
+  }
+
+  public static Predicate<String> asPredicate(Pattern pattern) {
+    return text -> matcher(pattern, text).find();
   }
 
   private record Text(CharSequence text) implements CharSequence {

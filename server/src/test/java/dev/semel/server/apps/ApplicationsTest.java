@@ -8,12 +8,12 @@ import dev.semel.api.Application;
 import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
 import dev.semel.engine.command.Handlers;
-import dev.semel.server.apps.bars.Bar;
 import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.apps.outbox.OutboxApplication;
 import dev.semel.server.fixtures.Backtracker;
 import dev.semel.server.fixtures.Blocker;
 import dev.semel.server.fixtures.Jars;
+import dev.semel.server.fixtures.Librarian;
 import dev.semel.server.fixtures.SlowStarter;
 import dev.semel.server.fixtures.Spinner;
 import dev.semel.server.fixtures.Thrower;
@@ -45,6 +45,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ApplicationsTest {
   private static final String CALM = "{\"hang\":false}";
+
+  /** A handler is no more trusted for having returned this often. */
+  private static final int GOOD_RUNS = 30;
 
   @TempDir Path folder;
   private final Bars bars = new Bars(1, System::currentTimeMillis);
@@ -86,7 +89,19 @@ class ApplicationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"matcher", "matches", "replaceAll", "replaceFirst", "split"})
+  @ValueSource(
+      strings = {
+        "matcher",
+        "matches",
+        "replaceAll",
+        "replaceFirst",
+        "split",
+        "bound",
+        "unbound",
+        "static",
+        "predicate",
+        "pieces"
+      })
   void aRegularExpressionGivesItsUsualResultAndCanBeStopped(String command) throws IOException {
     Sandbox semel = new Sandbox(load(Backtracker.class, "backtracker"));
     Sandbox unchanged = new Sandbox(new Backtracker());
@@ -97,13 +112,12 @@ class ApplicationsTest {
 
     assertThatThrownBy(() -> semel.command("key", command, '"' + "a".repeat(60) + '"'))
         .hasMessageContaining("ran for too long");
-    assertThat(warningsAtHalt).isNotDone();
+    assertThat(bars.warnings()).as("it was stopped, not left behind").isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aReadOfASocketIsStopped(boolean onTrial) throws IOException {
-    Sandbox semel = blockerAfter("receive", onTrial ? 0 : Guard.TRIAL_RUNS);
+  @Test
+  void aReadOfASocketIsStopped() throws IOException {
+    Sandbox semel = blockerAfter("receive", GOOD_RUNS);
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThatThrownBy(() -> semel.command("key", "receive", "\"" + silent.getLocalPort() + '"'))
           .hasMessageContaining("ran for too long");
@@ -113,10 +127,9 @@ class ApplicationsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"write, true", "lock, false", "join, false", "initialize, true", "open, false"})
-  void aRunThatCannotBeStoppedIsBarredAndLeftBehind(String command, boolean onTrial)
-      throws IOException {
-    Sandbox semel = blockerAfter(command, onTrial ? 0 : Guard.TRIAL_RUNS);
+  @ValueSource(strings = {"write", "lock", "join", "initialize"})
+  void aRunThatCannotBeStoppedIsBarredAndLeftBehind(String command) throws IOException {
+    Sandbox semel = blockerAfter(command, GOOD_RUNS);
 
     synchronized (Blocker.LOCK) {
       CompletableFuture<?> run =
@@ -127,28 +140,6 @@ class ApplicationsTest {
 
     awaitNoBars();
     assertThat(warningsAtHalt).isNotDone();
-    assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
-    assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"initialize", "write"})
-  void aRunThatHoldsTheLoopsOwnThreadIsBarredBeforeTheNodeHalts(String command) throws Exception {
-    Sandbox semel = blockerAfter(command, Guard.TRIAL_RUNS);
-    CompletableFuture<?> run;
-
-    synchronized (Blocker.LOCK) {
-      run = CompletableFuture.runAsync(() -> semel.command("key", command, "\"late\""));
-      assertThat(warningsAtHalt.get())
-          .containsExactly(
-              "the command %s of blocker is barred on one key; see `semel handlers list`"
-                  .formatted(command));
-      assertThat(bars.find("command " + command + " of blocker", "key")).isNotNull();
-    }
-
-    // This halt is a pretence, so the run goes on once it has the lock.
-    assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
-    assertThat(bars.warnings()).as("a run that ends takes its bar back").isEmpty();
     assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
     assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
   }
@@ -164,11 +155,11 @@ class ApplicationsTest {
   }
 
   @Test
-  void aReadOfAPoolsSocketIsStoppedOnTheLoop() throws IOException {
+  void aReadOfAPoolsSocketIsStopped() throws IOException {
     Sandbox semel = blockerAfter("pooled", 0);
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       semel.command("key", "pooled", "\"" + silent.getLocalPort() + '"');
-      for (int run = 0; run < Guard.TRIAL_RUNS; run++) {
+      for (int run = 0; run < GOOD_RUNS; run++) {
         semel.command("key", "pooled", "\"\"");
       }
       assertThatThrownBy(() -> semel.command("key", "pooled", "\"read\""))
@@ -178,48 +169,31 @@ class ApplicationsTest {
   }
 
   @Test
-  void aHandlerThatTakesAFreeLockRunsOnTheCallersThreadAfterItsTrial() throws IOException {
-    Sandbox semel = blockerAfter("write", 0);
-    // A wait while it is on trial only begins the trial again.
-    semel.query("key", "thread", Map.of("file", "absent"));
-    passTrial(semel);
-    assertThat(runsOnCaller(semel)).isTrue();
+  void aJarsCodeFindsItsOwnClassesByName() throws IOException {
+    Sandbox semel = new Sandbox(load(Librarian.class, "librarian"));
+    assertThat(semel.query("key", "loader").as(Boolean.class)).isTrue();
+    assertThat(semel.command("key", "save", "{\"token\":\"t\"}").as(String.class))
+        .isEqualTo("Card[token=t]");
   }
 
   @Test
-  void aHandlerThatComesToAWaitOnTheCallersThreadLeavesItForGood() throws IOException {
-    Sandbox semel = blockerAfter("write", 0);
-    passTrial(semel);
-    assertThat(semel.query("key", "thread", Map.of("file", "absent")).as(String.class))
-        .matches("handler-[0-9]+ found no absent");
-    passTrial(semel);
-    assertThat(runsOnCaller(semel)).isFalse();
+  void anAnnotationThatANodeCannotObeyIsRefusedAsInTheTestKit() throws IOException {
+    for (Application librarian : List.of(load(Librarian.class, "librarian"), new Librarian())) {
+      assertThatThrownBy(() -> new Sandbox(librarian).command("key", "charge", "1999"))
+          .hasMessageContaining("has @com.fasterxml.jackson.databind.annotation.JsonNaming");
+    }
   }
 
   @Test
-  void aHandlerStaysOffTheCallersThreadWhileItIsBarredOnAnyKey() throws IOException {
-    Sandbox semel = blockerAfter("write", 0);
-    passTrial(semel);
-    Bar bar = bars.add("query thread of blocker", "bad");
-    assertThat(runsOnCaller(semel)).isFalse();
-    bars.withdraw(bar);
-    assertThat(runsOnCaller(semel)).isTrue();
-  }
-
-  @Test
-  void aRunThatIsAbandonedAtAWaitLeavesNoTraceEvenIfItCatchesThat() throws IOException {
-    Sandbox semel = blockerAfter("count", Guard.TRIAL_RUNS);
-    assertThat(semel.command("key", "count", "1").as(Integer.class)).isEqualTo(1);
-    assertThat(semel.calls().stream().filter(call -> call.key().equals("key")))
-        .singleElement()
-        .satisfies(call -> assertThat(call.body(Integer.class)).isEqualTo(1));
+  void aRecordThatWasStoredWithSuchAnAnnotationIgnoredReadsAsItDid() throws IOException {
+    Sandbox semel = new Sandbox(load(Librarian.class, "librarian"));
+    assertThat(semel.command("key", "open", "{\"amountCents\":1999}").json()).isEqualTo("1999");
   }
 
   @ParameterizedTest
-  @CsvSource({"computes, true", "computes, false", "sleeps, true", "sleeps, false"})
-  void aRunThatIsStoppedInAnInitialiserDoesNotBreakThatClass(String which, boolean onTrial)
-      throws IOException {
-    Sandbox semel = starterAfter(onTrial ? 0 : Guard.TRIAL_RUNS);
+  @ValueSource(strings = {"computes", "sleeps"})
+  void aRunThatIsStoppedInAnInitialiserDoesNotBreakThatClass(String which) throws IOException {
+    Sandbox semel = new Sandbox(load(SlowStarter.class, "starter"));
     String input = '"' + which + '"';
     assertThatThrownBy(() -> semel.command("key", "use", input))
         .hasMessageContaining("ran for too long");
@@ -230,18 +204,11 @@ class ApplicationsTest {
 
   @Test
   void aRunThatUsesItsRecordsOnAnotherThreadFailsWhereverItRuns() throws IOException {
-    Sandbox onLoop = blockerAfter("delegate", Guard.TRIAL_RUNS);
-    for (Sandbox semel : List.of(onLoop, new Sandbox(new Blocker()), blockerAfter("delegate", 0))) {
+    for (Sandbox semel : List.of(new Sandbox(new Blocker()), blockerAfter("delegate", 0))) {
       assertThatThrownBy(() -> semel.command("key", "delegate", "\"text\""))
           .hasMessageContaining("only on its own thread");
       assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
     }
-  }
-
-  @Test
-  void aRunIsNotAbandonedInAnInitialiser() throws IOException {
-    Sandbox semel = starterAfter(Guard.TRIAL_RUNS);
-    assertThat(semel.command("key", "use", "\"opens\"").as(Integer.class)).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -278,7 +245,7 @@ class ApplicationsTest {
   @Test
   void aHandlerMayWaitForAVirtualThreadAndLeaveItselfInterrupted() throws IOException {
     Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
-    for (int run = 0; run < 50 * Guard.TRIAL_RUNS; run++) {
+    for (int run = 0; run < 1_000; run++) {
       assertThat(semel.command("key", "fork", "\"hi\"").as(String.class)).isEqualTo("hi!");
     }
   }
@@ -322,24 +289,6 @@ class ApplicationsTest {
       semel.command("earlier", command, "\"\"");
     }
     return semel;
-  }
-
-  private Sandbox starterAfter(int runs) throws IOException {
-    Sandbox semel = new Sandbox(load(SlowStarter.class, "starter"));
-    for (int run = 0; run < runs; run++) {
-      semel.command("earlier", "use", "\"\"");
-    }
-    return semel;
-  }
-
-  private static void passTrial(Sandbox blocker) {
-    for (int run = 0; run < Guard.TRIAL_RUNS; run++) {
-      assertThat(runsOnCaller(blocker)).isFalse();
-    }
-  }
-
-  private static boolean runsOnCaller(Sandbox blocker) {
-    return blocker.query("key", "thread").as(String.class).equals(Thread.currentThread().getName());
   }
 
   /** A run that ends takes its bar back. */

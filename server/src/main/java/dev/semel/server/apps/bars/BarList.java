@@ -23,9 +23,6 @@ public record BarList(List<Bar> bars) {
    */
   static final int MAX_LIFTED = 100;
 
-  /** A run that is left behind keeps a thread, and maybe a core, so their number needs a bound. */
-  private static final int BARS_THAT_BAR_ALL = 8;
-
   public BarList {
     if (bars == null || bars.stream().anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("bars must be a list of objects");
@@ -51,12 +48,6 @@ public record BarList(List<Bar> bars) {
 
   public List<Bar> inForce() {
     return bars.stream().filter(Bar::inForce).toList();
-  }
-
-  /** Whether the handler may not run on any key. */
-  public boolean barsEveryKey(String handler) {
-    return inForce().stream().filter(bar -> bar.handler().equals(handler)).count()
-        >= BARS_THAT_BAR_ALL;
   }
 
   private static long liftOrder(Bar bar) {

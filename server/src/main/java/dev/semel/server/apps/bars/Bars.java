@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /** The bars that this node knows of. Thread-safe. */
 public final class Bars {
   private static final Logger LOG = LoggerFactory.getLogger(Bars.class);
+
+  /** A run that is left behind keeps a thread, and maybe a core, so their number needs a bound. */
+  private static final int MOST_RUNS_LEFT_BEHIND = 8;
 
   /** The bars in force on one handler. */
   private record Barred(List<Bar> bars, boolean everyKey) {}
@@ -35,11 +39,6 @@ public final class Bars {
   public Bars(int node, LongSupplier wallMillis) {
     this.node = node;
     this.wallMillis = wallMillis;
-  }
-
-  /** Whether the handler is barred on any key. */
-  public boolean hasAny(String handler) {
-    return byHandler.containsKey(handler);
   }
 
   /** A bar that keeps the handler from running on the key, if there is one. */
@@ -107,10 +106,16 @@ public final class Bars {
     Map<String, Barred> index = new HashMap<>();
     after.inForce().stream()
         .collect(groupingBy(Bar::handler))
-        .forEach((name, bars) -> index.put(name, new Barred(bars, after.barsEveryKey(name))));
+        .forEach((name, bars) -> index.put(name, new Barred(bars, holdTooManyThreads(bars))));
     byHandler = index;
     onChange.run();
     after.bars().stream().filter(not(before.bars()::contains)).forEach(bar -> log(bar, before));
+  }
+
+  /** Only this process's runs count. Other nodes, and this one once restarted, serve other keys. */
+  private boolean holdTooManyThreads(List<Bar> bars) {
+    return bars.stream().filter(bar -> bar.node() == node && bar.process() == process).count()
+        >= MOST_RUNS_LEFT_BEHIND;
   }
 
   private void log(Bar bar, BarList before) {
@@ -119,7 +124,7 @@ public final class Bars {
           "The {} is barred on {}, because its run on the key {} could not be stopped on node {}."
               + " Mend it, then run `semel handlers lift {}`",
           bar.handler(),
-          list.barsEveryKey(bar.handler()) ? "every key" : "one key",
+          extent(Objects.requireNonNull(byHandler.get(bar.handler()))),
           Bar.quoted(bar.key()),
           bar.node(),
           bar.id());
@@ -134,6 +139,6 @@ public final class Bars {
 
   private static String extent(Barred barred) {
     long keys = barred.bars.stream().map(Bar::key).distinct().count();
-    return barred.everyKey ? "every key" : keys == 1 ? "one key" : keys + " keys";
+    return barred.everyKey ? "every key of this node" : keys == 1 ? "one key" : keys + " keys";
   }
 }

@@ -8,6 +8,7 @@ import dev.semel.server.map.StatusJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,20 +36,26 @@ class BarsTest {
   }
 
   @Test
-  void aHandlerThatKeepsLeavingRunsBehindIsBarredOnEveryKeyUntilOneEnds() {
+  void aHandlerThatKeepsLeavingRunsBehindIsBarredOnEveryKeyOfThatProcessUntilOneEnds() {
     for (int key = 0; key < 7; key++) {
       one.add("place", "key " + key);
       assertThat(one.find("place", "innocent")).isNull();
     }
-    two.merge(one.list());
-    Bar eighth = two.add("place", "last");
-    assertThat(two.find("place", "innocent")).isNotNull();
-    assertThat(two.find("cancel", "last")).isNull();
-    assertThat(two.warnings()).singleElement().asString().contains("place is barred on every key");
-    assertThat(two.handlersBarredOnEveryKey()).isEqualTo(1);
+    Bar eighth = one.add("place", "last");
+    assertThat(one.find("place", "innocent")).isNotNull();
+    assertThat(one.find("cancel", "last")).isNull();
+    assertThat(one.warnings()).singleElement().asString().contains("place is barred on every key");
+    assertThat(one.handlersBarredOnEveryKey()).isEqualTo(1);
 
-    two.withdraw(eighth);
-    assertThat(two.find("place", "innocent")).isNull();
+    Bars restarted = new Bars(1, millis::incrementAndGet);
+    for (Bars other : List.of(two, restarted)) {
+      other.merge(one.list());
+      assertThat(other.find("place", "last")).isNotNull();
+      assertThat(other.find("place", "innocent")).isNull();
+    }
+
+    one.withdraw(eighth);
+    assertThat(one.find("place", "innocent")).isNull();
   }
 
   @Test
