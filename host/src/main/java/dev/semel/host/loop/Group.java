@@ -135,11 +135,8 @@ public final class Group
       return;
     }
     Replica replica = held.replica;
-    Provenance now = replica.provenance();
-    boolean accepted = replica.outline().restoring() && now.restoredLog().equals(point.lastEntry());
-    if (!accepted
-        && now.divergence() == null
-        && replica.primary() == null
+    if (replica.provenance().divergence() == null
+        && awaits(replica, point)
         && replica.members().epoch() == point.epoch()) {
       LOG.warn("group {}: going on from a copy at op {}", number, point.lastEntry().op());
       held.restore(RestoreViews.after(replica.view(), wallMillis), point.lastEntry());
@@ -147,10 +144,14 @@ public final class Group
   }
 
   public void resolveDivergence(int keptNode, RestorePoint point, long wallMillis) {
-    if (held == null || held.replica.provenance().divergence() == null || replacingStore) {
+    if (held == null || replacingStore) {
       return;
     }
     Replica replica = held.replica;
+    // A replica that has not heard of the loss may hold the other log too.
+    if (replica.provenance().divergence() == null && !awaits(replica, point)) {
+      return;
+    }
     // Every member jumps from the kept log's epoch, whichever history it had.
     long restoreView = RestoreViews.after((long) point.epoch() << Integer.SIZE, wallMillis);
     if (keptNode == cluster.self.node()) {
@@ -164,6 +165,13 @@ public final class Group
           new Members(0, replica.members().slots()),
           Provenance.ORIGINAL.restoredAt(restoreView, point.lastEntry()));
     }
+  }
+
+  /** Whether the replica has no primary, and has not been told to go on from this log already. */
+  private static boolean awaits(Replica replica, RestorePoint point) {
+    return replica.primary() == null
+        && !(replica.provenance().restoreView() != 0
+            && replica.provenance().restoredLog().equals(point.lastEntry()));
   }
 
   private void setProvenance(Provenance next) {
