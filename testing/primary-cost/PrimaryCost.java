@@ -279,6 +279,9 @@ final class PrimaryCost {
     }
 
     @Override
+    public void requestJumpAbove(long lostView) {}
+
+    @Override
     public boolean inContact() {
       return true;
     }

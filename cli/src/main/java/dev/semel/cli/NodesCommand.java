@@ -59,7 +59,10 @@ final class NodesCommand {
       description = "Moves all replicas off some nodes, running or not, and then forgets them.")
   void remove(@Parameters(paramLabel = "ID", arity = "1..*", description = IDS) List<Integer> ids)
       throws Exception {
-    carryOut((map, _) -> MapChanges.remove(map, ids));
+    carryOut(
+        (map, file) ->
+            MapChanges.remove(
+                map, ids.stream().filter(id -> !isForgotten(id, map, file)).toList()));
   }
 
   @Command(
@@ -71,7 +74,11 @@ final class NodesCommand {
       @Parameters(paramLabel = "NEW", description = "A running node in the cluster file.")
           Integer replacement)
       throws Exception {
-    carryOut((map, file) -> MapChanges.replace(map, leaver, file.node(replacement)));
+    carryOut(
+        (map, file) ->
+            isForgotten(leaver, map, file) && map.node(replacement).isPresent()
+                ? map
+                : MapChanges.replace(map, leaver, file.node(replacement)));
   }
 
   @Command(
@@ -83,6 +90,11 @@ final class NodesCommand {
       @Option(names = "--undo", description = "Let the nodes lead again.") boolean undo)
       throws Exception {
     carryOut((map, _) -> MapChanges.drain(map, ids, !undo));
+  }
+
+  /** Whether an earlier run has seen this node out. A number that the file lacks is a mistake. */
+  private static boolean isForgotten(int id, ClusterMap map, ClusterFile file) {
+    return map.node(id).isEmpty() && file.nodes().stream().anyMatch(node -> node.id() == id);
   }
 
   /** Commits a change, and reports progress until the groups have carried it out. */

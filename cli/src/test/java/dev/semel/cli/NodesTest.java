@@ -26,6 +26,11 @@ class NodesTest extends ProcessTest {
       traffic.during(this::replaceDeadThreeWithSeven);
       traffic.during(() -> Run.on(cluster, "nodes", "remove", "1").succeeded());
 
+      Run.on(cluster, "nodes", "replace", "3", "7").succeeded();
+      Run.on(cluster, "nodes", "remove", "1").succeeded();
+      assertThat(Run.on(cluster, "nodes", "remove", "9").exitedWith(2).err())
+          .contains("node 9 is not in the cluster");
+
       ClusterStatus end = cluster.await(ClusterStatus::healthy);
       assertThat(end.map().nodes()).extracting(NodeEntry::id).containsExactly(2, 4, 5, 6, 7);
       StringBuilder logs = new StringBuilder();

@@ -12,6 +12,7 @@ import dev.semel.processes.LocalCluster;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.StalledGroup;
+import dev.semel.server.map.ClusterMap;
 import dev.semel.storage.Folders;
 import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Data folders that go back in time, in a group of three. */
@@ -140,6 +142,40 @@ class RecoverTest extends ProcessTest {
     assertThat(cluster.node(1).output()).contains("an operator lets groups");
     assertThat(Run.on(cluster, "recover", "copies").succeeded().out())
         .contains("nothing was changed");
+  }
+
+  @Test
+  void aRestoreAtNewAddressesGoesOnFromANodeThatWasAddedBetweenTheBackups() throws Exception {
+    cluster.configure(ONE_GROUP, 3).startAll();
+    add();
+    moveToACopy(1, 2, 3);
+    start(1, 2, 3);
+    awaitStall(StalledGroup.COPIES);
+    Run.on(cluster, "recover", "copies").succeeded();
+    cluster.declare(4, "");
+    start(4);
+    awaitLog(4, "is blank");
+    Run.on(cluster, "nodes", "replace", "3", "4").succeeded();
+    add();
+    backUp(4);
+    Run.on(cluster, "nodes", "drain", "1").succeeded();
+    long lostVersion = cluster.await(ClusterStatus::healthy).map().version();
+    cluster.close();
+
+    for (int node : List.of(1, 2, 4)) {
+      Folders.delete(cluster.data(node));
+      copy(backup(node), cluster.data(node));
+    }
+    cluster.configure(ONE_GROUP, 4);
+    start(1, 2, 4);
+    awaitStall(StalledGroup.COPIES);
+    cluster.await(it -> Stream.of(1, 2, 4).allMatch(it::isServing));
+    Run.on(cluster, "recover", "copies").succeeded();
+
+    assertThat(add().text()).isEqualTo("3");
+    ClusterMap map = cluster.await(ClusterStatus::healthy).map();
+    assertThat(map.version()).isGreaterThan(lostVersion);
+    assertThat(cluster.file().nodes()).containsAll(map.nodes());
   }
 
   @Test

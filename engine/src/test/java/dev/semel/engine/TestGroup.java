@@ -307,6 +307,9 @@ final class TestGroup {
     }
 
     @Override
+    public void requestJumpAbove(long lostView) {}
+
+    @Override
     public boolean inContact() {
       return inContact;
     }

@@ -144,6 +144,11 @@ public final class DecisionLog {
     return op <= primaryLog.commit();
   }
 
+  /** See {@link PrimaryLog#requestJumpAbove}. */
+  public void requestJumpAbove(long lostView) {
+    primaryLog.requestJumpAbove(lostView);
+  }
+
   /** Once true, work that comes back from the disk or from a destination is dropped. */
   public boolean isStopped() {
     return stopped;

@@ -432,6 +432,16 @@ public final class HostedReplica {
   }
 
   private void steer(Primary primaryRole, GroupEngine engine) {
+    if (primaryRole.wantsJump()) {
+      if (callDrain.isOver(engine, executor.nanos())) {
+        LOG.warn(
+            "group {}: jumping above a view that a receiver knows from before the restore", group);
+        engine.quiesce();
+        primaryRole.jump();
+        seal();
+      }
+      return;
+    }
     ReconfigurationPlanner planner = planner(primaryRole);
     ReconfigurationPlanner.Reconfiguration change =
         planner.nextReconfiguration(engine.offerFeatureLevel(planner.supportedFeatureLevel()));

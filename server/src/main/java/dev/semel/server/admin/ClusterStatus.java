@@ -167,9 +167,10 @@ public record ClusterStatus(
   /**
    * Refuses a change unless each group that moves has a majority now, and gains only nodes that
    * answer. Each reconfiguration replaces one member, so such a group keeps its majority
-   * throughout.
+   * throughout. A node gets new addresses only once it runs there.
    */
   public void checkSafe(ClusterMap next) {
+    next.nodes().forEach(this::checkListens);
     for (Group group : groups()) {
       List<Integer> wanted = next.placement().get(group.group());
       if (Set.copyOf(wanted).equals(Set.copyOf(map.placement().get(group.group())))) {
@@ -187,6 +188,19 @@ public record ClusterStatus(
                   .formatted(node, unreachable.get(node)));
         }
       }
+    }
+  }
+
+  private void checkListens(NodeEntry wanted) {
+    NodeEntry known = map.node(wanted.id()).orElse(null);
+    NodeStatus answer = answers.get(wanted.id());
+    if (known == null ? answer == null : known.hasAddressesOf(wanted)) {
+      return;
+    }
+    if (answer == null || (answer.listens() != null && !answer.listens().hasAddressesOf(wanted))) {
+      throw new IllegalArgumentException(
+          "node %d does not listen at %s and %s; first start it with this cluster file"
+              .formatted(wanted.id(), wanted.http(), wanted.peer()));
     }
   }
 

@@ -56,7 +56,12 @@ public final class GroupRecovery {
     long busyNanos = start;
     Set<Integer> accepted = new TreeSet<>();
     ClusterStatus now = requireEveryNode(admin.settledStatus());
-    while (!now.serving()) {
+    boolean mapRenewed = false;
+    while (true) {
+      mapRenewed = mapRenewed || renewMap(now);
+      if (now.serving()) {
+        return List.copyOf(accepted);
+      }
       // With a node away, the newest copy that answers need not be the newest.
       if (absentNode(now).isEmpty() && acceptNewest(now, accepted)) {
         busyNanos = System.nanoTime();
@@ -69,14 +74,6 @@ public final class GroupRecovery {
       Thread.sleep(POLL);
       now = admin.clusterStatus();
     }
-    // A repeat of an interrupted run finds every group serving, and still has this to do.
-    long restoredMillis =
-        now.answers().values().stream().mapToLong(NodeStatus::restoredMillis).max().orElse(0);
-    if (restoredMillis > 0) {
-      List<NodeEntry> running = admin.runningAsListed(now);
-      admin.change(map -> MapChanges.afterRestore(map, restoredMillis, running));
-    }
-    return List.copyOf(accepted);
   }
 
   /**
@@ -152,6 +149,22 @@ public final class GroupRecovery {
       }
     }
     return busy;
+  }
+
+  /**
+   * Gives the map its new version and addresses as soon as its group serves after a restore, and
+   * says whether it did. A repeat of an interrupted run may have only this to do.
+   */
+  private boolean renewMap(ClusterStatus status) throws IOException, InterruptedException {
+    long restoredMillis =
+        status.answers().values().stream().mapToLong(NodeStatus::restoredMillis).max().orElse(0);
+    if (restoredMillis == 0
+        || status.groups().get(MapAuthority.groupIn(status.map())).primary() == null) {
+      return false;
+    }
+    List<NodeEntry> running = admin.runningAsListed(status);
+    admin.change(map -> MapChanges.afterRestore(map, restoredMillis, running));
+    return true;
   }
 
   private void keepLogs(ClusterStatus status, int keeper, Map<Integer, RestorePoint> points)

@@ -31,9 +31,6 @@ public final class MapChanges {
 
   /** Gives a new node exactly the replicas of an old one, as far as zones allow. */
   public static ClusterMap replace(ClusterMap map, int leaver, NodeEntry added) {
-    if (map.node(leaver).isEmpty() && map.node(added.id()).isPresent()) {
-      return map; // An earlier run has finished.
-    }
     List<NodeEntry> nodes = marked(map, List.of(leaver), State.LEAVING);
     if (map.node(added.id()).isPresent()) {
       if (leaver != added.id() && nodes.equals(map.nodes())) {

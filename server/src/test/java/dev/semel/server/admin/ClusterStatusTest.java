@@ -55,6 +55,19 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aNodeIsGivenNewAddressesOnlyIfItListensThere() {
+    MEMBERS.forEach(node -> answer(node, null, MEMBERS));
+    Address wrong = new Address("wrong", 2);
+
+    for (int id : List.of(1, 8)) {
+      NodeEntry moved = new NodeEntry(id, node(id).http(), wrong, "", NodeEntry.State.ACTIVE);
+      ClusterMap next = MapChanges.afterRestore(MAP, 0, List.of(moved));
+      assertThatThrownBy(() -> clusterStatus.checkSafe(next))
+          .hasMessageContaining("node " + id + " does not listen at n" + id + ":1 and wrong:2");
+    }
+  }
+
+  @Test
   void aGroupWithoutAMajorityCannotMove() {
     List.of(1, 2, 6, 7, 8).forEach(node -> answer(node, null, List.of(1, 2)));
 

@@ -21,13 +21,6 @@ class MapChangesTest {
   }
 
   @Test
-  void aFinishedReplacementCanBeRepeated() {
-    ClusterMap replaced = MapChanges.forgetLeavers(MapChanges.replace(FIRST, 3, node(4, 1)));
-
-    assertThat(MapChanges.replace(replaced, 3, node(4, 1))).isEqualTo(replaced);
-  }
-
-  @Test
   void eachRestoreRaisesTheVersionOnceAboveThoseThatItGaveUp() {
     long millis = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
     ClusterMap restored = MapChanges.afterRestore(FIRST, millis, List.of());
