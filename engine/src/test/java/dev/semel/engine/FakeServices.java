@@ -48,6 +48,10 @@ final class FakeServices implements Sender {
     int closedReports;
     int pageLimit = Integer.MAX_VALUE;
     boolean down;
+    Result.Failed whileDown = REFUSED;
+
+    /** What a fenced receiver answers. */
+    ServiceAnswer answer = OK;
 
     /** Whether it knows neither leases nor the checks for a restore. */
     boolean outdated;
@@ -137,7 +141,7 @@ final class FakeServices implements Sender {
     }
     boolean duplicate =
         channel.destination().kind() != Kind.AT_MOST_ONCE
-            && service.taken.putIfAbsent(sequence, OK) != null;
+            && service.taken.putIfAbsent(sequence, service.answer) != null;
     if (!duplicate) {
       service.actions.add(body);
       service.highest = Math.max(service.highest, sequence);
@@ -146,7 +150,7 @@ final class FakeServices implements Sender {
       return TIMED_OUT;
     }
     return call instanceof EffectCall.Fenced
-        ? new Result.Accepted(OK, duplicate)
+        ? new Result.Accepted(service.answer, duplicate)
         : response(200, "{}");
   }
 
@@ -240,7 +244,7 @@ final class FakeServices implements Sender {
   private static Result.Failure admit(
       Service service, DestinationChannel channel, boolean namesStore) {
     if (service.down) {
-      return REFUSED;
+      return service.whileDown;
     } else if (channel.destination().kind() != Kind.FENCED) {
       return null;
     } else if (namesStore && !channel.store().equals(service.store)) {

@@ -270,11 +270,12 @@ class OperatorTest {
     group.checkpoint();
     group.newView();
     List<EffectReport> kept = ask(new GroupRequest.ListEffects("ship", true, null, 2000));
-    assertThat(kept).hasSize(1024).allMatch(effect -> effect.state() == State.REFUSED);
+    assertThat(kept).hasSize(1051).allMatch(effect -> effect.state() == State.REFUSED);
     assertThat(kept.getLast().id().sequence()).isEqualTo(1051);
     assertThat(group.report("ship").open()).isZero();
 
+    ask(new GroupRequest.DiscardEffect(kept.getFirst().id(), State.REFUSED));
     ask(new GroupRequest.DiscardEffect(kept.getLast().id(), State.REFUSED));
-    assertThat(group.newView().report("ship").refused()).isEqualTo(1023);
+    assertThat(group.newView().report("ship").refused()).isEqualTo(1049);
   }
 }

@@ -14,7 +14,9 @@ import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import dev.semel.engine.request.GroupRequest;
+import dev.semel.vsr.log.Entry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,7 +126,8 @@ class RestoreTest {
     group.runSeconds(2);
     assertThat(((GroupReply.Done) group.order("stuck")).effects())
         .extracting(EffectId::sequence)
-        .containsExactly(5L);
+        .singleElement()
+        .matches(sequence -> sequence > 1L << 32);
     group.order("new");
     if (stored) {
       group.checkpoint();
@@ -136,7 +139,9 @@ class RestoreTest {
     assertThat(group.read("stuck")).isEqualTo("\"paid\"");
     assertThat(group.report("pay").alarm()).isNull();
     assertThat(group.report("pay").open()).isZero();
-    assertThat(pay.taken).isEmpty();
+    assertThat(pay.taken)
+        .as("all but the lost log's are reported closed")
+        .containsOnlyKeys(2L, 3L, 4L);
     assertThat(group.warnings)
         .anyMatch(line -> line.contains("c0ffee-0-1-2 to 000000c0ffee-0-1-4"));
   }
@@ -155,6 +160,112 @@ class RestoreTest {
     group.order("new");
     assertThat(pay.actions).endsWith("open", "new");
     assertThat(group.report("pay").alarm()).isNull();
+  }
+
+  private EffectId idOfOrder(String id) {
+    return ((GroupReply.Done) group.order(id)).effects().getFirst();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCED, 60", "FENCED, -60", "AT_MOST_ONCE, 60", "IDEMPOTENCY_KEY, -60"})
+  void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(Kind kind, int clockStepSeconds) {
+    start(kind);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    int copy = group.commit;
+    List<EffectId> issued = new ArrayList<>();
+    for (int restores = 0; restores < 3; restores++) {
+      issued.add(idOfOrder("a"));
+      group.newView();
+      issued.add(idOfOrder("b"));
+      group.wallMillis += 1000L * clockStepSeconds;
+      group.restore(copy);
+    }
+
+    assertThat(issued).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce() {
+    start(Kind.FENCED);
+    int copy = group.commit;
+    pay.down = true;
+    group.order("waiting");
+    List<Entry> kept = List.copyOf(group.log);
+    pay.down = false;
+    group.restore(copy);
+    group.order("later");
+
+    group.log.clear();
+    group.log.addAll(kept);
+    group.restore(kept.size());
+    group.runSeconds(3);
+
+    assertThat(pay.actions).containsExactly("later", "waiting");
+    assertThat(group.read("waiting")).isEqualTo("\"paid\"");
+  }
+
+  @Test
+  void aSequenceThatTheLostLogGaveUpHaltsNothing() {
+    start(Kind.FENCED);
+    int copy = group.commit;
+    pay.instead = _ -> FakeServices.REFUSED;
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(idOfOrder("poison"), no, null, 0));
+    group.runSeconds(3);
+    assertThat(pay.closed).containsExactly(1L);
+    pay.instead = _ -> null;
+
+    group.restore(copy);
+    group.order("new");
+    group.runSeconds(3);
+
+    assertThat(pay.actions).containsExactly("new");
+    assertThat(group.report("pay").alarm()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.THIRD, FeatureLevel.FOURTH})
+  void aDestinationThatIsNewerThanTheCopyGoesOnToo(int level) {
+    group.featureLevel = level;
+    group.destinations = List.of();
+    int copy = group.newView().commit;
+    start(Kind.FENCED);
+    group.order("lost");
+
+    group.restore(copy);
+    group.order("new");
+    group.runSeconds(3);
+
+    assertThat(pay.actions).containsExactly("lost", "new");
+    assertThat(group.primary.report().destinations()).allMatch(each -> each.alarm() == null);
+  }
+
+  @Test
+  void aKeyedEffectOfTheCopyDoesNotGoToAnotherAddress() {
+    start(Kind.IDEMPOTENCY_KEY);
+    Destination moved = group.destinations.getFirst().withAddresses(List.of("elsewhere"));
+    group.destinations = List.of(moved, Destination.fenced("ship"));
+    sendAfterACopyAndRestore(Duration.ZERO);
+    group.runSeconds(5);
+
+    assertThat(pay.calls).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatAfterARestoreOutlastsAFailOver() {
+    start(Kind.AT_MOST_ONCE);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    EffectId id = idOfOrder("o");
+    group.restore(group.commit);
+    group.runSeconds(40);
+    assertThat(group.ask(new GroupRequest.RepeatEffect(id, 0)))
+        .isInstanceOf(GroupReply.Effects.class);
+
+    group.newView().ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(1);
+
+    assertThat(pay.actions).containsExactly("o");
   }
 
   @Test

@@ -20,6 +20,13 @@ import java.util.function.Predicate;
 final class SettlementWaits {
   private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final GroupReply INTERRUPTED =
+      new GroupReply.Failure(
+          GroupReply.Problem.NO_MAJORITY,
+          "the command has committed, and the primary lost its majority or its view before the"
+              + " effects had settled; repeat the request to wait again",
+          true);
+
   /**
    * Waits for the command to commit, for its effects, and for their last acknowledgement to commit.
    */
@@ -64,8 +71,9 @@ final class SettlementWaits {
       }
     }
 
+    /** Only a wait that has run out is answered as unsettled. Another can go on elsewhere. */
     void giveUp() {
-      then.accept(reply.asUnsettled());
+      then.accept(ports.nanos() - deadlineNanos >= 0 ? reply.asUnsettled() : INTERRUPTED);
     }
   }
 
@@ -102,7 +110,7 @@ final class SettlementWaits {
 
   /**
    * Ends the waits that have timed out. It also checks the others again, because a command counts
-   * as unsettled while any effect on disk might be its own, and no event says when that ends.
+   * as unsettled until the store has been searched for its effects.
    */
   void tick() {
     long nowNanos = ports.nanos();

@@ -2,7 +2,6 @@ package dev.semel.engine.entry;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Range;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -117,12 +116,7 @@ public final class AppliedDestination {
    * Records that the log up to here was restored from a copy, and that whatever followed is lost.
    */
   void onRestore() {
-    // If an earlier restore has not yet been checked against a fenced receiver, nothing has been
-    // sent to it since, so the earlier restore's sequence still applies.
-    if (record.kind() != Destination.Kind.FENCED
-        || record.restoredThrough() == DestinationRecord.NOT_RESTORED) {
-      record = record.withRestoredThrough(sequences.issued());
-    }
+    record = record.afterRestore(sequences.issued());
   }
 
   void emit(int rowNumber, boolean hasHandler) {

@@ -165,7 +165,7 @@ public final class Applier {
       boolean old = FeatureLevel.read(new ByteReader(body), "an entry") == 1;
       read(old ? version1.translate(body) : body, effects);
     } else if (entry.followsRestore()) {
-      metadata.restoredCommandId = metadata.lastCommandId;
+      metadata.onRestore();
       metadata.destinations.forEach(AppliedDestination::onRestore);
     }
   }

@@ -3,15 +3,15 @@ package dev.semel.engine.entry;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.port.Destination;
+import java.util.List;
 
 /**
  * What a group has committed about a destination.
  *
+ * @param keyLifetimeMillis the shortest that was declared since the destination last had no open
+ *     effect. It holds for a mark that names none.
  * @param alarm why the destination is halted, or empty
  * @param receiver {@link ReceiverRecord#NONE} for a third party
- * @param leaseMillis for how long after its view has ended a primary's call may still take effect
- * @param restoredThrough the last sequence that had been issued when the log was restored from a
- *     copy, or {@link #NOT_RESTORED}; the copy does not know what happened to those effects later
  * @param stuck lets a new primary count them before it has loaded their rows
  */
 public record DestinationRecord(
@@ -21,17 +21,16 @@ public record DestinationRecord(
     boolean paused,
     String alarm,
     ReceiverRecord receiver,
-    long leaseMillis,
-    long restoredThrough,
+    CallRecord calls,
+    RestoreRecord restore,
     Stuck stuck) {
+
   /**
    * How many open effects are unknown, and how many have an answer that a handler has yet to take.
    */
   public record Stuck(long unknown, long pendingOutcomes) {
     public static final Stuck NONE = new Stuck(0, 0);
   }
-
-  public static final long NOT_RESTORED = -1;
 
   /** Format 1 had no leases, and its primaries waited this long for a fence. */
   private static final long FORMAT_1_WAIT_MILLIS = 500;
@@ -46,8 +45,8 @@ public record DestinationRecord(
         false,
         "",
         ReceiverRecord.NONE,
-        0,
-        NOT_RESTORED,
+        CallRecord.NONE,
+        RestoreRecord.NONE,
         Stuck.NONE);
   }
 
@@ -55,56 +54,77 @@ public record DestinationRecord(
     return !alarm.isEmpty();
   }
 
+  public long leaseMillis() {
+    return calls.leaseMillis();
+  }
+
   public DestinationRecord withKeyLifetime(long millis) {
     return new DestinationRecord(
-        name, kind, millis, paused, alarm, receiver, leaseMillis, restoredThrough, stuck);
+        name, kind, millis, paused, alarm, receiver, calls, restore, stuck);
   }
 
   public DestinationRecord withPaused(boolean pause) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, pause, alarm, receiver, leaseMillis, restoredThrough, stuck);
+        name, kind, keyLifetimeMillis, pause, alarm, receiver, calls, restore, stuck);
   }
 
   public DestinationRecord withAlarm(String why) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, why, receiver, leaseMillis, restoredThrough, stuck);
+        name, kind, keyLifetimeMillis, paused, why, receiver, calls, restore, stuck);
   }
 
   public DestinationRecord withReceiver(ReceiverRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, next, leaseMillis, restoredThrough, stuck);
+        name, kind, keyLifetimeMillis, paused, alarm, next, calls, restore, stuck);
   }
 
   public DestinationRecord withLease(long millis) {
-    return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, millis, restoredThrough, stuck);
+    return withCalls(new CallRecord(millis, calls.timeoutMillis(), calls.address()));
   }
 
-  public DestinationRecord withRestoredThrough(long sequence) {
+  public DestinationRecord withTimeout(long millis) {
+    return withCalls(new CallRecord(calls.leaseMillis(), millis, calls.address()));
+  }
+
+  public DestinationRecord withAddress(String address) {
+    return withCalls(new CallRecord(calls.leaseMillis(), calls.timeoutMillis(), address));
+  }
+
+  private DestinationRecord withCalls(CallRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, leaseMillis, sequence, stuck);
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, next, restore, stuck);
+  }
+
+  public DestinationRecord withRestore(RestoreRecord next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, next, stuck);
   }
 
   public DestinationRecord withStuck(Stuck counts) {
     return new DestinationRecord(
-        name,
-        kind,
-        keyLifetimeMillis,
-        paused,
-        alarm,
-        receiver,
-        leaseMillis,
-        restoredThrough,
-        counts);
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, counts);
+  }
+
+  /** The record once a copy of the log that had issued these sequences has been restored. */
+  public DestinationRecord afterRestore(long issued) {
+    // If an earlier restore has not yet been checked against a fenced receiver, nothing has been
+    // sent to it since, so the earlier restore's sequence still applies.
+    boolean unchecked = kind == Destination.Kind.FENCED && restore.isPending();
+    return withRestore(restore.begun(unchecked ? restore.through() : issued, calls.address()));
   }
 
   void writeTo(ByteWriter out, int level) {
     out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis);
     out.text(receiver.store()).bool(paused).text(alarm).varint(receiver.forgivenThrough());
-    out.varint(receiver.highest()).varint(leaseMillis).varint(restoredThrough + 1);
+    out.varint(receiver.highest()).varint(calls.leaseMillis()).varint(restore.through() + 1);
     out.varint(stuck.unknown()).varint(stuck.pendingOutcomes());
     if (level >= FeatureLevel.THIRD) {
       out.varint(receiver.reservations());
+    }
+    if (level >= FeatureLevel.FOURTH) {
+      out.varint(calls.timeoutMillis()).text(calls.address());
+      out.text(restore.address()).bool(restore.jumped());
+      out.list(restore.gaps(), SequenceSet::writeRange);
     }
   }
 
@@ -118,19 +138,18 @@ public record DestinationRecord(
     long forgivenThrough = in.varint();
     long highest = level == 1 ? 0 : in.varint();
     long leaseMillis = level == 1 ? FORMAT_1_WAIT_MILLIS : in.varint();
-    long restoredThrough = level == 1 ? NOT_RESTORED : in.varint() - 1;
+    long restoredThrough = level == 1 ? RestoreRecord.NOT_RESTORED : in.varint() - 1;
     Stuck stuck = level == 1 ? Stuck.NONE : new Stuck(in.varint(), in.varint());
     long reservations = level >= FeatureLevel.THIRD ? in.varint() : 0;
     ReceiverRecord receiver = new ReceiverRecord(store, forgivenThrough, highest, reservations);
+    CallRecord calls = new CallRecord(leaseMillis, 0, "");
+    RestoreRecord restore = new RestoreRecord(restoredThrough, "", false, List.of());
+    if (level >= FeatureLevel.FOURTH) {
+      calls = new CallRecord(leaseMillis, in.varint(), in.text());
+      restore =
+          new RestoreRecord(restoredThrough, in.text(), in.bool(), in.list(SequenceSet::readRange));
+    }
     return new DestinationRecord(
-        name,
-        kind,
-        keyLifetimeMillis,
-        paused,
-        alarm,
-        receiver,
-        leaseMillis,
-        restoredThrough,
-        stuck);
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck);
   }
 }

@@ -6,20 +6,79 @@ import dev.semel.engine.port.ServiceAnswer;
 
 /** What the log knows of an effect beyond its intent. Most effects go from plain to closed. */
 public sealed interface EffectProgress {
-  EffectProgress PLAIN = new Plain();
+  EffectProgress PLAIN = new Plain(0);
+
+  /** The group time before which the service has asked not to be called again, or 0. */
+  default long dueMillis() {
+    return 0;
+  }
+
+  /** Whether it needs {@link FeatureLevel#FOURTH}. */
+  default boolean isExtended() {
+    return dueMillis() != 0;
+  }
 
   /**
    * No attempt is logged. A third party has certainly not acted, and a fenced receiver can be
    * asked.
    */
-  record Plain() implements EffectProgress {}
+  record Plain(long dueMillis) implements EffectProgress {}
 
   /**
    * A third party may have seen it, from this wall time and this group time on.
    *
    * @param address where its key is valid; empty if format 1 stored it, which did not say
+   * @param keyLifetimeMillis for how long the service keeps its key, or 0 for the time in the
+   *     destination's record
+   * @param rejected whether every attempt was turned away, and none is under way
+   * @param firstRefusalMillis the group time of the first refusal that followed an attempt in
+   *     doubt, or 0
    */
-  record Marked(long wallMillis, long clockMillis, String address) implements EffectProgress {}
+  record Marked(
+      long wallMillis,
+      long clockMillis,
+      String address,
+      long keyLifetimeMillis,
+      boolean rejected,
+      long firstRefusalMillis,
+      long dueMillis)
+      implements EffectProgress {
+    public Marked(long wallMillis, long clockMillis, String address) {
+      this(wallMillis, clockMillis, address, 0, false, 0, 0);
+    }
+
+    public Marked withKey(String validAt, long lifetimeMillis) {
+      return new Marked(
+          wallMillis,
+          clockMillis,
+          validAt,
+          lifetimeMillis,
+          rejected,
+          firstRefusalMillis,
+          dueMillis);
+    }
+
+    public Marked withAttempts(boolean allRejected, long refusalMillis, long nextMillis) {
+      return new Marked(
+          wallMillis,
+          clockMillis,
+          address,
+          keyLifetimeMillis,
+          allRejected,
+          refusalMillis,
+          nextMillis);
+    }
+
+    /** This mark once another attempt may have begun. */
+    public Marked reopened() {
+      return withAttempts(false, firstRefusalMillis, dueMillis);
+    }
+
+    @Override
+    public boolean isExtended() {
+      return rejected || (keyLifetimeMillis | firstRefusalMillis | dueMillis) != 0;
+    }
+  }
 
   /** Parked for an operator. */
   record Unknown(String why) implements EffectProgress {}
@@ -29,9 +88,16 @@ public sealed interface EffectProgress {
 
   static void write(EffectProgress progress, ByteWriter out) {
     switch (progress) {
+      case Plain plain when plain.isExtended() -> out.int8(6).varint(plain.dueMillis());
       case Plain _ -> out.int8(0);
-      case Marked mark ->
-          out.int8(4).varint(mark.wallMillis()).varint(mark.clockMillis()).text(mark.address());
+      case Marked mark -> {
+        out.int8(mark.isExtended() ? 7 : 4);
+        out.varint(mark.wallMillis()).varint(mark.clockMillis()).text(mark.address());
+        if (mark.isExtended()) {
+          out.varint(mark.keyLifetimeMillis()).bool(mark.rejected());
+          out.varint(mark.firstRefusalMillis()).varint(mark.dueMillis());
+        }
+      }
       case Unknown unknown -> out.int8(2).text(unknown.why());
       case Answered(ServiceAnswer answer) ->
           out.int8(answer.truncated() ? 5 : 3)
@@ -49,6 +115,16 @@ public sealed interface EffectProgress {
       case 2 -> new Unknown(in.text());
       case 3, 5 -> new Answered(new ServiceAnswer(in.bool(), in.varint32(), in.bytes(), tag == 5));
       case 4 -> new Marked(in.varint(), in.varint(), in.text());
+      case 6 -> new Plain(in.varint());
+      case 7 ->
+          new Marked(
+              in.varint(),
+              in.varint(),
+              in.text(),
+              in.varint(),
+              in.bool(),
+              in.varint(),
+              in.varint());
       default -> throw new ByteReader.Malformed("unknown progress of an effect: " + tag);
     };
   }

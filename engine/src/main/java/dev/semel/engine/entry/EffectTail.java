@@ -33,7 +33,7 @@ final class EffectTail {
       Intent intent = row.intent();
       boolean newAppKey = !Arrays.equals(row.appKey().prefix(), appKey);
       boolean newBody = !Arrays.equals(intent.body(), body);
-      boolean hasProgress = !(row.progress() instanceof EffectProgress.Plain) || row.repeats() > 0;
+      boolean hasProgress = !row.progress().equals(EffectProgress.PLAIN) || row.repeats() > 0;
       out.int8(
           (newAppKey ? NEW_APP_KEY : 0)
               | (row.commandId() != commandId ? NEW_COMMAND_ID : 0)

@@ -88,9 +88,7 @@ public final class EntryWriter {
 
   /** Logs the whole row, progress included, under the destination's next sequence. */
   public void emit(int destination, EffectRow effect) {
-    if (effect.intent().hasOptions()) {
-      require(FeatureLevel.THIRD);
-    }
+    requireLevelOf(effect);
     begin(effect.intent().hasHandler() ? Step.EMIT_WITH_HANDLER : Step.EMIT, destination);
     issued.elements()[destination - 1]++;
     lastCommandId = Math.max(lastCommandId, effect.commandId());
@@ -103,6 +101,7 @@ public final class EntryWriter {
 
   /** Replaces an effect's whole row, since the applier never reads one from the store. */
   public void amend(int destination, long sequence, EffectRow effect) {
+    requireLevelOf(effect);
     begin(Step.AMEND, destination).varint(distanceTo(destination, sequence));
     blocks.add(effect);
   }
@@ -180,6 +179,14 @@ public final class EntryWriter {
     steps.truncate(0);
     lastPermanentKey = NO_KEY;
     return body.toArray();
+  }
+
+  private void requireLevelOf(EffectRow effect) {
+    if (effect.progress().isExtended()) {
+      require(FeatureLevel.FOURTH);
+    } else if (effect.intent().hasOptions()) {
+      require(FeatureLevel.THIRD);
+    }
   }
 
   private void require(int level) {

@@ -82,11 +82,15 @@ public final class GroupMetadata {
   }
 
   /**
-   * The last command ID in the copy that the log was last restored from; {@link CommandId#NONE} if
-   * never.
+   * The last command ID in the copy that the log was last restored from. It is {@link
+   * CommandId#NONE} only if the log was never restored.
    */
   public long restoredCommandId() {
     return restoredCommandId;
+  }
+
+  void onRestore() {
+    restoredCommandId = Math.max(lastCommandId, CommandId.NONE + 1);
   }
 
   /** What the next entry is compressed with; empty if nothing. */

@@ -20,6 +20,8 @@ import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
 import dev.semel.engine.state.GroupClock;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,9 +72,16 @@ final class EffectReports {
           .filter(effect -> effect.sequence > above && (all || isStuck(effect)))
           .limit(limit)
           .forEach(effect -> found.add(describe(queue, effect)));
-      queue.refusals.above(above).keySet().stream()
-          .limit(limit)
-          .forEach(sequence -> found.add(describeRefusal(queue, sequence, State.REFUSED)));
+      LongList storedRefusals = new LongArrayList();
+      for (long sequence : queue.refusals.above(above, limit)) {
+        if (queue.refusals.isOnlyStored(sequence)) {
+          storedRefusals.add(sequence);
+        } else {
+          found.add(describeRefusal(queue, sequence, State.REFUSED));
+        }
+      }
+      reads.add(
+          describing(queue, summaries(queue, storedRefusals.toLongArray()), State.REFUSED, ""));
       reads.addAll(searchStore(queue, above, all, limit));
     }
     return () -> {
@@ -93,7 +102,7 @@ final class EffectReports {
           summaries(queue, scheduler.unsent().above(above, limit));
       reads.add(describing(queue, unsent, State.WAITING, why));
     }
-    if (all || queue.status.hasUnloadedStuck()) {
+    if (all || !scheduler.inherited().isSurveyed()) {
       Selection selection =
           (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
       Supplier<Scanned> inherited =
@@ -155,7 +164,7 @@ final class EffectReports {
   private Supplier<List<EffectReport>> describing(
       DestinationQueue queue, Supplier<List<StoredEffect>> read, State state, String why) {
     DestinationChannel channel = queue.destinationState.channel();
-    long restoredThrough = queue.destinationState.record().restoredThrough();
+    long restoredThrough = queue.destinationState.record().restore().through();
     long earlierCallsThrough = queue.status.earlierCallsThrough();
     long nowSeconds = clock.seconds();
     LongSet running = queue.unanswered.running(ports.nanos());
@@ -206,13 +215,23 @@ final class EffectReports {
           new Status(
               State.REFUSED,
               0,
-              false,
+              mayFollowAction(answer),
               false,
               "HTTP " + answer.status() + ", and no outcome handler");
+      // The answer may be an operator's, who has given up an effect in doubt.
       case EffectProgress.Answered(ServiceAnswer answer) ->
           new Status(
-              State.OUTCOME_PENDING, known.attempts(), answer.succeeded(), false, known.detail());
+              State.OUTCOME_PENDING,
+              known.attempts(),
+              mayFollowAction(answer) || known.mayHaveActed(),
+              false,
+              known.detail());
       case EffectProgress.Plain _, EffectProgress.Marked _ -> known;
     };
+  }
+
+  /** A fenced receiver's server error is a final answer, but no promise that it did nothing. */
+  private static boolean mayFollowAction(ServiceAnswer answer) {
+    return answer.succeeded() || answer.status() / 100 == 5;
   }
 }

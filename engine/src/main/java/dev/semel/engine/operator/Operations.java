@@ -176,6 +176,9 @@ public final class Operations {
       return "it has its answer, and can only be discarded";
     }
     return switch (change) {
+      // A later primary would take the repeated effect for one of the copy that has no mark yet.
+      case GroupRequest.RepeatEffect _ when outbox.queueOf(effect).status.isMarkingRestored() ->
+          "the effects of the restored copy are still being read; try again";
       case GroupRequest.RepeatEffect repeat ->
           effect.stage() == Stage.PARKED
               ? unseenCall(effect, repeat.repeats())

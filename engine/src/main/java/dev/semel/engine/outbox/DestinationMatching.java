@@ -1,7 +1,9 @@
 package dev.semel.engine.outbox;
 
 import dev.semel.engine.entry.AppliedDestination;
+import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.port.Destination;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +21,15 @@ final class DestinationMatching {
       }
     }
     return 0;
+  }
+
+  /**
+   * The first record of a destination. If the log was ever restored, its lost part may have had one
+   * with the same number, so a receiver may know that number's sequences.
+   */
+  static DestinationRecord newRecord(Destination declared, GroupMetadata metadata) {
+    DestinationRecord record = DestinationRecord.of(declared);
+    return metadata.restoredCommandId() == CommandId.NONE ? record : record.afterRestore(0);
   }
 
   /** Describes a destination that has open effects and that this node does not declare. */

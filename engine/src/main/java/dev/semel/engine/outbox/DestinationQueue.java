@@ -7,8 +7,10 @@ import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.entry.Nonce;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.RetryPolicy;
 import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.report.DestinationReport;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,7 @@ public final class DestinationQueue extends QueueParts {
 
   /** Whether commands that lead here must be refused. */
   public boolean isOverQuota() {
-    return sequences.open() - refusals.size() >= declared.backlogQuota();
+    return sequences.open() - refusals.size() >= declared.backlogQuota() || refusals.isFull();
   }
 
   /** Why an effect cannot be emitted for the time being, or null. */
@@ -80,6 +82,7 @@ public final class DestinationQueue extends QueueParts {
   /** Decides an effect. It is sent once the open entry has committed. */
   public OpenEffect emit(EffectRow decided) {
     long nowNanos = ports.nanos();
+    jump.beforeIssue();
     boolean restored = decided.commandId() <= restoredCommandId;
     EffectRow row = decided;
     EffectProgress.Marked mark = null;
@@ -149,6 +152,31 @@ public final class DestinationQueue extends QueueParts {
   /** Runs {@code then} once the effect is in memory, if it is open. */
   public void fetch(long sequence, Runnable then) {
     loader.fetch(sequence, then);
+  }
+
+  /**
+   * Logs the at-most-once answers that still wait for their handlers or for room, which a new
+   * primary could not ask for again. There are no more of them than the destination's concurrency.
+   */
+  void logAnswers() {
+    if (declared.kind() != Kind.AT_MOST_ONCE) {
+      return;
+    }
+    for (OpenEffect effect :
+        table.effects().filter(each -> each.stage() == Stage.HANDLING).toList()) {
+      if (!log.hasRoomForFreeing()) {
+        return;
+      } else if (effect.hasHandler) {
+        acknowledgements.postpone(effect);
+      } else {
+        close(effect);
+      }
+    }
+  }
+
+  void onCheckpoint(long op) {
+    refusals.onCheckpoint(op);
+    scheduler.onCheckpoint(op);
   }
 
   long pendingOutcomes() {

@@ -4,6 +4,7 @@ import dev.semel.base.Invariant;
 import dev.semel.engine.entry.AppliedDestination;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.Nonce;
+import dev.semel.engine.entry.RestoreRecord;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.entry.StoredEffect;
 import dev.semel.engine.outbox.close.KeptRefusals;
@@ -72,6 +73,9 @@ final class EffectLoader {
   private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
   private long stepDueNanos;
 
+  /** The op from whose checkpoint on all that the survey has loaded can be spilled. */
+  private long surveyOp;
+
   /** Only one read runs at a time, so none can bring back a row that has changed since it began. */
   private boolean reading;
 
@@ -125,18 +129,51 @@ final class EffectLoader {
     }
     int window = limits.window();
     MemoryShare memory = table.memory();
+    int retries = ready.retryCount() + takeOver.askedAgain();
+    if (kind != Kind.FENCED
+        && destinationState.record().restore().isPending()
+        && inherited.isSurveyed()) {
+      destinationState.endRestore(); // Every effect of the copy has its mark by now.
+    }
     if (scheduler.stuck().anyDue(nowNanos)
         && nowNanos - stepDueNanos >= 0
-        && ready.retryCount() <= window / 2
-        && memory.hasRoomForRead(ready.retryCount() == 0)) {
+        && retries <= window / 2
+        && memory.hasRoomForRead(retries == 0)) {
       stepDueNanos = nowNanos + STEP_NANOS;
       long[] due = scheduler.stuck().due(Math.min(STUCK_PER_STEP, 4 * window), nowNanos);
-      readSpilled(due, this::admitStuck, () -> {});
+      readSpilled(due, stored -> admitStuck(stored, scheduler::resume), () -> {});
     } else if (scheduler.hasBacklog()
         && hasRoomForBacklog(window)
         && memory.hasRoomForRead(ready.oldCount() + takeOver.size() == 0)) {
       loadBacklog(window, nowNanos);
+    } else if (!inherited.isSurveyed()
+        && (!memory.isFull() || scheduler.isCheckpointed(surveyOp))) {
+      survey(window);
+    } else if (scheduler.storedCommands().needsSearch()) {
+      read(scheduler.storedCommands().search(), scheduler.storedCommands()::onSearched);
     }
+  }
+
+  /**
+   * Loads the inherited effects that must not wait for the backlog to reach them: those in doubt,
+   * whose keys may run out, and those that wait for a handler or an operator.
+   */
+  private void survey(int limit) {
+    long restoredThrough = kind == Kind.FENCED ? 0 : destinationState.record().restore().through();
+    Selection selection =
+        (sequence, row) ->
+            row.progress() instanceof EffectProgress.Plain && sequence > restoredThrough
+                ? null
+                : row;
+    read(
+        inherited.survey(limit, table.memory().readBytes(), selection),
+        part -> {
+          inherited.onSurveyed(part);
+          admitInherited(part.effects());
+          if (!part.effects().isEmpty()) {
+            surveyOp = log.tipOp();
+          }
+        });
   }
 
   /** Effects that a receiver may have taken are closed with no call, so they wait for no others. */
@@ -169,12 +206,19 @@ final class EffectLoader {
             page -> {
               inherited.remove(sequence);
               admitInherited(page.effects());
-              fetch.then().run();
+              fetches.addFirst(fetch);
             });
       } else if (scheduler.unsent().contains(sequence)) {
         readSpilled(new long[] {sequence}, this::admitUnsent, fetch.then());
       } else if (scheduler.stuck().contains(sequence)) {
-        readSpilled(new long[] {sequence}, this::admitStuck, fetch.then());
+        // It waits for the next tick, so that the operator finds it as it was listed.
+        Consumer<OpenEffect> wait = effect -> scheduler.backOff(effect, progress.waitNanos(effect));
+        readSpilled(new long[] {sequence}, stored -> admitStuck(stored, wait), fetch.then());
+      } else if (refusals.isOnlyStored(sequence)) {
+        readSpilled(
+            new long[] {sequence},
+            stored -> refusals.hold(sequence, stored.row(), 0),
+            fetch.then());
       } else {
         fetch.then().run();
       }
@@ -211,6 +255,7 @@ final class EffectLoader {
   private OpenEffect add(StoredEffect stored, long op) {
     OpenEffect effect = new OpenEffect(destinationState, stored.sequence(), stored.row(), op);
     table.add(effect);
+    scheduler.storedCommands().onLoaded(effect);
     return effect;
   }
 
@@ -219,16 +264,17 @@ final class EffectLoader {
     ready.addOld(add(stored, 0));
   }
 
-  private void admitStuck(StoredEffect stored) {
+  private void admitStuck(StoredEffect stored, Consumer<OpenEffect> unlessUnknown) {
     scheduler.stuck().remove(stored.sequence());
     OpenEffect effect = add(stored, 0);
     effect.addDoubt(Doubt.ofStored(kind, stored.row()));
     effect.attempts = Scheduler.ATTEMPTS_WHEN_STUCK;
     effect.detail = Scheduler.WHY_SPILLED;
+    effect.reloaded = true;
     if (stored.row().progress() instanceof EffectProgress.Unknown) {
       scheduler.park(effect);
     } else {
-      scheduler.resume(effect);
+      unlessUnknown.accept(effect);
     }
   }
 
@@ -238,20 +284,20 @@ final class EffectLoader {
     for (StoredEffect stored : effects) {
       if (stored.row().isKeptRefusal()) {
         inheritedOpen--;
-        refusals.add(stored.sequence(), stored.row());
+        refusals.add(stored.sequence(), stored.row(), inherited.opOf(stored.sequence()));
         continue;
       }
       OpenEffect effect = add(stored, inherited.opOf(stored.sequence()));
       progress.onInherited(effect.row);
       effect.addDoubt(Doubt.ofStored(kind, stored.row()));
       markIfRestored(effect);
-      bindIfUnbound(effect);
+      updateKey(effect);
       switch (effect.row.progress()) {
         case EffectProgress.Plain _ when kind == Kind.FENCED -> toCheck.add(effect);
-        case EffectProgress.Plain _ -> ready.addOld(effect);
+        case EffectProgress.Plain _ -> scheduler.queueInherited(effect);
         case EffectProgress.Marked _ when kind == Kind.AT_MOST_ONCE ->
             scheduler.makeUnknown(effect, "an earlier primary may have made the call");
-        case EffectProgress.Marked _ -> ready.addOld(effect);
+        case EffectProgress.Marked _ -> scheduler.awaitRetry(effect);
         case EffectProgress.Unknown _ -> scheduler.park(effect);
         case EffectProgress.Answered _ -> scheduler.backOff(effect, 0);
       }
@@ -260,16 +306,18 @@ final class EffectLoader {
   }
 
   /**
-   * Format 1 stored no address in a mark, so the first primary to load one logs the present
-   * address.
+   * Logs what this node's settings say about a marked effect's key. Its lifetime can only shrink.
+   * Format 1 stored no address in a mark, so such a mark gets the present one.
    */
-  private void bindIfUnbound(OpenEffect effect) {
-    if (!undeclared
-        && effect.row.progress() instanceof EffectProgress.Marked mark
-        && mark.address().isEmpty()) {
-      String address = destinationState.channel().address();
-      progress.amend(
-          effect, new EffectProgress.Marked(mark.wallMillis(), mark.clockMillis(), address));
+  private void updateKey(OpenEffect effect) {
+    if (!undeclared && effect.row.progress() instanceof EffectProgress.Marked mark) {
+      EffectProgress next =
+          mark.withKey(
+              mark.address().isEmpty() ? destinationState.channel().address() : mark.address(),
+              Math.min(mark.keyLifetimeMillis(), declared.keyLifetime().toMillis()));
+      if (!next.equals(mark)) {
+        progress.amend(effect, next);
+      }
     }
   }
 
@@ -278,13 +326,18 @@ final class EffectLoader {
    * been made after the copy was taken, so it is in doubt from the time of its emission.
    */
   private void markIfRestored(OpenEffect effect) {
-    if (kind != Kind.FENCED
-        && effect.sequence <= destinationState.record().restoredThrough()
-        && effect.row.progress() instanceof EffectProgress.Plain) {
-      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
-      String address = destinationState.channel().address();
-      progress.amend(effect, new EffectProgress.Marked(emittedMillis, clock.millis(), address));
-      effect.addDoubt(Doubt.UNANSWERED);
+    RestoreRecord restore = destinationState.record().restore();
+    if (kind == Kind.FENCED || effect.sequence > restore.through()) {
+      return;
     }
+    if (effect.row.progress() instanceof EffectProgress.Plain) {
+      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
+      String address =
+          restore.address().isEmpty() ? destinationState.channel().address() : restore.address();
+      progress.amend(effect, new EffectProgress.Marked(emittedMillis, clock.millis(), address));
+    } else if (effect.row.progress() instanceof EffectProgress.Marked mark && mark.rejected()) {
+      progress.amend(effect, mark.reopened());
+    }
+    effect.addDoubt(Doubt.UNANSWERED);
   }
 }

@@ -70,7 +70,7 @@ public final class OperatorControls {
     scheduler.release(effect);
     progress.amend(effect, effect.row.repeated());
     effect.doubt = Doubt.NONE;
-    effect.firstRefusalMillis = Long.MAX_VALUE;
+    effect.firstRefusalMillis = 0;
     scheduler.resume(effect);
   }
 

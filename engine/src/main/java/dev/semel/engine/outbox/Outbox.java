@@ -133,17 +133,15 @@ public final class Outbox {
       int number = DestinationMatching.numberOf(destination, logged);
       AppliedDestination inherited =
           number == 0
-              ? new AppliedDestination(DestinationRecord.of(destination))
+              ? new AppliedDestination(DestinationMatching.newRecord(destination, metadata))
               : logged.get(number - 1);
       DestinationQueue queue =
           new DestinationQueue(
               common, gate, limiter, number == 0 ? ++lastNumber : number, inherited, false);
-      DestinationRecord record =
-          inherited
-              .record()
-              .withKeyLifetime(DestinationMatching.keyLifetimeMillis(destination, inherited));
-      if (number == 0 || !record.equals(inherited.record())) {
-        queue.destinationState.update(record);
+      DestinationRecord record = queue.destinationState.record();
+      long lifetimeMillis = DestinationMatching.keyLifetimeMillis(destination, inherited);
+      if (number == 0 || lifetimeMillis != record.keyLifetimeMillis()) {
+        queue.destinationState.update(record.withKeyLifetime(lifetimeMillis));
       }
       queuesByNumber[queue.number] = queue;
     }
@@ -223,8 +221,13 @@ public final class Outbox {
 
   /** Whether every effect that this command led to is closed, counting uncommitted decisions. */
   public boolean isSettled(long commandId) {
-    return !commands.contains(commandId, ports.nanos())
-        && Stream.of(queues).noneMatch(queue -> queue.scheduler.mayHoldCommand(commandId));
+    long nowNanos = ports.nanos();
+    boolean open = commands.contains(commandId, nowNanos);
+    // Every queue is asked, so that each follows the command from now on.
+    for (DestinationQueue queue : queues) {
+      open |= queue.scheduler.mayHoldCommand(commandId, nowNanos);
+    }
+    return !open;
   }
 
   /** Judges the calls that have ended. A turn does this before it takes any outcome. */
@@ -311,7 +314,7 @@ public final class Outbox {
   }
 
   public void onCheckpoint(long op) {
-    queues().forEach(queue -> queue.scheduler.onCheckpoint(op));
+    queues().forEach(queue -> queue.onCheckpoint(op));
     watermark.onCheckpoint(op);
   }
 
@@ -325,11 +328,12 @@ public final class Outbox {
   }
 
   /**
-   * Before a planned hand-over, removes the marks of effects that were never sent, so that the next
-   * primary does not have to treat them as in doubt.
+   * Before a planned hand-over, removes the marks of effects that were never sent and logs the
+   * answers that wait, so that the next primary does not have to treat either as in doubt.
    */
   public void beforeHandOver() {
     List.of(drivers).forEach(QueueDriver::liftUnusedMarks);
+    queues().forEach(DestinationQueue::logAnswers);
   }
 
   public void stop() {

@@ -103,7 +103,7 @@ final class QueueDriver {
     boolean paused = destinationState.record().paused();
     protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
     boolean fenced = fence == null || fence.isConfirmed();
-    if (fenced && destinationState.allowsCalls()) {
+    if (fenced && destinationState.allowsCalls() && destinationState.allowsControlCalls(nowNanos)) {
       takeOver.ask(nowNanos);
     }
     if (paused
@@ -117,7 +117,11 @@ final class QueueDriver {
       dispatcher.dispatch(nowNanos);
     }
     // A fence that is not confirmed keeps the view from opening, so it never waits for a tick.
-    unfinished = !fenced || takeOver.size() > 0 || scheduler.hasBacklog();
+    unfinished =
+        !fenced
+            || takeOver.size() > 0
+            || scheduler.hasBacklog()
+            || scheduler.storedCommands().needsSearch();
   }
 
   boolean maySend(long nowNanos) {

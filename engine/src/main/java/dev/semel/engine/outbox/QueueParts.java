@@ -9,7 +9,9 @@ import dev.semel.engine.outbox.close.KeptRefusals;
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenCommands;
+import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.effect.SequenceJump;
 import dev.semel.engine.outbox.limit.AddressState;
 import dev.semel.engine.outbox.limit.CallPermits;
 import dev.semel.engine.outbox.limit.MemoryShare;
@@ -94,6 +96,7 @@ public abstract class QueueParts {
   final CallPermits permits;
   public final UnansweredCalls unanswered;
   final @Nullable FencedProtocol fence;
+  final SequenceJump jump;
   final TakeOver takeOver;
   final CallProtocol protocol;
   final Dispatcher dispatcher;
@@ -137,8 +140,8 @@ public abstract class QueueParts {
     inherited = new InheritedEffects(reader, applied, primaryLog.lastOp(), clock.lastCommandId());
     drain = new Drain(common.drains, common.counters, ports.nanos(), ports.busyNanos());
     ready = new ReadyQueues(primaryLog, drain);
-    progress = new ProgressLog(log, destinationState);
-    refusals = new KeptRefusals(ports, counters, log, destinationState, sequences);
+    progress = new ProgressLog(log, clock, destinationState);
+    refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);
     acknowledgements =
         new Acknowledgements(limits, log, number, sequences, table, progress, refusals);
     scheduler =
@@ -151,7 +154,9 @@ public abstract class QueueParts {
             inherited,
             ready,
             progress,
-            acknowledgements);
+            acknowledgements,
+            this::askAbout);
+    jump = new SequenceJump(ports, log, destinationState, sequences, restoredCommandId);
     permits = new CallPermits(limiter, group.group(), group.groupCount(), ports.nanos());
     unanswered = new UnansweredCalls(declared.timeout());
     fence =
@@ -163,6 +168,7 @@ public abstract class QueueParts {
                 restoredCommandId,
                 destinationState,
                 sequences,
+                jump,
                 unanswered,
                 () -> scheduler.closedRanges(sequences.issued()))
             : null;
@@ -171,12 +177,13 @@ public abstract class QueueParts {
             ports,
             log,
             destinationState,
-            ready::addOld,
+            share,
+            scheduler,
             () -> requireNonNull(fence).onInProgress());
     protocol =
         fence != null
             ? fence
-            : new ThirdPartyProtocol(primaryLog, ports, clock, destinationState, unanswered);
+            : new ThirdPartyProtocol(primaryLog, ports, log, clock, destinationState, unanswered);
     dispatcher =
         new Dispatcher(
             ports,
@@ -191,5 +198,9 @@ public abstract class QueueParts {
             scheduler,
             acknowledgements,
             common.ended);
+  }
+
+  private boolean askAbout(OpenEffect effect) {
+    return takeOver.takeBack(effect);
   }
 }

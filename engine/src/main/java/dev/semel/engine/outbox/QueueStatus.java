@@ -56,9 +56,9 @@ public final class QueueStatus {
     return protocol.haveEarlierCallsEnded(ports.nanos()) ? 0 : inheritedThrough;
   }
 
-  /** Whether some inherited effect that is not loaded yet is unknown or has a pending outcome. */
-  public boolean hasUnloadedStuck() {
-    return progress.anyUnloaded();
+  /** Whether third-party effects of a restored copy have yet to be marked as in doubt. */
+  public boolean isMarkingRestored() {
+    return fence == null && destinationState.record().restore().isPending();
   }
 
   /** Why its effects that wait for a call are not being sent. */

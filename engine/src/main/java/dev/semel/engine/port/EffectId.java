@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * <cluster>-<group>-<destination>-<sequence>}: twelve hex digits, then three decimal numbers.
  *
  * @param cluster 48 bits
- * @param sequence dense, counted from 1 for each group and destination
+ * @param sequence counted from 1 for each group and destination, with a gap at each restore
  */
 public record EffectId(long cluster, int group, int destination, long sequence) {
   private static final Pattern TEXT =

@@ -73,6 +73,11 @@ public final class Acknowledgements {
     return handling <= FEW_HANDLING;
   }
 
+  /** How many effects are between their answer and their closing. */
+  public int handling() {
+    return handling;
+  }
+
   public boolean isIdle() {
     return handling == 0;
   }
@@ -132,9 +137,8 @@ public final class Acknowledgements {
 
   /** Counts an effect and its answer in, with 1, or out, with -1. */
   private void countHandling(OpenEffect effect, int sign) {
-    long answerBytes = requireNonNull(effect.answer).body().length;
     handling += sign;
-    table.memory().add(sign * answerBytes);
-    table.memory().addActive(sign * (effect.bytes + answerBytes));
+    table.memory().addAnswer((long) sign * requireNonNull(effect.answer).body().length);
+    table.memory().addActive((long) sign * effect.bytes);
   }
 }

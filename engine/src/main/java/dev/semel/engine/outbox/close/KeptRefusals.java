@@ -1,33 +1,40 @@
 package dev.semel.engine.outbox.close;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.base.LogLimiter;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.state.DecisionLog;
 import java.time.Duration;
-import java.util.NavigableMap;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * One destination queue's refused effects that have no outcome handler. The application never hears
- * of them, so the latest keep their rows until an operator discards them. They are not part of the
- * backlog.
+ * of them, so they keep their rows until an operator discards them. They are not part of the
+ * backlog. Only their sequences stay in memory once a checkpoint has stored them.
  */
 public final class KeptRefusals {
-  /**
-   * The rows are limited because an application may ignore refusals on purpose, and they would fill
-   * the disk.
-   */
-  static final int MOST = 1024;
+  /** Commands are refused while this many are kept, since they would otherwise fill the disk. */
+  private static final int MOST = 1_000_000;
 
-  private final NavigableMap<Long, EffectRow> rows = new TreeMap<>();
+  /** A row in memory, which the store has from the checkpoint of {@code op} on. */
+  private record Held(EffectRow row, long op) {}
+
+  private final Roaring64NavigableMap kept = new Roaring64NavigableMap();
+  private final Map<Long, Held> held = new HashMap<>();
+  private final MemoryShare memory;
+  private int size;
   private final LogLimiter logLimiter = LogLimiter.perPeriod(1, Duration.ofSeconds(1));
   private final PrimaryPorts ports;
   private final Counters counters;
@@ -40,24 +47,40 @@ public final class KeptRefusals {
       Counters counters,
       DecisionLog log,
       DestinationState destinationState,
-      Sequences sequences) {
+      Sequences sequences,
+      MemoryShare memory) {
     this.ports = ports;
     this.counters = counters;
     this.log = log;
     this.destinationState = destinationState;
     this.sequences = sequences;
+    this.memory = memory;
   }
 
   public int size() {
-    return rows.size();
+    return size;
   }
 
+  public boolean isFull() {
+    return size >= MOST;
+  }
+
+  /** The row of a refusal, if it is in memory. */
   public @Nullable EffectRow get(long sequence) {
-    return rows.get(sequence);
+    Held found = held.get(sequence);
+    return found == null ? null : found.row();
   }
 
-  public SortedMap<Long, EffectRow> above(long sequence) {
-    return rows.tailMap(sequence, false);
+  public boolean isOnlyStored(long sequence) {
+    return kept.contains(sequence) && !held.containsKey(sequence);
+  }
+
+  /** The first {@code limit} sequences above {@code sequence}, in ascending order. */
+  public long[] above(long sequence, int limit) {
+    return LongStream.range(kept.rankLong(Math.max(0, sequence)), size)
+        .limit(limit)
+        .map(kept::select)
+        .toArray();
   }
 
   /** Logs an entry that marks the effect as refused, and keeps its row. */
@@ -70,21 +93,40 @@ public final class KeptRefusals {
       String what = destination + " refused effect " + effect + " with HTTP " + status;
       ports.warn(what + ", and it has no outcome handler", null);
     }
-    add(effect.sequence, row);
+    add(effect.sequence, row, log.tipOp());
   }
 
-  /**
-   * Adds a refusal whose row is already in the log, and discards the oldest if there are too many.
-   */
-  public void add(long sequence, EffectRow row) {
-    rows.put(sequence, row);
-    if (rows.size() > MOST) {
-      discard(rows.firstKey());
+  /** Adds a refusal whose row the store has from the checkpoint of {@code op} on. */
+  public void add(long sequence, EffectRow row, long op) {
+    kept.addLong(sequence);
+    size++;
+    if (op > 0) {
+      hold(sequence, row, op);
     }
   }
 
+  /** Keeps a refusal's row in memory until a checkpoint at or above {@code op}. */
+  public void hold(long sequence, EffectRow row, long op) {
+    held.put(sequence, new Held(row, op));
+    memory.add(OpenEffect.bytesOf(row));
+  }
+
+  public void onCheckpoint(long op) {
+    held.keySet().stream()
+        .filter(sequence -> requireNonNull(held.get(sequence)).op() <= op)
+        .toList()
+        .forEach(this::release);
+  }
+
+  private void release(long sequence) {
+    memory.add(-OpenEffect.bytesOf(requireNonNull(held.remove(sequence)).row()));
+  }
+
+  /** Closes a refusal whose row is in memory. */
   public void discard(long sequence) {
-    rows.remove(sequence);
+    release(sequence);
+    kept.removeLong(sequence);
+    size--;
     log.entry().close(destinationState.channel().number(), sequence);
     sequences.close(sequence);
   }

@@ -6,6 +6,8 @@ import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.state.DecisionLog;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** One destination's latest record, which may not have committed, and its last error. */
 public final class DestinationState {
@@ -17,6 +19,9 @@ public final class DestinationState {
   private DestinationChannel channel;
 
   private String lastError = "";
+
+  /** The end of the wait that the reply to a control call has asked for, if any has. */
+  private OptionalLong controlDueNanos = OptionalLong.empty();
 
   public DestinationState(
       PrimaryPorts ports,
@@ -58,6 +63,11 @@ public final class DestinationState {
               channel.view(),
               next.receiver().store());
     }
+  }
+
+  /** Logs that the effects of the latest restore have been dealt with. */
+  public void endRestore() {
+    update(record.withRestore(record.restore().ended()));
   }
 
   /** Logs new counts. They allow or forbid nothing, so calls do not wait for them to commit. */
@@ -106,6 +116,19 @@ public final class DestinationState {
       }
     }
     return lastError;
+  }
+
+  /** Records a failed control call. No other is made for as long as its reply asks. */
+  public void onControlFailure(Result.Failure failure) {
+    onFailure(failure);
+    if (failure instanceof Result.Failed failed && failed.retryAfterMillis() > 0) {
+      long waitNanos = TimeUnit.MILLISECONDS.toNanos(failed.retryAfterMillis());
+      controlDueNanos = OptionalLong.of(ports.nanos() + waitNanos);
+    }
+  }
+
+  public boolean allowsControlCalls(long nowNanos) {
+    return nowNanos - controlDueNanos.orElse(nowNanos) >= 0;
   }
 
   public String lastError() {

@@ -42,11 +42,13 @@ public final class OpenEffect {
       return switch (before) {
         case NEW -> this != CLOSED && this != IN_FLIGHT && this != RECOVERED;
         case QUEUED -> this == MARKING || this == IN_FLIGHT || isSetAside() || this == HANDLING;
-        case CHECKING -> this == QUEUED || this == RECOVERED || this == HANDLING;
+        case CHECKING ->
+            this == QUEUED || this == RECOVERED || this == HANDLING || this == BACKING_OFF;
         case RECOVERED -> this == HANDLING;
         case MARKING -> this == IN_FLIGHT || this == QUEUED || isSetAside();
         case IN_FLIGHT -> this == HANDLING || isSetAside();
-        case BACKING_OFF, PARKED -> this == QUEUED || this == HANDLING;
+        case BACKING_OFF -> this == QUEUED || this == HANDLING || this == CHECKING;
+        case PARKED -> this == QUEUED || this == HANDLING;
         case HANDLING -> this == CLOSED || this == BACKING_OFF;
         case CLOSED -> false;
       };
@@ -71,10 +73,12 @@ public final class OpenEffect {
 
     /** What must be assumed of an effect whose attempts are known only from its row. */
     public static Doubt ofStored(Destination.Kind kind, EffectRow row) {
-      // A fenced effect's row says nothing of its attempts.
-      return kind != Destination.Kind.FENCED && row.progress() instanceof EffectProgress.Plain
-          ? NONE
-          : UNANSWERED;
+      return switch (row.progress()) {
+        // A fenced effect's row says nothing of its attempts.
+        case EffectProgress.Plain _ when kind != Destination.Kind.FENCED -> NONE;
+        case EffectProgress.Marked mark when mark.rejected() -> REJECTED;
+        default -> UNANSWERED;
+      };
     }
   }
 
@@ -114,6 +118,9 @@ public final class OpenEffect {
   /** Whether it has never waited for its key's turn, as those of a key that fails soon do. */
   public boolean passing;
 
+  /** Whether it was read back from the store for a retry, and has had no call since. */
+  public boolean reloaded;
+
   /** What its handler is to be given, once its call or a take-over has found that. */
   public @Nullable ServiceAnswer answer;
 
@@ -124,14 +131,11 @@ public final class OpenEffect {
 
   public Doubt doubt = Doubt.NONE;
 
-  /** Whether a fenced receiver has answered that it is closed. */
-  public boolean saidClosed;
+  /** The memory that its call in flight holds for the answer. */
+  public int reservedBytes;
 
-  /**
-   * The group time of the first refusal that followed an attempt in doubt, or {@link
-   * Long#MAX_VALUE} if there was none.
-   */
-  public long firstRefusalMillis = Long.MAX_VALUE;
+  /** The group time of the first refusal that followed an attempt in doubt, or 0. */
+  public long firstRefusalMillis;
 
   public OpenEffect(DestinationState destinationState, long sequence, EffectRow row, long op) {
     this.destinationState = destinationState;
@@ -142,6 +146,9 @@ public final class OpenEffect {
     hasHandler = row.intent().hasHandler();
     path = row.intent().path();
     body = row.intent().body();
+    if (row.progress() instanceof EffectProgress.Marked mark) {
+      firstRefusalMillis = mark.firstRefusalMillis();
+    }
   }
 
   /** Notes that this view has just emitted it. */

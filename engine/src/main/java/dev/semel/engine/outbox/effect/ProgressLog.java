@@ -3,7 +3,10 @@ package dev.semel.engine.outbox.effect;
 import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.GroupClock;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +25,14 @@ public final class ProgressLog {
   }
 
   private final DecisionLog log;
+  private final GroupClock clock;
   private final DestinationState destinationState;
   private final Count unknown = new Count();
   private final Count pendingOutcomes = new Count();
 
-  public ProgressLog(DecisionLog log, DestinationState destinationState) {
+  public ProgressLog(DecisionLog log, GroupClock clock, DestinationState destinationState) {
     this.log = log;
+    this.clock = clock;
     this.destinationState = destinationState;
     unknown.unloaded = destinationState.record().stuck().unknown();
     pendingOutcomes.unloaded = destinationState.record().stuck().pendingOutcomes();
@@ -39,11 +44,6 @@ public final class ProgressLog {
 
   public long pendingOutcomes() {
     return pendingOutcomes.total();
-  }
-
-  /** Whether some inherited effect that is not loaded yet is unknown or has a pending outcome. */
-  public boolean anyUnloaded() {
-    return unknown.unloaded + pendingOutcomes.unloaded > 0;
   }
 
   public void amend(OpenEffect effect, EffectProgress progress) {
@@ -62,6 +62,31 @@ public final class ProgressLog {
     effect.row = row;
     log.entry().amend(effect.destination(), effect.sequence, row);
     effect.op = log.tipOp();
+  }
+
+  /**
+   * Logs what its attempts have shown of an effect that has no call under way, so that a spill or a
+   * later primary loses none of it. The mark is lifted if every attempt certainly did nothing.
+   */
+  public void betweenAttempts(OpenEffect effect, long retryAfterMillis) {
+    boolean extended = log.featureLevel() >= FeatureLevel.FOURTH;
+    long dueMillis = extended && retryAfterMillis > 0 ? clock.millis() + retryAfterMillis : 0;
+    EffectProgress next = new EffectProgress.Plain(dueMillis);
+    if (effect.isInDoubt() && effect.row.progress() instanceof EffectProgress.Marked mark) {
+      boolean rejected = effect.doubt == OpenEffect.Doubt.REJECTED;
+      next = extended ? mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis) : mark;
+    }
+    if (!next.equals(effect.row.progress())) {
+      amend(effect, next);
+    }
+  }
+
+  /** What is left of the wait that the effect's service has asked for. */
+  public long waitNanos(OpenEffect effect) {
+    long dueMillis = effect.row.progress().dueMillis();
+    return dueMillis == 0
+        ? 0
+        : TimeUnit.MILLISECONDS.toNanos(Math.max(0, dueMillis - clock.millis()));
   }
 
   public void onClosed(EffectRow row) {

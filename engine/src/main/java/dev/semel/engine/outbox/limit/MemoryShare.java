@@ -34,6 +34,17 @@ public final class MemoryShare {
     activeBytes += changeBytes;
   }
 
+  /** Counts an answer, or the room that a call holds for one. */
+  public void addAnswer(long changeBytes) {
+    add(changeBytes);
+    addActive(changeBytes);
+  }
+
+  /** Whether an answer may be kept that needs this much more than was reserved for it. */
+  public boolean hasRoomForAnswer(long unreservedBytes) {
+    return unreservedBytes <= 0 || !budget.isSpent() || activeBytes < ownBytes();
+  }
+
   public long activeBytes() {
     return activeBytes;
   }

@@ -64,17 +64,20 @@ public final class EffectReader {
   /**
    * Reads the first {@code limit} effects of a range, until they fill {@code bytes}.
    *
+   * @param passedBytes it also ends once it has passed over effects of this size
    * @param changes what entries that the store may still lack did to these effects
    */
   Supplier<Scanned> scan(
       Range range,
       int limit,
       long bytes,
+      long passedBytes,
       @Nullable AppliedDestination changes,
       Selection selection) {
     return () -> {
       List<StoredEffect> effects = new ArrayList<>();
       long bytesLeft = bytes;
+      long passedLeft = passedBytes;
       PageCursor pages = new PageCursor(rows, number);
       for (long from = range.first(); from <= range.last(); ) {
         EffectPage page = pages.seek(from);
@@ -91,9 +94,11 @@ public final class EffectReader {
           if (effect != null) {
             effects.add(new StoredEffect(sequence, effect));
             bytesLeft -= OpenEffect.bytesOf(effect);
-            if (bytesLeft <= 0 || effects.size() == limit) {
-              return new Scanned(effects, sequence);
-            }
+          } else if (current != null) {
+            passedLeft -= OpenEffect.bytesOf(current);
+          }
+          if (bytesLeft <= 0 || passedLeft <= 0 || effects.size() == limit) {
+            return new Scanned(effects, sequence);
           }
         }
         from = page.through() + 1;

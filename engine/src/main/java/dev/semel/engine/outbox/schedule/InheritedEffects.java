@@ -5,25 +5,29 @@ import dev.semel.engine.outbox.effect.RangeList;
 import dev.semel.engine.outbox.schedule.EffectReader.Scanned;
 import dev.semel.engine.outbox.schedule.EffectReader.Selection;
 import dev.semel.engine.port.Range;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
- * The stored effects of earlier views that this primary has not loaded yet. They are all due, and
- * are known only by a cursor, so a backlog of any size costs a new primary the same. An effect does
+ * The stored effects of earlier views that this primary has not loaded yet. They are known only by
+ * a cursor, so a backlog of any size takes the same memory. A <i>survey</i> runs ahead of the
+ * cursor once, and picks out those that wait for something other than their turn. An effect does
  * not change while it is here, so it can be read at any later checkpoint.
  */
 public final class InheritedEffects {
+  /** A survey or a search passes over about this much at a time, so that loads can come between. */
+  private static final long PASSED_BYTES = 2 << 20;
+
   private final EffectReader reader;
   private final long through;
   private final long lastOp;
   private final long lastCommandId;
   private long loadedThrough;
+  private long surveyedThrough;
 
-  /** The sequences above the cursor that were loaded early, for an operator. */
-  private final LongSet loadedEarly = new LongOpenHashSet();
+  /** The sequences above the cursor that were loaded early, by the survey or for an operator. */
+  private final Roaring64NavigableMap loadedEarly = new Roaring64NavigableMap();
 
   /** What earlier views' entries did to effects. It is null once a checkpoint has stored them. */
   private @Nullable AppliedDestination changes;
@@ -57,18 +61,47 @@ public final class InheritedEffects {
 
   /** A background task that reads one effect. Give its sequence to {@link #remove(long)}. */
   public Supplier<Scanned> only(long sequence) {
-    return reader.scan(new Range(sequence, sequence), 1, Long.MAX_VALUE, changes, Selection.WHOLE);
+    return reader.scan(
+        new Range(sequence, sequence), 1, Long.MAX_VALUE, Long.MAX_VALUE, changes, Selection.WHOLE);
   }
 
   /** A background task that reads the first selected effects above a sequence. */
   public Supplier<Scanned> above(long sequence, int limit, long bytes, Selection selection) {
-    LongSet loaded = new LongOpenHashSet(loadedEarly);
+    return above(sequence, limit, bytes, Long.MAX_VALUE, selection);
+  }
+
+  private Supplier<Scanned> above(
+      long sequence, int limit, long bytes, long passedBytes, Selection selection) {
+    Roaring64NavigableMap loaded = new Roaring64NavigableMap();
+    loaded.or(loadedEarly);
     return reader.scan(
         new Range(Math.max(sequence, loadedThrough) + 1, through),
         limit,
         bytes,
+        passedBytes,
         changes,
         (each, row) -> loaded.contains(each) ? null : selection.select(each, row));
+  }
+
+  /** Whether every effect has been loaded or surveyed. */
+  public boolean isSurveyed() {
+    return isEmpty() || surveyedThrough >= through;
+  }
+
+  /** A background task that surveys on. Give its result to {@link #onSurveyed}. */
+  public Supplier<Scanned> survey(int limit, long bytes, Selection selection) {
+    return above(surveyedThrough, limit, bytes, PASSED_BYTES, selection);
+  }
+
+  public void onSurveyed(Scanned part) {
+    surveyedThrough = part.through();
+    part.effects().forEach(effect -> remove(effect.sequence()));
+  }
+
+  /** A background task that reads on among all stored rows, whichever view has emitted them. */
+  Supplier<Scanned> searchAbove(long sequence, Selection selection) {
+    Range rest = new Range(sequence + 1, Long.MAX_VALUE);
+    return reader.scan(rest, Integer.MAX_VALUE, PASSED_BYTES, PASSED_BYTES, changes, selection);
   }
 
   public void remove(Scanned page) {
@@ -76,7 +109,7 @@ public final class InheritedEffects {
   }
 
   public void remove(long sequence) {
-    loadedEarly.add(sequence);
+    loadedEarly.addLong(sequence);
   }
 
   void onCheckpoint(long op) {

@@ -111,6 +111,13 @@ public final class ReadyQueues {
     backlog |= old.size() > FEW_OLD;
   }
 
+  /** While a rate limit is reached, holds effects up once enough wait to be a backlog. */
+  public void holdUpIfMany() {
+    if (fresh.size() > FEW_OLD) {
+      holdUp();
+    }
+  }
+
   /**
    * Holds effects up, and returns the one that passes the others, if any. An effect whose key has
    * old ones waits for that key's turn, in which it goes first.

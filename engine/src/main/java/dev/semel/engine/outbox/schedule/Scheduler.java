@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Orders one destination's waiting effects by the time at which they are due. Those that are due
@@ -60,6 +61,11 @@ public final class Scheduler {
   private final InheritedEffects inherited;
   private final SpilledEffects unsent;
   private final SpilledEffects stuck;
+  private final StoredCommands storedCommands;
+
+  /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
+  private final Predicate<OpenEffect> askAbout;
+
   private long checkpointOp;
   private long trimDueNanos;
 
@@ -72,7 +78,8 @@ public final class Scheduler {
       InheritedEffects inherited,
       ReadyQueues ready,
       ProgressLog progress,
-      Acknowledgements acknowledgements) {
+      Acknowledgements acknowledgements,
+      Predicate<OpenEffect> askAbout) {
     this.ports = ports;
     this.limits = limits;
     this.counters = counters;
@@ -85,6 +92,11 @@ public final class Scheduler {
     trimDueNanos = ports.nanos();
     unsent = new SpilledEffects(trimDueNanos);
     stuck = new SpilledEffects(trimDueNanos);
+    this.askAbout = askAbout;
+    storedCommands =
+        new StoredCommands(
+            inherited,
+            each -> inherited.mayHold(each) || unsent.contains(each) || stuck.contains(each));
   }
 
   /** How much of a backlog is enough in memory, so that its calls never wait for a read. */
@@ -106,6 +118,14 @@ public final class Scheduler {
     return stuck;
   }
 
+  public StoredCommands storedCommands() {
+    return storedCommands;
+  }
+
+  public boolean isCheckpointed(long op) {
+    return op <= checkpointOp;
+  }
+
   /** Whether effects that need only their turn are waiting in the store. */
   public boolean hasBacklog() {
     return !inherited.isEmpty() || !unsent.isEmpty();
@@ -116,11 +136,29 @@ public final class Scheduler {
     schedule(effect, nanos);
   }
 
+  /** Queues an effect of an earlier view, once the wait that its service asked for is over. */
+  public void queueInherited(OpenEffect effect) {
+    if (progress.waitNanos(effect) > 0) {
+      awaitRetry(effect);
+    } else {
+      ready.addOld(effect);
+    }
+  }
+
+  /** Does the same for one that does not wait behind a backlog. */
+  public void awaitRetry(OpenEffect effect) {
+    long waitNanos = progress.waitNanos(effect);
+    if (waitNanos > 0) {
+      effect.detail = "the service has asked for a wait";
+    }
+    backOff(effect, waitNanos);
+  }
+
   /** Tries the call or the handler of an effect again. */
   public void resume(OpenEffect effect) {
     if (effect.row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)) {
       acknowledgements.acknowledge(effect, answer);
-    } else {
+    } else if (!askAbout.test(effect)) {
       ready.addRetry(effect);
     }
   }
@@ -149,14 +187,30 @@ public final class Scheduler {
       OpenEffect effect = byDueTime.removeFirst();
       if (effect.stage() == Stage.PARKED) {
         schedule(effect, PARKED_NANOS);
-      } else {
+      } else if (!waitsBehindStored(effect, nowNanos)) {
         resume(effect);
+      } else if (!spill(effect, stuck, nowNanos)) {
+        schedule(effect, TRIM_PERIOD_NANOS); // A checkpoint has yet to store its row.
       }
     }
     if (nowNanos - trimDueNanos >= 0) {
       trimDueNanos = nowNanos + TRIM_PERIOD_NANOS;
       trim();
+      storedCommands.forgetUnasked(nowNanos);
     }
+  }
+
+  /**
+   * Whether a retry that is due must queue in the store. Those in memory would otherwise go round
+   * and round, and leave no room for the stored ones that were due before them.
+   */
+  private boolean waitsBehindStored(OpenEffect effect, long nowNanos) {
+    if (effect.isAnswered()) {
+      return false;
+    }
+    return stuck.anyOverdue(nowNanos)
+        ? effect.attempts >= ATTEMPTS_WHEN_STUCK || ready.retryCount() > limits.window() / 4
+        : ready.retryCount() >= limits.window() && isCheckpointed(effect.op);
   }
 
   /** Spills what the store now has, if too many or too large effects wait. */
@@ -171,8 +225,12 @@ public final class Scheduler {
       // One that was read from the store has no op. It stays, since it would soon be read again.
       ready.spillOld(each -> each.op > 0 && !each.isInDoubt() && spill(each, unsent, nowNanos));
     }
+    if (table.memory().isFull()) {
+      ready.spillOld(each -> each.op > 0 && each.isInDoubt() && spill(each, stuck, nowNanos));
+    }
     if (ready.retryCount() > window || table.memory().isFull()) {
-      ready.spillRetries(effect -> spill(effect, stuck, nowNanos));
+      // One that has waited its turn in the store keeps it, or it might never be tried.
+      ready.spillRetries(each -> !each.reloaded && spill(each, stuck, nowNanos));
     }
   }
 
@@ -193,10 +251,15 @@ public final class Scheduler {
   }
 
   /** Whether an effect that is only in the store may belong to this command. */
-  public boolean mayHoldCommand(long commandId) {
-    return inherited.mayHoldCommand(commandId)
-        || unsent.mayHoldCommand(commandId)
-        || stuck.mayHoldCommand(commandId);
+  public boolean mayHoldCommand(long commandId, long nowNanos) {
+    if (!hasBacklog() && stuck.isEmpty()) {
+      return false;
+    }
+    boolean possible =
+        inherited.mayHoldCommand(commandId)
+            || unsent.mayHoldCommand(commandId)
+            || stuck.mayHoldCommand(commandId);
+    return storedCommands.mayHold(commandId, possible, nowNanos);
   }
 
   /** About the group time of the oldest command with an open effect that has been loaded. */
@@ -219,6 +282,7 @@ public final class Scheduler {
   /** The sequences up to {@code issued} whose acknowledgements are certainly decided. */
   public List<Range> closedRanges(long issued) {
     RangeList open = new RangeList();
+    destinationState.record().restore().gaps().forEach(gap -> open.add(gap.first(), gap.last()));
     inherited.addTo(open);
     unsent.addTo(open);
     stuck.addTo(open);
@@ -233,11 +297,12 @@ public final class Scheduler {
 
   /** Drops an effect from the table, unless the store still lacks its current row. */
   private boolean spill(OpenEffect effect, SpilledEffects to, long dueNanos) {
-    if (effect.op > checkpointOp) {
+    if (!isCheckpointed(effect.op)) {
       return false;
     }
     table.remove(effect);
     to.add(effect, dueNanos);
+    storedCommands.onSpilled(effect);
     counters.count(Event.EFFECT_SPILLED);
     return true;
   }

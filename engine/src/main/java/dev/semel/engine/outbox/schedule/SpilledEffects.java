@@ -71,6 +71,11 @@ public final class SpilledEffects {
     return !isEmpty() && pagesByDueSecond.firstKey() <= second(nowNanos);
   }
 
+  /** Whether some have been due for two seconds, which is longer than loading them should take. */
+  boolean anyOverdue(long nowNanos) {
+    return !isEmpty() && pagesByDueSecond.firstKey() <= second(nowNanos) - 2;
+  }
+
   /** The first {@code limit} sequences that are due, in the order in which they came due. */
   public long[] due(int limit, long nowNanos) {
     return pagesByDueSecond.headMap(second(nowNanos), true).values().stream()

@@ -48,4 +48,7 @@ public interface CallProtocol {
 
   /** Judges a result with the effect's history, to which it adds any new doubt. */
   Verdict judge(OpenEffect effect, Result.OfSend result);
+
+  /** Whether the service is sure to give a final answer again, without acting again. */
+  boolean keepsAnswers();
 }

@@ -6,6 +6,7 @@ import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.EffectCounts;
 import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
@@ -14,6 +15,7 @@ import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.port.CallListener;
+import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
@@ -41,6 +43,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private static final int CALLS_A_CLOCK_READING = 16;
 
+  /** Each smaller answer lowers the expected size by one part in this many. */
+  private static final int PARTS_OF_DECAY = 64;
+
   private final ProgressLog progress;
   private final Scheduler scheduler;
   private final Acknowledgements acknowledgements;
@@ -63,6 +68,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Effects that wait for their marks to commit, in order of op. */
   private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
+
+  private final boolean atMostOnce;
+
+  /** What a call reserves for its answer: about the size of the largest that came lately. */
+  private int expectedBytes;
 
   private int inFlight;
   private long heldUntilNanos;
@@ -100,6 +110,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
     this.concurrency = new ConcurrencyLimit(destinationState.channel().destination());
     this.heldUntilNanos = ports.nanos();
+    this.atMostOnce = destinationState.record().kind() == Kind.AT_MOST_ONCE;
+    // An answer that cannot be dropped must have its room even if it is the first.
+    this.expectedBytes = protocol.keepsAnswers() ? 0 : ServiceAnswer.MAX_BODY_BYTES;
   }
 
   public int inFlight() {
@@ -124,8 +137,12 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     return !concurrency.hasUnreserved(used()) || permits.isSlowed();
   }
 
+  /**
+   * An at-most-once effect would become unknown at a fail-over until its answer is in the log, so
+   * it keeps its slot till then. The next call's mark is logged later, and must commit first.
+   */
   private int used() {
-    return inFlight + marking.size();
+    return inFlight + marking.size() + (atMostOnce ? acknowledgements.handling() : 0);
   }
 
   /** Starts no call for a moment, because the group is about to be handed over. */
@@ -138,7 +155,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (nowNanos - heldUntilNanos < 0) {
       return;
     }
-    while (!marking.isEmpty() && log.isCommitted(marking.getFirst().op)) {
+    while (isMarking() && log.isCommitted(marking.getFirst().op) && memory.hasRoomForCall()) {
       send(marking.remove(), nowNanos);
     }
     for (int started = 1;
@@ -157,7 +174,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   public void liftUnusedMarks() {
     while (!marking.isEmpty()) {
       OpenEffect effect = marking.remove();
-      progress.amend(effect, EffectProgress.PLAIN);
+      progress.betweenAttempts(effect, 0);
       ready.addRetry(effect);
     }
   }
@@ -193,15 +210,20 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
             ? passing != null && concurrency.hasReserved(used(), nowNanos)
             : ready.seek(concurrency.admitsRetry());
     boolean live = passing != null && passing.isRecent(nowNanos);
-    if (!found || !permits.tryAcquire(ready.size(), live, nowNanos)) {
+    if (!found) {
+      return false;
+    } else if (!permits.tryAcquire(ready.size(), live, nowNanos)) {
+      ready.holdUpIfMany();
       return false;
     }
     OpenEffect effect = reserved ? ready.takePassing() : ready.take(scarce);
     if (reserved) {
       concurrency.onReserved(effect, nowNanos);
     }
-    EffectProgress.Marked mark = protocol.mark();
-    if (mark == null || effect.row.progress() instanceof EffectProgress.Marked) {
+    EffectProgress logged = effect.row.progress();
+    EffectProgress mark =
+        logged instanceof EffectProgress.Marked earlier ? earlier.reopened() : protocol.mark();
+    if (mark == null || mark.equals(logged)) {
       send(effect, nowNanos);
     } else {
       progress.amend(effect, mark);
@@ -216,11 +238,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       if (effect.isInDoubt()) {
         scheduler.makeUnknown(effect, hazard);
       } else {
-        backOff(effect, 0);
+        progress.betweenAttempts(effect, 0);
+        scheduler.backOff(effect, 0);
       }
       return;
     }
     effect.moveTo(Stage.IN_FLIGHT);
+    effect.reloaded = false;
     effect.recent = effect.isRecent(nowNanos);
     if (effect.attempts++ == 0) {
       permits.onFirstAttempt();
@@ -228,7 +252,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     concurrency.onCallStarted(effect);
     inFlight++;
     counts.sent++;
+    effect.reservedBytes = expectedBytes;
     memory.addActive(effect.bytes);
+    memory.addAnswer(effect.reservedBytes);
     ports.sender().send(destinationState.channel(), protocol.call(effect), this);
   }
 
@@ -250,21 +276,20 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     inFlight--;
     concurrency.onCallEnded(effect);
     memory.addActive(-effect.bytes);
+    memory.addAnswer(-effect.reservedBytes);
     if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
       counters.count(Event.CALL_DUPLICATE);
     }
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
         permits.onSuccess(effect.recent);
-        acknowledgements.acknowledge(effect, answer.bounded());
+        onAnswer(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {
-        long retryAfterNanos = TimeUnit.MILLISECONDS.toNanos(again.retryAfterMillis());
         if (again.failed()) {
           countFailure(effect);
         }
-        effect.detail = again.why();
-        backOff(effect, retryAfterNanos + RetryPolicy.CALL.nanos(effect.attempts, ports.random()));
+        backOff(effect, again.why(), again.retryAfterMillis());
       }
       case CallProtocol.Unknown(String why) -> {
         countFailure(effect);
@@ -280,10 +305,23 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
   }
 
-  private void backOff(OpenEffect effect, long nanos) {
-    if (effect.row.progress() instanceof EffectProgress.Marked && !effect.isInDoubt()) {
-      progress.amend(effect, EffectProgress.PLAIN);
+  private void onAnswer(OpenEffect effect, ServiceAnswer answer) {
+    int bytes = answer.body().length;
+    expectedBytes = Math.max(bytes, expectedBytes - Math.ceilDiv(expectedBytes, PARTS_OF_DECAY));
+    if (protocol.keepsAnswers() && !memory.hasRoomForAnswer(bytes - effect.reservedBytes)) {
+      effect.addDoubt(Doubt.UNANSWERED);
+      backOff(effect, "the receiver has answered, and will be asked again when memory allows", 0);
+    } else {
+      acknowledgements.acknowledge(effect, answer);
     }
-    scheduler.backOff(effect, nanos);
+  }
+
+  private void backOff(OpenEffect effect, String why, long retryAfterMillis) {
+    effect.detail = why;
+    progress.betweenAttempts(effect, retryAfterMillis);
+    scheduler.backOff(
+        effect,
+        TimeUnit.MILLISECONDS.toNanos(retryAfterMillis)
+            + RetryPolicy.CALL.nanos(effect.attempts, ports.random()));
   }
 }

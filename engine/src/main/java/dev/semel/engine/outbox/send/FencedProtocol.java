@@ -1,12 +1,15 @@
 package dev.semel.engine.outbox.send;
 
+import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.close.ClosedReports;
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.RetryPolicy;
+import dev.semel.engine.outbox.effect.SequenceJump;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Range;
@@ -18,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Calls a receiver that speaks the fenced protocol. It raises the fence, renews the {@link Lease},
@@ -37,8 +41,14 @@ public final class FencedProtocol implements CallProtocol {
   private final UnansweredCalls unanswered;
   private final long restoredCommandId;
 
-  /** By then the receiver has finished the calls that it took from earlier views. */
-  private final long earlierCallsEndNanos;
+  /** The longest that the receiver may work on a call that it took from an earlier view. */
+  private final long earlierTimeoutNanos;
+
+  /** From then on the receiver takes no call of an earlier view. */
+  private long earlierViewsEndNanos;
+
+  /** The open effects of which the receiver has said once that they are closed. */
+  private final Roaring64NavigableMap saidClosed = new Roaring64NavigableMap();
 
   private final Lease lease;
   private final ClosedReports reports;
@@ -65,16 +75,19 @@ public final class FencedProtocol implements CallProtocol {
       long restoredCommandId,
       DestinationState destinationState,
       Sequences sequences,
+      SequenceJump jump,
       UnansweredCalls unanswered,
       Supplier<List<Range>> closedRanges) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
-    this.restoreCheck = new RestoreCheck(ports, log, destinationState, sequences);
+    this.restoreCheck = new RestoreCheck(ports, log, destinationState, sequences, jump);
     this.unanswered = unanswered;
     this.restoredCommandId = restoredCommandId;
-    this.earlierCallsEndNanos =
-        ports.nanos() + destinationState.channel().destination().timeout().toNanos();
+    DestinationRecord record = destinationState.record();
+    this.earlierTimeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(Math.max(record.calls().timeoutMillis(), timeoutMillis()));
+    this.earlierViewsEndNanos = ports.nanos() + Lease.outlastNanos(record.leaseMillis());
     this.fenceDueNanos = ports.nanos();
     this.lease = new Lease(primaryLog, destinationState, fenceDueNanos);
     this.reports =
@@ -141,11 +154,15 @@ public final class FencedProtocol implements CallProtocol {
   public void advance(boolean busy, long nowNanos) {
     this.busy = busy;
     unanswered.forgetEnded(nowNanos);
+    logTimeout(nowNanos);
     boolean unreachable = destinationState.address().isUnreachable(nowNanos);
     if (confirmed || unreachable) {
       // An outdated receiver ignores leases and would take a late call at any time. Its lease stays
       // in the log even while it is unreachable, so that the next view waits and tries to fence it.
       lease.advance(!unreachable || outdated, nowNanos);
+    }
+    if (!destinationState.allowsControlCalls(nowNanos)) {
+      return;
     }
     boolean needsReply =
         suspect
@@ -170,9 +187,23 @@ public final class FencedProtocol implements CallProtocol {
     }
   }
 
+  /** A later primary may have another timeout, or lack the destination. */
+  private void logTimeout(long nowNanos) {
+    long millis = timeoutMillis();
+    long loggedMillis = destinationState.record().calls().timeoutMillis();
+    if (log.featureLevel() >= FeatureLevel.FOURTH
+        && (millis > loggedMillis || (millis < loggedMillis && haveEarlierCallsEnded(nowNanos)))) {
+      destinationState.update(destinationState.record().withTimeout(millis));
+    }
+  }
+
+  private long timeoutMillis() {
+    return destinationState.channel().destination().timeout().toMillis();
+  }
+
   @Override
   public boolean haveEarlierCallsEnded(long nowNanos) {
-    return rejectsEarlierViews(nowNanos) && nowNanos - earlierCallsEndNanos >= 0;
+    return rejectsEarlierViews(nowNanos) && nowNanos - earlierViewsEndNanos >= earlierTimeoutNanos;
   }
 
   @Override
@@ -217,14 +248,15 @@ public final class FencedProtocol implements CallProtocol {
       case Result.LeaseExpired _ -> {
         return new Again("it reached the receiver after its lease had run out", false, 0);
       }
-      case Result.Closed _ when !effect.saidClosed -> {
+      case Result.Closed _ when !saidClosed.contains(effect.sequence) -> {
         // A later view may have closed the effect while the call ran. If so, a second call is
         // rejected as stale, so the alarm is raised only if the receiver says "closed" twice.
-        effect.saidClosed = true;
+        saidClosed.addLong(effect.sequence);
         effect.addDoubt(Doubt.UNANSWERED);
         return new Again("the receiver says that it is closed", false, 0);
       }
       case Result.Closed _ -> {
+        saidClosed.removeLong(effect.sequence);
         // After a restore it is no surprise: the lost part of the log has closed the effect.
         if (effect.row.commandId() > restoredCommandId) {
           destinationState.halt("the receiver says that an open effect is closed: " + effect);
@@ -245,6 +277,11 @@ public final class FencedProtocol implements CallProtocol {
       case Result.Response _ ->
           throw new IllegalStateException("a receiver cannot cause " + result);
     }
+  }
+
+  @Override
+  public boolean keepsAnswers() {
+    return true;
   }
 
   private void mayBeWorkingOn(OpenEffect effect) {
@@ -270,7 +307,7 @@ public final class FencedProtocol implements CallProtocol {
       switch (result) {
         case Result.Fenced reply -> onFenced(reply, known, askedNanos);
         case Result.Failure failure -> {
-          destinationState.onFailure(failure);
+          destinationState.onControlFailure(failure);
           suspectRestart();
           // Any other failure comes from a receiver that works, and will not soon be over.
           long failingNanos =
@@ -289,6 +326,9 @@ public final class FencedProtocol implements CallProtocol {
       log.requestFlush(); // The view may open now, and calls may go on.
     }
     confirmed = true;
+    if (ports.nanos() - earlierViewsEndNanos < 0) {
+      earlierViewsEndNanos = ports.nanos();
+    }
     outdated = reply.time() == null;
     suspect &= askedNanos - suspectNanos < 0;
     fenceDueNanos = ports.nanos();

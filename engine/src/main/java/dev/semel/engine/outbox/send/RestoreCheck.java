@@ -1,10 +1,10 @@
 package dev.semel.engine.outbox.send;
 
-import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.entry.ReceiverRecord;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.SequenceJump;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.Result;
@@ -29,6 +29,7 @@ final class RestoreCheck {
   private final DecisionLog log;
   private final DestinationState destinationState;
   private final Sequences sequences;
+  private final SequenceJump jump;
 
   // The most that the receiver's present store has shown.
   private long highest;
@@ -39,11 +40,16 @@ final class RestoreCheck {
   private long inProgressLogged;
 
   RestoreCheck(
-      PrimaryPorts ports, DecisionLog log, DestinationState destinationState, Sequences sequences) {
+      PrimaryPorts ports,
+      DecisionLog log,
+      DestinationState destinationState,
+      Sequences sequences,
+      SequenceJump jump) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
     this.sequences = sequences;
+    this.jump = jump;
     this.highest = receiver().highest();
     this.reservations = receiver().reservations();
   }
@@ -76,7 +82,7 @@ final class RestoreCheck {
 
   /** Whether the log is a restored copy whose next sequences the receiver may have seen already. */
   boolean isLogRestored() {
-    return destinationState.record().restoredThrough() != DestinationRecord.NOT_RESTORED;
+    return destinationState.record().restore().isPending();
   }
 
   /** Logs that the receiver need not know these sequences when they are reported closed. */
@@ -159,7 +165,7 @@ final class RestoreCheck {
 
   /** The highest sequence that the receiver can have taken with no ID standing for two effects. */
   private long highestExplained() {
-    long restoredThrough = destinationState.record().restoredThrough();
+    long restoredThrough = destinationState.record().restore().through();
     if (!isLogRestored()) {
       return sequences.issued();
     }
@@ -169,14 +175,19 @@ final class RestoreCheck {
 
   /** Ends a restore, unless there are sequences to skip and the group cannot log that yet. */
   private void goOnAbove(long shown) {
-    if (shown > sequences.issued()) {
-      if (log.featureLevel() < FeatureLevel.THIRD) {
+    Range lost = new Range(sequences.issued() + 1, shown);
+    if (jump.isPossible()) {
+      jump.jumpAbove(shown);
+    } else if (lost.size() > 0) {
+      // These will be reported closed, and a receiver may keep closed sequences one by one.
+      if (log.featureLevel() < FeatureLevel.THIRD || lost.size() >= SequenceJump.LEAST_GAP) {
         return;
       }
-      Range lost = new Range(sequences.issued() + 1, shown);
       log.entry().skipThrough(destinationState.channel().number(), shown);
       sequences.skipThrough(shown);
       excuse(lost);
+    }
+    if (lost.size() > 0) {
       ports.warn(
           "the restored log lacks the effects from %s to %s, which %s may have taken"
               .formatted(
@@ -185,8 +196,7 @@ final class RestoreCheck {
                   destinationState.record().name()),
           null);
     }
-    destinationState.update(
-        destinationState.record().withRestoredThrough(DestinationRecord.NOT_RESTORED));
+    destinationState.endRestore();
   }
 
   private void logReceiver(String store, long forgivenThrough) {

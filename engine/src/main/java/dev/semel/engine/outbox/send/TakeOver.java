@@ -1,18 +1,24 @@
 package dev.semel.engine.outbox.send;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.RetryPolicy;
+import dev.semel.engine.outbox.effect.SequenceJump;
+import dev.semel.engine.outbox.limit.MemoryShare;
+import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Asks a fenced receiver which inherited effects it has taken, so that none is sent again. Its
@@ -23,19 +29,36 @@ public final class TakeOver {
   private static final int QUESTIONS_IN_FLIGHT = 16;
   private static final int PAGE_SHRINKS_BY = 8;
 
-  /** Effects to ask about, in order of sequence. */
-  private record Question(List<OpenEffect> effects, int repeats, long dueNanos) {}
+  /** Effects that are still in progress after this many questions, or about 2 s, may stay so. */
+  private static final int REPEATS_OF_PATIENCE = 8;
+
+  /**
+   * Effects to ask about, in order of sequence.
+   *
+   * @param again whether they had been set aside
+   */
+  private record Question(List<OpenEffect> effects, boolean again, int repeats, long dueNanos) {}
 
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final DestinationState destinationState;
-  private final Consumer<OpenEffect> untaken;
+  private final MemoryShare memory;
+  private final Scheduler scheduler;
   private final Runnable onInProgress;
 
   private final List<Question> questions = new ArrayList<>();
   private final ArrayDeque<OpenEffect> recovered = new ArrayDeque<>();
+
+  /**
+   * The effects in progress that wait in the scheduler, where they can be spilled and keep no
+   * backlog waiting. The receiver has them, so they come back here and are not sent.
+   */
+  private final Roaring64NavigableMap setAside = new Roaring64NavigableMap();
+
+  private final List<OpenEffect> returned = new ArrayList<>();
   private int inFlight;
   private int unasked;
+  private int askedAgain;
 
   /** A page of long outcomes can be too large to receive, so each failure shrinks the next page. */
   private int pageLimit = PAGE;
@@ -44,28 +67,64 @@ public final class TakeOver {
       PrimaryPorts ports,
       DecisionLog log,
       DestinationState destinationState,
-      Consumer<OpenEffect> untaken,
+      MemoryShare memory,
+      Scheduler scheduler,
       Runnable onInProgress) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
-    this.untaken = untaken;
+    this.memory = memory;
+    this.scheduler = scheduler;
     this.onInProgress = onInProgress;
   }
 
   public void add(List<OpenEffect> effects) {
     effects.forEach(effect -> effect.moveTo(Stage.CHECKING));
-    unasked += effects.size();
+    count(false, effects.size());
+    addQuestions(effects, false);
+  }
+
+  /** Takes back an effect that is due if it was set aside here, and returns whether it was. */
+  public boolean takeBack(OpenEffect effect) {
+    if (!setAside.contains(effect.sequence)) {
+      return false;
+    }
+    setAside.removeLong(effect.sequence);
+    effect.moveTo(Stage.CHECKING);
+    count(true, 1);
+    returned.add(effect);
+    return true;
+  }
+
+  private void addQuestions(List<OpenEffect> effects, boolean again) {
     int place = questions.size();
-    for (int from = 0; from < effects.size(); from += PAGE) {
-      List<OpenEffect> page = effects.subList(from, Math.min(from + PAGE, effects.size()));
-      // Later pages are asked about first. The newest effects are the most likely to be unsent, and
-      // a receiver may take seconds to answer each question.
-      questions.add(place, new Question(page, 0, ports.nanos()));
+    for (int from = 0, to = 1; to <= effects.size(); to++) {
+      // No question spans a jump, since a receiver may look at each sequence that it is asked for.
+      if (to == effects.size()
+          || to - from == PAGE
+          || effects.get(to).sequence - effects.get(from).sequence >= SequenceJump.LEAST_GAP) {
+        // Later pages are asked about first. The newest effects are the most likely to be unsent,
+        // and a receiver may take seconds to answer each question.
+        questions.add(place, new Question(effects.subList(from, to), again, 0, ports.nanos()));
+        from = to;
+      }
     }
   }
 
-  /** The number of effects that are being checked, or whose outcomes wait to be delivered. */
+  private void count(boolean again, int change) {
+    if (again) {
+      askedAgain += change;
+    } else {
+      unasked += change;
+    }
+  }
+
+  /** The number of effects that have come back to be asked about again. */
+  public int askedAgain() {
+    return askedAgain;
+  }
+
+  /** The number of other effects that are being checked, or whose outcomes wait to be delivered. */
   public int size() {
     return unasked + recovered.size();
   }
@@ -76,8 +135,13 @@ public final class TakeOver {
 
   /** Sends the questions that are due. The fence must have been confirmed. */
   public void ask(long nowNanos) {
+    if (!returned.isEmpty()) {
+      addQuestions(
+          returned.stream().sorted(Comparator.comparingLong(each -> each.sequence)).toList(), true);
+      returned.clear();
+    }
     for (Iterator<Question> all = questions.iterator();
-        all.hasNext() && inFlight < QUESTIONS_IN_FLIGHT; ) {
+        all.hasNext() && inFlight < QUESTIONS_IN_FLIGHT && memory.hasRoomForCall(); ) {
       Question question = all.next();
       if (nowNanos - question.dueNanos() >= 0) {
         all.remove();
@@ -98,7 +162,9 @@ public final class TakeOver {
 
   /** Removes an effect whose answer has been found. There must be one. */
   public OpenEffect takeRecovered() {
-    return recovered.remove();
+    OpenEffect effect = recovered.remove();
+    memory.addAnswer(-requireNonNull(effect.answer).body().length);
+    return effect;
   }
 
   private void onReply(Question question, Result.OfTaken result) {
@@ -114,7 +180,7 @@ public final class TakeOver {
         log.requestFlush();
       }
       case Result.Failure failure -> {
-        destinationState.onFailure(failure);
+        destinationState.onControlFailure(failure);
         pageLimit = Math.ceilDiv(pageLimit, PAGE_SHRINKS_BY);
         askLater(question.effects(), question);
       }
@@ -132,22 +198,24 @@ public final class TakeOver {
       while (next < taken.size() && taken.get(next).sequence() < effect.sequence) {
         next++;
       }
-      if (next == taken.size() && page.more()) {
-        questions.addFirst(
-            new Question(effects.subList(i, effects.size()), question.repeats(), ports.nanos()));
-        break;
-      }
       boolean isTaken = next < taken.size() && taken.get(next).sequence() == effect.sequence;
       ServiceAnswer answer = isTaken ? taken.get(next).answer() : null;
+      if ((next == taken.size() && page.more())
+          || (answer != null && !memory.hasRoomForAnswer(answer.body().length))) {
+        List<OpenEffect> rest = effects.subList(i, effects.size());
+        questions.addFirst(new Question(rest, question.again(), question.repeats(), ports.nanos()));
+        break;
+      }
       if (effect.stage() != Stage.CHECKING) {
-        unasked--; // An operator has given it up.
+        count(question.again(), -1); // An operator has given it up.
       } else if (!isTaken) {
-        unasked--;
-        untaken.accept(effect);
+        count(question.again(), -1);
+        scheduler.queueInherited(effect);
       } else if (answer != null) {
-        unasked--;
+        count(question.again(), -1);
         effect.moveTo(Stage.RECOVERED);
         effect.answer = answer.bounded();
+        memory.addAnswer(effect.answer.body().length);
         recovered.add(effect);
       } else {
         effect.detail = "in progress at the receiver";
@@ -156,13 +224,28 @@ public final class TakeOver {
     }
     if (!inProgress.isEmpty()) {
       onInProgress.run();
-      askLater(inProgress, question);
+      awaitProgress(inProgress, question);
+    }
+  }
+
+  private void awaitProgress(List<OpenEffect> effects, Question before) {
+    boolean inTheWay =
+        before.repeats() >= REPEATS_OF_PATIENCE && (scheduler.hasBacklog() || memory.isFull());
+    if (!inTheWay && !before.again()) {
+      askLater(effects, before);
+      return;
+    }
+    count(before.again(), -effects.size());
+    long waitNanos = RetryPolicy.CONTROL.nanos(REPEATS_OF_PATIENCE, ports.random());
+    for (OpenEffect effect : effects) {
+      setAside.addLong(effect.sequence);
+      scheduler.backOff(effect, waitNanos);
     }
   }
 
   private void askLater(List<OpenEffect> effects, Question before) {
     int repeats = before.repeats() + 1;
     long dueNanos = ports.nanos() + RetryPolicy.CONTROL.nanos(repeats, ports.random());
-    questions.add(new Question(effects, repeats, dueNanos));
+    questions.add(new Question(effects, before.again(), repeats, dueNanos));
   }
 }

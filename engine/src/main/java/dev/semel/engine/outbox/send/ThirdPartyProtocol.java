@@ -1,6 +1,7 @@
 package dev.semel.engine.outbox.send;
 
 import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.entry.Intent;
 import dev.semel.engine.entry.Nonce;
 import dev.semel.engine.outbox.effect.DestinationState;
@@ -16,6 +17,7 @@ import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.ReplyRules.Reading;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.Set;
@@ -50,6 +52,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private final PrimaryPorts ports;
   private final PrimaryLog primaryLog;
+  private final DecisionLog log;
   private final GroupClock clock;
   private final DestinationState destinationState;
   private final Destination destination;
@@ -68,12 +71,14 @@ public final class ThirdPartyProtocol implements CallProtocol {
   public ThirdPartyProtocol(
       PrimaryLog primaryLog,
       PrimaryPorts ports,
+      DecisionLog log,
       GroupClock clock,
       DestinationState destinationState,
       UnansweredCalls unanswered) {
     this.unanswered = unanswered;
     this.ports = ports;
     this.primaryLog = primaryLog;
+    this.log = log;
     this.clock = clock;
     this.destinationState = destinationState;
     DestinationChannel channel = destinationState.channel();
@@ -91,6 +96,11 @@ public final class ThirdPartyProtocol implements CallProtocol {
     if (leaseMillis > loggedMillis
         || (leaseMillis < loggedMillis && haveEarlierCallsEnded(nowNanos))) {
       destinationState.update(destinationState.record().withLease(leaseMillis));
+    }
+    String address = destinationState.channel().address();
+    if (log.featureLevel() >= FeatureLevel.FOURTH
+        && !address.equals(destinationState.record().calls().address())) {
+      destinationState.update(destinationState.record().withAddress(address));
     }
     if (asked != null && primaryLog.confirmedRound() >= asked.number()) {
       confirmed = asked;
@@ -113,8 +123,16 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public EffectProgress.Marked mark() {
+    long lifetimeMillis =
+        log.featureLevel() >= FeatureLevel.FOURTH ? destination.keyLifetime().toMillis() : 0;
+    String address = destinationState.channel().address();
     return new EffectProgress.Marked(
-        ports.wallMillis(), clock.millis(), destinationState.channel().address());
+        ports.wallMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
+  }
+
+  @Override
+  public boolean keepsAnswers() {
+    return false;
   }
 
   @Override
@@ -195,7 +213,9 @@ public final class ThirdPartyProtocol implements CallProtocol {
     if (effect.isInDoubt() && !reading.replay()) {
       destinationState.onReply();
       String why = response + " came after an attempt that may have acted";
-      effect.firstRefusalMillis = Math.min(effect.firstRefusalMillis, clock.millis());
+      if (effect.firstRefusalMillis == 0) {
+        effect.firstRefusalMillis = clock.millis();
+      }
       long patienceMillis = TIMEOUTS_OF_PATIENCE * destination.timeout().toMillis();
       return clock.millis() - effect.firstRefusalMillis < patienceMillis
           ? new Again(why, true, response.retryAfterMillis())
@@ -265,7 +285,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
     if (destination.kind() != Kind.IDEMPOTENCY_KEY) {
       return Long.MAX_VALUE;
     }
-    long lifetime = destinationState.record().keyLifetimeMillis();
+    long lifetime =
+        mark.keyLifetimeMillis() > 0
+            ? mark.keyLifetimeMillis()
+            : destinationState.record().keyLifetimeMillis();
     long byWall = ports.wallMillis() - mark.wallMillis();
     long byGroup = clock.elapsedSince(mark.clockMillis());
     return byWall > byGroup - lifetime / 10

@@ -1,0 +1,71 @@
+package dev.semel.engine.outbox.effect;
+
+import dev.semel.engine.entry.CommandId;
+import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.FeatureLevel;
+import dev.semel.engine.entry.Sequences;
+import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.port.Range;
+import dev.semel.engine.state.DecisionLog;
+import java.time.Instant;
+
+/**
+ * Keeps a restored log from using an effect's ID for a second action. The lost part of the log may
+ * have issued any number of sequences that no service has seen, and may itself be restored later.
+ * Only the time of day is sure to have moved on since, so the next sequence is made from it.
+ */
+public final class SequenceJump {
+  /** No log issues this many sequences between a copy and its restore, unless it jumps. */
+  public static final long LEAST_GAP = 1L << 32;
+
+  private static final long ORIGIN_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+  /**
+   * A million sequences a second are more than a group can issue, and stay below 2^52 till 2164.
+   */
+  private static final int BITS_PER_MILLI = 10;
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final DestinationState destinationState;
+  private final Sequences sequences;
+  private final boolean wasRestored;
+
+  public SequenceJump(
+      PrimaryPorts ports,
+      DecisionLog log,
+      DestinationState destinationState,
+      Sequences sequences,
+      long restoredCommandId) {
+    this.ports = ports;
+    this.log = log;
+    this.destinationState = destinationState;
+    this.sequences = sequences;
+    this.wasRestored = restoredCommandId != CommandId.NONE;
+  }
+
+  public boolean isPossible() {
+    return log.featureLevel() >= FeatureLevel.FOURTH;
+  }
+
+  /** Jumps, if that is still owed since the last restore. */
+  public void beforeIssue() {
+    if (wasRestored && !destinationState.record().restore().jumped() && isPossible()) {
+      jumpAbove(0);
+    }
+  }
+
+  /** Makes the next sequence higher than any of a lost log, and than {@code seen}. */
+  public void jumpAbove(long seen) {
+    long known = Math.max(seen, sequences.issued());
+    long byTime = (ports.wallMillis() - ORIGIN_MILLIS) << BITS_PER_MILLI;
+    // A clock that has gone back proves nothing, so chance must then keep two restores apart.
+    long last =
+        byTime > known ? byTime : known + ports.random().nextLong(LEAST_GAP, LEAST_GAP << 8);
+    DestinationRecord record = destinationState.record();
+    Range gap = new Range(sequences.issued() + 1, last);
+    destinationState.update(record.withRestore(record.restore().jumpedOver(gap)));
+    log.entry().skipThrough(destinationState.channel().number(), last);
+    sequences.skipThrough(last);
+  }
+}

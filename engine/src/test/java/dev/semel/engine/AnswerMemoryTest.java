@@ -1,0 +1,91 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.DiskRoom;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.report.EffectReport.State;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The answers that a primary holds stay within its memory, however many calls are answered. */
+class AnswerMemoryTest {
+  private static final int MEMORY_BYTES = 4 << 20;
+  private static final int EFFECTS = 1000;
+  private static final ServiceAnswer LARGE = new ServiceAnswer(true, 200, new byte[60_000]);
+
+  /** No more large answers than this fit in the memory. */
+  private static final int MOST_HELD = MEMORY_BYTES / LARGE.body().length + 1;
+
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+
+  private void startWithABacklog(Destination declared) {
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
+    group.destinations = List.of(declared, Destination.fenced("ship"));
+    group.newView().ask(new GroupRequest.SetPaused("pay", true));
+    IntStream.range(0, EFFECTS).forEach(i -> group.order("o" + i));
+    group.diskRoom = new DiskRoom(0, 0, 1L << 40);
+    group.ask(new GroupRequest.SetPaused("pay", false));
+  }
+
+  /** An effect is shown as in flight until its handler has had its answer. */
+  private void assertFewAreHeldAndAllEnd() {
+    GroupReply open = group.ask(new GroupRequest.ListEffects("pay", false, null, EFFECTS));
+    assertThat(
+            ((GroupReply.Effects) open)
+                .effects().stream().filter(effect -> effect.state() == State.IN_FLIGHT).count())
+        .isBetween(1L, (long) MOST_HELD);
+
+    group.diskRoom = DiskRoom.AMPLE;
+    group.runSeconds(60);
+    assertThat(group.services.get("ship").actions).hasSize(EFFECTS);
+  }
+
+  @Test
+  void aFencedReceiverIsAskedAgainForTheAnswersThatFindNoRoom() {
+    pay.answer = LARGE;
+    pay.delayMillis = _ -> 2000;
+    startWithABacklog(Destination.fenced("pay"));
+    group.runSeconds(10);
+    pay.delayMillis = _ -> 0;
+
+    assertFewAreHeldAndAllEnd();
+    assertThat(pay.actions).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aThirdPartyIsCalledOnlyWithRoomForItsAnswer() {
+    pay.instead = _ -> new Result.Response(200, _ -> null, LARGE.body(), false, 0);
+    pay.delayMillis = _ -> 100;
+    startWithABacklog(
+        Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)).withConcurrency(EFFECTS));
+    group.runSeconds(10);
+
+    assertThat(pay.calls.size()).isBetween(1, MOST_HELD);
+    group.diskRoom = DiskRoom.AMPLE;
+    group.runSeconds(60);
+    assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aTakeOverKeepsOnlyTheAnswersThatFit() {
+    pay.answer = LARGE;
+    pay.withholdsAnswers = true;
+    startWithABacklog(Destination.fenced("pay"));
+    group.runSeconds(10);
+    group.newView().runSeconds(10);
+
+    assertFewAreHeldAndAllEnd();
+    assertThat(pay.calls).hasSize(EFFECTS);
+  }
+}

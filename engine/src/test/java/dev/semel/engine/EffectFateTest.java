@@ -1,0 +1,256 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.FakeServices.response;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.DiskRoom;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.ReplyRules;
+import dev.semel.engine.port.ReplyRules.Match;
+import dev.semel.engine.port.ReplyRules.Meaning;
+import dev.semel.engine.port.ReplyRules.Rule;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.report.EffectReport;
+import dev.semel.engine.report.EffectReport.State;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What decides an effect's fate outlasts a fail-over and a spill. */
+class EffectFateTest {
+  private static final EffectId CHARGE = EffectId.parse("000000c0ffee-0-1-1");
+  private static final ServiceAnswer NO = new ServiceAnswer(false, 400, new byte[0]);
+  private static final Destination KEYED =
+      Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+          .withTimeout(Duration.ofSeconds(1))
+          .withReplies(
+              new ReplyRules(
+                  List.of(new Rule(Match.status(409), Meaning.DUPLICATE)),
+                  ReplyRules.DEFAULT.replays()));
+  private static final Destination AT_MOST_ONCE =
+      Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO);
+
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+
+  private void start(Destination declared) {
+    group.destinations = List.of(declared, Destination.fenced("ship"));
+    group.newView();
+  }
+
+  private void pause(boolean paused) {
+    group.ask(new GroupRequest.SetPaused("pay", paused));
+  }
+
+  private EffectReport show() {
+    return ((GroupReply.Effects) group.ask(new GroupRequest.ShowEffect(CHARGE)))
+        .effects()
+        .getFirst();
+  }
+
+  private boolean givesUp() {
+    return group.ask(new GroupRequest.ResolveEffect(CHARGE, NO, show().state(), 0))
+        instanceof GroupReply.Effects;
+  }
+
+  /** Lets a hundred effects be answered while the log has no room for their outcomes. */
+  private void answerWithNoRoomForOutcomes() {
+    start(AT_MOST_ONCE);
+    pause(true);
+    IntStream.range(0, 100).forEach(i -> group.order("o" + i));
+    group.diskRoom = new DiskRoom(0, 0, 1L << 40);
+    pause(false);
+    group.runSeconds(2);
+    assertThat(pay.actions).isNotEmpty();
+  }
+
+  @Test
+  void aFailOverLeavesNoMoreUnknownsThanTheConcurrencyThoughOutcomesWait() {
+    answerWithNoRoomForOutcomes();
+    group.diskRoom = DiskRoom.AMPLE;
+    group.newView().runSeconds(5);
+
+    assertThat(group.report("pay").unknown()).isBetween(1L, 8L);
+    assertThat(pay.actions).hasSize(100).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPlannedHandOverLogsTheAnswersThatWait() {
+    answerWithNoRoomForOutcomes();
+    group.primary.quiesce();
+    group.drain();
+    group.diskRoom = DiskRoom.AMPLE;
+    group.newView().runSeconds(5);
+
+    assertThat(group.report("pay").unknown()).isZero();
+    assertThat(pay.actions).hasSize(100).doesNotHaveDuplicates();
+    assertThat(group.services.get("ship").actions).hasSize(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClashAfterAttemptsThatWereAllTurnedAwayIsNoSuccess(boolean failOver) {
+    group.limits = Limits.DEFAULT.withLittleMemory(1);
+    start(KEYED);
+    pay.instead = _ -> response(403, "{}");
+    group.order("o");
+    pause(true);
+    group.checkpoint();
+    assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isOne();
+    if (failOver) {
+      group.newView();
+    }
+    pay.instead = _ -> response(409, "{}");
+    pause(false);
+    group.runSeconds(5);
+
+    assertThat(group.read("o")).isEqualTo("\"placed\"");
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
+  void aCallThatFollowsRejectedOnesIsInDoubtForTheNextPrimary() {
+    start(KEYED);
+    pay.instead = _ -> response(403, "{}");
+    group.order("o");
+    pay.instead = _ -> null;
+    pay.withholdsAnswers = true;
+    group.runSeconds(1);
+    pay.instead = _ -> response(409, "{}");
+    group.newView().runSeconds(1);
+
+    assertThat(group.read("o")).isEqualTo("\"paid\"");
+  }
+
+  @Test
+  void refusalsAfterALostAnswerEndAsUnknownThoughThePrimaryKeepsChanging() {
+    start(KEYED);
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    group.order("o");
+    pay.instead = _ -> response(422, "{}");
+    for (int view = 0; view < 10; view++) {
+      group.newView().runSeconds(1);
+      group.ask(group.command("add", "1")); // This logs the group clock.
+    }
+
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 429", "IDEMPOTENCY_KEY, 503", "AT_MOST_ONCE, 429"})
+  void aNewPrimaryWaitsAsLongAsTheServiceAsked(Kind kind, int status) {
+    start(kind == Kind.IDEMPOTENCY_KEY ? KEYED : Destination.of("pay", kind, Duration.ZERO));
+    pay.instead =
+        _ ->
+            kind == Kind.FENCED
+                ? new Result.Failed("HTTP 429", true, 60_000)
+                : new Result.Response(status, _ -> null, new byte[0], false, 60_000);
+    group.order("o");
+    pay.instead = _ -> null;
+    group.checkpoint();
+    group.newView().runSeconds(59);
+    assertThat(pay.calls).hasSize(1);
+
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
+  void controlCallsWaitAsLongAsTheReceiverAsked() {
+    pay.down = true;
+    pay.whileDown = new Result.Failed("HTTP 503", true, 20_000);
+    start(Destination.fenced("pay"));
+    group.order("o");
+    pay.down = false;
+    group.runSeconds(19);
+    assertThat(pay.fence).as("no fence has come").isNegative();
+
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
+  void eachKeyHasTheLifetimeThatWasSetWhenItWasFirstUsed() {
+    start(Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(10)));
+    pay.instead = _ -> response(503, "{}");
+    group.order("old");
+    start(KEYED);
+    group.order("new");
+    group.newView().runSeconds(20);
+    pay.instead = _ -> null;
+    group.runSeconds(10);
+
+    assertThat(pay.actions).containsExactly("new");
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @Test
+  void aKeyLifetimeThatWasLoweredStaysLowForKeysInUse() {
+    start(KEYED);
+    pay.instead = _ -> response(503, "{}");
+    group.order("o");
+    start(Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(10)));
+    start(KEYED);
+    group.runSeconds(20);
+
+    assertThat(group.report("pay").unknown()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pay", "renamed"})
+  void aFencedCallKeepsItsTimeoutWhenTheNextPrimaryHasAnotherOrNone(String name) {
+    start(Destination.fenced("pay").withTimeout(Duration.ofSeconds(60)));
+    pay.withholdsAnswers = true;
+    group.order("o");
+    pay.down = true;
+    start(Destination.fenced(name));
+    group.runSeconds(10);
+    group.newView().runSeconds(55);
+    assertThat(givesUp()).isFalse();
+
+    group.runSeconds(10);
+    assertThat(givesUp()).isTrue();
+  }
+
+  @Test
+  void anEffectInDoubtThatWasGivenUpStillSaysThatItMayHaveActed() {
+    group.shop.outcomeHandlerIsBroken = true;
+    start(AT_MOST_ONCE);
+    pay.losesReply = _ -> true;
+    group.order("o");
+    group.runSeconds(31);
+    assertThat(givesUp()).isTrue();
+
+    assertThat(show().state()).isEqualTo(State.OUTCOME_PENDING);
+    assertThat(show().mayHaveActed()).isTrue();
+    group.newView();
+    assertThat(show().mayHaveActed()).isTrue();
+  }
+
+  @Test
+  void aHandOverDoesNotSayThatAWaitHasTimedOut() {
+    start(KEYED);
+    pay.withholdsAnswers = true;
+    CompletableFuture<GroupReply> reply =
+        group.submit(TestGroup.command("k", "order", "\"o\"", 30_000));
+    group.runSeconds(1);
+    group.primary.quiesce();
+
+    assertThat(reply.getNow(null))
+        .isInstanceOfSatisfying(
+            GroupReply.Failure.class, failure -> assertThat(failure.maybeApplied()).isTrue());
+  }
+}
