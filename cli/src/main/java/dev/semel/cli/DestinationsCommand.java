@@ -203,7 +203,7 @@ final class DestinationsCommand {
         primaries.askEach(
             refusals.stream().map(it -> it.path("id").asText()).toList(),
             id -> Request.post("/v1/effects/" + id + "/discard?expect=refused"));
-    // A newer refusal may have pushed one out since it was listed.
+    // Another operator may have discarded one since it was listed.
     result.failedEffects.putAll(round.withoutAbsent().failures());
     refusals.stream()
         .filter(it -> round.answers().containsKey(it.path("id").asText()))

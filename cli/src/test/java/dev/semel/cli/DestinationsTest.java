@@ -243,15 +243,15 @@ class DestinationsTest extends ProcessTest {
   }
 
   @Test
-  void theLatestRefusalsAreKeptAndDiscardedPageByPage() throws Exception {
+  void everyRefusalIsKeptAndDiscardedPageByPage() throws Exception {
     smsStatus = 422;
     String effects = String.join(",", Collections.nCopies(50, "{'destination': 'sms'}"));
     for (int i = 0; i < 22; i++) {
       command("outbox", "ada", "transact", "{'effects': [" + effects + "]}");
     }
-    eventually(() -> assertThat(status()).containsPattern("sms +at-most-once +0 +0 +1024 "));
+    eventually(() -> assertThat(status()).containsPattern("sms +at-most-once +0 +0 +1100 "));
 
-    assertThat(json("destinations", "discard-refusals", "sms").get("discarded")).hasSize(1024);
+    assertThat(json("destinations", "discard-refusals", "sms").get("discarded")).hasSize(1100);
     assertThat(json("effects", "list").get("effects")).isEmpty();
   }
 
