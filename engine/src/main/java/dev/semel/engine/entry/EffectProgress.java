@@ -8,16 +8,6 @@ import dev.semel.engine.port.ServiceAnswer;
 public sealed interface EffectProgress {
   EffectProgress PLAIN = new Plain(0);
 
-  /** The group time before which the service has asked not to be called again, or 0. */
-  default long dueMillis() {
-    return 0;
-  }
-
-  /** Whether it needs {@link FeatureLevel#FOURTH}. */
-  default boolean isExtended() {
-    return dueMillis() != 0;
-  }
-
   /**
    * No attempt is logged. A third party has certainly not acted, and a fenced receiver can be
    * asked.
@@ -73,11 +63,6 @@ public sealed interface EffectProgress {
     public Marked reopened() {
       return withAttempts(false, firstRefusalMillis, dueMillis);
     }
-
-    @Override
-    public boolean isExtended() {
-      return rejected || (keyLifetimeMillis | firstRefusalMillis | dueMillis) != 0;
-    }
   }
 
   /** Parked for an operator. */
@@ -86,14 +71,32 @@ public sealed interface EffectProgress {
   /** Acknowledged, with an outcome that its handler has yet to take. */
   record Answered(ServiceAnswer answer) implements EffectProgress {}
 
+  /** The group time before which the service has asked not to be called again, or 0. */
+  static long dueMillisOf(EffectProgress progress) {
+    return switch (progress) {
+      case Plain plain -> plain.dueMillis();
+      case Marked mark -> mark.dueMillis();
+      case Unknown _, Answered _ -> 0;
+    };
+  }
+
+  /** Whether it needs {@link FeatureLevel#FOURTH}. */
+  static boolean isExtended(EffectProgress progress) {
+    return dueMillisOf(progress) != 0
+        || (progress instanceof Marked mark
+            && (mark.rejected()
+                || mark.keyLifetimeMillis() != 0
+                || mark.firstRefusalMillis() != 0));
+  }
+
   static void write(EffectProgress progress, ByteWriter out) {
     switch (progress) {
-      case Plain plain when plain.isExtended() -> out.int8(6).varint(plain.dueMillis());
+      case Plain plain when isExtended(plain) -> out.int8(6).varint(plain.dueMillis());
       case Plain _ -> out.int8(0);
       case Marked mark -> {
-        out.int8(mark.isExtended() ? 7 : 4);
+        out.int8(isExtended(mark) ? 7 : 4);
         out.varint(mark.wallMillis()).varint(mark.clockMillis()).text(mark.address());
-        if (mark.isExtended()) {
+        if (isExtended(mark)) {
           out.varint(mark.keyLifetimeMillis()).bool(mark.rejected());
           out.varint(mark.firstRefusalMillis()).varint(mark.dueMillis());
         }

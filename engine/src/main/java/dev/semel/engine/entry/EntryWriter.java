@@ -182,7 +182,7 @@ public final class EntryWriter {
   }
 
   private void requireLevelOf(EffectRow effect) {
-    if (effect.progress().isExtended()) {
+    if (EffectProgress.isExtended(effect.progress())) {
       require(FeatureLevel.FOURTH);
     } else if (effect.intent().hasOptions()) {
       require(FeatureLevel.THIRD);

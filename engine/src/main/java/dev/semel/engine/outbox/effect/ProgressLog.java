@@ -83,7 +83,7 @@ public final class ProgressLog {
 
   /** What is left of the wait that the effect's service has asked for. */
   public long waitNanos(OpenEffect effect) {
-    long dueMillis = effect.row.progress().dueMillis();
+    long dueMillis = EffectProgress.dueMillisOf(effect.row.progress());
     return dueMillis == 0
         ? 0
         : TimeUnit.MILLISECONDS.toNanos(Math.max(0, dueMillis - clock.millis()));
