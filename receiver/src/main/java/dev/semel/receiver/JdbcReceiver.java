@@ -30,6 +30,7 @@ public final class JdbcReceiver {
 
   private final DataSource database;
   private final LockWait lockWait = new LockWait(System::nanoTime);
+  private final ClockWatch clockWatch = new ClockWatch();
 
   /** Creates the {@code semel_*} tables and the store's identity, unless they exist. */
   public static JdbcReceiver open(DataSource database) throws SQLException {
@@ -84,6 +85,7 @@ public final class JdbcReceiver {
     ClockTime lease = call.lease();
     while (true) {
       transaction.begin();
+      long askedNanos = System.nanoTime();
       JdbcTables.Gate gate = tables.shareGate(call.source(), call.view());
       if (!call.isFor(gate.identity())) {
         return Refusal.WRONG_STORE;
@@ -91,7 +93,9 @@ public final class JdbcReceiver {
       if (call.view() < gate.fence()) {
         return new Answer.StaleView(gate.fence());
       }
-      if (call.view() > gate.fence()) {
+      if (clockWatch.wasSetBack(gate.now(), askedNanos, System.nanoTime())) {
+        tables.renameClock();
+      } else if (call.view() > gate.fence()) {
         // Two callers that kept their shares while waiting for the whole lock would deadlock.
         transaction.rollback();
         transaction.begin();

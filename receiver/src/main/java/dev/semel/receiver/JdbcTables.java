@@ -48,12 +48,19 @@ final class JdbcTables {
         PRIMARY KEY (cluster, grp))
       """;
 
+  private static final String SERVER_START =
+      "to_hex((extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint)";
+
   /**
    * The clock's identity is the database server's start time, so that no lease is valid at a
-   * replica that takes over.
+   * replica that takes over. Once the clock has been set back, it is in a row of no group.
    */
   private static final String CLOCK =
-      "to_hex((extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint)";
+      "coalesce((SELECT clock FROM semel_lease WHERE cluster = -1 AND grp = -1 AND starts_with(clock, "
+          + SERVER_START
+          + ")), "
+          + SERVER_START
+          + ")";
 
   private static final String NOW_MILLIS =
       "floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
@@ -174,6 +181,16 @@ final class JdbcTables {
         ResultSet::next,
         source.cluster(),
         source.group());
+  }
+
+  /** Gives the clock a new identity, which ends every lease. */
+  void renameClock() throws SQLException {
+    update(
+        """
+        INSERT INTO semel_lease VALUES (-1, -1, 0, %s || '-' || left(gen_random_uuid()::text, 8), 0)
+        ON CONFLICT (cluster, grp) DO UPDATE SET clock = excluded.clock
+        """
+            .formatted(SERVER_START));
   }
 
   /** The view must be the fence, and the lease must be on the server's clock. */
