@@ -22,7 +22,7 @@ public enum StalledGroup {
   LOST_COMMIT(
       """
       A group has stopped because it went on from an old disk, and two of its nodes now hold
-      different acknowledged commands. They cannot be merged. Copy the data folders of both nodes
+      different acknowledged commands. They cannot be merged. Copy the nodes' data folders
       for your records, then run `semel recover keep NODE` with the node whose commands are to stay.""");
 
   private final String advice;

@@ -1,0 +1,95 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.status.GroupStatus;
+import dev.semel.simulator.cluster.FakeDataFolder;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.fault.RecoverCommands;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.service.FakeServices;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Whole hosts that are restored across a change of members, or more than once. */
+class RestoreScriptsTest {
+  private final ScriptedCluster semel =
+      new ScriptedCluster(
+              6, 1, 1, LossScriptsTest.SETTINGS, 0, List.of(FakeServices.declare(Provider.PAYMENT)))
+          .allowingLoss();
+  private final List<Machine> all = semel.cluster.machines();
+  private final RecoverCommands recover = new RecoverCommands(semel.cluster, 0);
+
+  @Test
+  void theOnlyCopyFromAfterAMoveReachesTheOthersByItsSnapshot() {
+    List<FakeDataFolder> before = copies();
+    Machine added = moveOneMember();
+    for (int i = 0; i < 10; i++) {
+      semel.count(0);
+    }
+    semel.run(3 * SECOND);
+    List<FakeDataFolder> after = copies();
+
+    restore(all.stream().map(it -> (it == added ? after : before).get(it.node() - 1)).toList());
+
+    assertThat(semel.count(0)).isEqualTo(11);
+    semel.await("the group is whole", () -> semel.isWhole(0));
+  }
+
+  @Test
+  void aSecondRestoreOfOneCopyGetsAboveTheFenceThatTheFirstLeft() {
+    pay("before the backup");
+    List<FakeDataFolder> copies = copies();
+    restore(copies);
+    moveOneMember();
+    pay("between the restores");
+    long lostView = requireNonNull(primary().report()).view();
+
+    restore(copies);
+
+    pay("after the second restore");
+    assertThat(requireNonNull(primary().report()).view()).isGreaterThan(lostView);
+  }
+
+  /** Returns the machine that has joined the group. */
+  private Machine moveOneMember() {
+    List<Integer> members = semel.cluster.assignment().groups().getFirst();
+    Machine added = all.stream().filter(it -> !members.contains(it.node())).findAny().orElseThrow();
+    List<Integer> next =
+        members.stream().map(it -> it.equals(members.getLast()) ? added.node() : it).toList();
+    semel.assign(List.of(next), Set.of());
+    semel.await("the move", () -> semel.isWhole(0) && primary().members().contains(added.member()));
+    return added;
+  }
+
+  private void pay(String key) {
+    semel.run(5 * SECOND);
+    byte[] order = "{\"receiptBytes\":1,\"kept\":true}".getBytes(UTF_8);
+    GroupRequest command = new GroupRequest.Command("shop", key, "order", "once", order, 0);
+    assertThat(semel.ask(semel.primary(0), 0, command)).isInstanceOf(GroupReply.Done.class);
+    semel.run(5 * SECOND);
+    assertThat(requireNonNull(primary().report()).destinations().getFirst().open()).isZero();
+  }
+
+  private List<FakeDataFolder> copies() {
+    return all.stream().map(machine -> machine.data().copy()).toList();
+  }
+
+  private void restore(List<FakeDataFolder> copies) {
+    all.forEach(it -> it.putBack(copies.get(it.node() - 1).copy(), /* old= */ false));
+    all.forEach(Machine::start);
+    semel.run(5 * SECOND);
+    recover.acceptCopies(all.getFirst().wallMillis(), _ -> true);
+    semel.run(SECOND);
+  }
+
+  private GroupStatus primary() {
+    return ScriptedCluster.status(semel.primary(0), 0).orElseThrow();
+  }
+}
