@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -157,6 +158,21 @@ class LargeRowsTest {
     assertThat(body(group.ask(app.query((records, _) -> size(records, ROWS - 1, 1)))))
         .isEqualTo("" + ROW_BYTES);
     assertThat(group.rows.largestWriteBytes).isLessThan(MEMORY_BYTES / 8);
+  }
+
+  @Test
+  void namesThatEachExtendTheLastAreStoredOnASmallStack() throws Exception {
+    group.limits = Limits.DEFAULT;
+    group.newView();
+    for (int length = 4; length <= 12_000; length += 4) {
+      String name = "x".repeat(length);
+      group.submit(app.command(tx -> write(() -> tx.put(name, 1))));
+    }
+    group.drain();
+    FutureTask<Void> checkpoint = new FutureTask<>(group::checkpoint, null);
+    new Thread(null, checkpoint, "writer", 128 << 10).start();
+    checkpoint.get();
+    assertThat(group.rows.rows).hasSizeGreaterThan(3_000);
   }
 
   @Test

@@ -29,6 +29,9 @@ public interface Disk {
     return null;
   }
 
+  /** Makes the next reads of a file's synced bytes come from the disk itself, not from a cache. */
+  default void dropCached(String name) {}
+
   /** Writes the first {@code length} bytes. The file grows if they pass its end. */
   void write(String name, long offset, byte[] bytes, int length) throws IOException;
 

@@ -123,6 +123,11 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public void dropCached(String name) {
+    PageCache.drop(folder.resolve(name));
+  }
+
+  @Override
   public void write(String name, long offset, byte[] bytes, int length) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
     while (buffer.hasRemaining()) {

@@ -1,15 +1,10 @@
 package dev.semel.storage;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +14,10 @@ import org.jspecify.annotations.Nullable;
  * own. Any failure is a miss, and the ordinary read that follows reports it. Thread-safe.
  */
 final class PageCacheReader {
-  private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
   /** A longer read would hold up an event loop, even from memory. */
   private static final int MOST_BYTES = 64 << 10;
 
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int RWF_NOWAIT = 8;
   private static final int NO_DESCRIPTOR = -1;
 
@@ -33,21 +26,6 @@ final class PageCacheReader {
 
   private static final ThreadLocal<MemorySegment> BUFFER =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(IOVEC_BYTES + MOST_BYTES, Long.BYTES));
-
-  private static final class Libc {
-    static final MethodHandle OPEN =
-        link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-    static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
-    static final MethodHandle PREADV2 =
-        link(
-            "preadv2",
-            FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
-
-    private static MethodHandle link(String name, FunctionDescriptor type) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type);
-    }
-  }
 
   private final Path file;
   private int descriptor = NO_DESCRIPTOR;
@@ -60,14 +38,14 @@ final class PageCacheReader {
 
   /** Exactly {@code length} bytes, or null. */
   synchronized byte @Nullable [] read(long offset, int length) {
-    if (!LINUX || closed || length > MOST_BYTES) {
+    if (!PageCache.LINUX || closed || length > MOST_BYTES) {
       return null;
     }
     MemorySegment buffer = BUFFER.get();
     try {
       if (descriptor == NO_DESCRIPTOR) {
         buffer.setString(0, file.toString());
-        descriptor = (int) Libc.OPEN.invokeExact(buffer, O_RDONLY_CLOEXEC);
+        descriptor = (int) Libc.OPEN.invokeExact(buffer, Libc.O_RDONLY_CLOEXEC);
       }
       buffer.set(JAVA_LONG, 0, buffer.address() + IOVEC_BYTES);
       buffer.set(JAVA_LONG, Long.BYTES, length);

@@ -104,6 +104,11 @@ public final class BlockFolder implements FileBytes {
     return cached;
   }
 
+  /** Makes the file's next reads come from the disk. */
+  public void dropCached(BlockFile file) {
+    disk.dropCached(file.name());
+  }
+
   @Override
   public byte[] read(BlockFile file, int offset, int length) {
     return call(

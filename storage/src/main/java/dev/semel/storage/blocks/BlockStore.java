@@ -311,6 +311,7 @@ public final class BlockStore implements StateStore {
       return;
     }
     try {
+      folder.dropCached(file);
       for (FrameCursor frames = new FrameCursor(folder, file); frames.hasNext(); ) {
         frames.next();
       }

@@ -9,6 +9,8 @@ import dev.semel.storage.blockfile.IndexedFile;
 import dev.semel.storage.blockfile.OpenIndex;
 import dev.semel.storage.blockfile.ShortHash;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -70,12 +72,14 @@ final class Repacker {
 
   /** Copies each key's last change. A tombstone stays, since an earlier file may have the key. */
   void copyTo(Consumer<Block> target) {
+    // Keys that compress well can unpack to any size, so each is known by its digest.
     Set<ByteBuffer> copied = new HashSet<>();
+    MessageDigest digest = sha256();
     BlockWriter block = new BlockWriter(full.file().rowHash());
     BlockCompressor compressor = BlockCompressor.PLAIN;
     for (int i = offsets.length - 1; i >= 0; i--) {
       for (Version version : versionsAt(offsets[i]).reversed()) {
-        if (copied.add(ByteBuffer.wrap(version.key))) {
+        if (copied.add(ByteBuffer.wrap(digest.digest(version.key)))) {
           block.add(version.key, version.value);
         }
       }
@@ -89,5 +93,13 @@ final class Repacker {
     List<Version> versions = new ArrayList<>();
     search.open(full, offset).forEach((key, value) -> versions.add(new Version(key, value)));
     return versions;
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform has SHA-256", e);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.semel.base.ByteWriter;
 import dev.semel.storage.FileCheck;
 import dev.semel.storage.OrderedStore;
+import dev.semel.storage.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,7 +22,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Holder;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -110,13 +110,26 @@ final class RocksOrderedStore implements OrderedStore {
 
   @Override
   public byte @Nullable [] peek(byte[] key) {
-    Holder<byte[]> value = new Holder<>();
-    if (!call(() -> db.keyMayExist(key, value))) {
-      return null;
-    }
+    byte[] found = call(() -> getCached(key));
     // With an index block out of the cache, RocksDB claims to have found an empty value.
-    byte[] found = value.getValue();
-    return found == null || found.length == 0 ? NOT_IN_MEMORY : found;
+    return found != null && found.length == 0 ? NOT_IN_MEMORY : found;
+  }
+
+  /** RocksDB's keyMayExist does the same, but gives "absent" for every error. */
+  private byte @Nullable [] getCached(byte[] key) throws RocksDBException {
+    try {
+      return db.get(tuning.peeks, key);
+    } catch (RocksDBException failure) {
+      if (wouldWait(failure)) {
+        return NOT_IN_MEMORY;
+      }
+      throw failure;
+    }
+  }
+
+  private static boolean wouldWait(RocksDBException failure) {
+    Status status = failure.getStatus();
+    return status != null && status.getCode() == Status.Code.Incomplete;
   }
 
   @Override
@@ -192,8 +205,7 @@ final class RocksOrderedStore implements OrderedStore {
             db.write(tuning.writes, batch);
             return true;
           } catch (RocksDBException failure) {
-            Status status = failure.getStatus();
-            if (status != null && status.getCode() == Status.Code.Incomplete) {
+            if (wouldWait(failure)) {
               return false;
             }
             throw failure;
@@ -204,7 +216,9 @@ final class RocksOrderedStore implements OrderedStore {
   private void verify(LiveFileMetaData file) throws RocksDBException {
     try (Options options = new Options();
         SstFileReader reader = new SstFileReader(options)) {
-      reader.open(Path.of(file.path(), file.fileName()).toString());
+      Path path = Path.of(file.path(), file.fileName());
+      PageCache.drop(path);
+      reader.open(path.toString());
       reader.verifyChecksum();
     } catch (RocksDBException failure) {
       // Since it was listed, the file may have been compacted away.

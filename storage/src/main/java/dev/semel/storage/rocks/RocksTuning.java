@@ -14,6 +14,8 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
@@ -106,6 +108,8 @@ final class RocksTuning implements AutoCloseable {
    * deletions, so a batch that has both corrupts memory when it is written beside another.
    */
   final WriteOptions writes = own(new WriteOptions()).setDisableWAL(true).setNoSlowdown(true);
+
+  final ReadOptions peeks = own(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
 
   final FlushOptions flushes =
       own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);

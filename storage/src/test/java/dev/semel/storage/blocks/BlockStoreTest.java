@@ -181,6 +181,18 @@ class BlockStoreTest {
   }
 
   @Test
+  void theBackgroundCheckFindsRotThatThePageCacheHides() throws Exception {
+    StoreRig rig = filled(1);
+    rig.store.flush();
+    rig.disk.rotBeneathTheCache(rig.blockFiles().getFirst(), 20);
+    assertThat(rig.store.rows(0).get(key(1))).isNotNull();
+
+    rig.maintain();
+    rig.maintain();
+    assertThatThrownBy(rig.store::flush).isInstanceOf(CorruptStore.class);
+  }
+
+  @Test
   void aGroupThatThisNodeLeadsTakesTheMapsOfOneThatItDoesNot() throws Exception {
     StoreRig rig = new StoreRig(FILE_BYTES, KeyMap.bytesFor(1_500 * ROWS_A_BLOCK));
     write(rig, 0, 0, 1_000);

@@ -24,6 +24,7 @@ public final class FakeDisk implements Disk {
     final BitSet dropped = new BitSet();
 
     int failingReads;
+    int rottenOffset = -1;
 
     byte[] forDisk() {
       byte[] bytes = current.clone();
@@ -67,6 +68,20 @@ public final class FakeDisk implements Disk {
   /** The live contents, for a test to damage. */
   public byte[] contents(String name) {
     return names.get(name).current;
+  }
+
+  /** Flips a synced bit on the disk, and leaves the page cache's copy as it was. */
+  public void rotBeneathTheCache(String name, int offset) {
+    names.get(name).rottenOffset = offset;
+  }
+
+  @Override
+  public void dropCached(String name) {
+    File file = names.get(name);
+    if (file != null && file.rottenOffset >= 0) {
+      file.current[file.rottenOffset] ^= 1;
+      file.rottenOffset = -1;
+    }
   }
 
   public void truncate(String name, int size) {

@@ -55,6 +55,11 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
+  public void dropCached(String name) {
+    real.dropCached(name);
+  }
+
+  @Override
   public void syncFolder(Runnable whenDurable) throws IOException {
     long beganNanos = System.nanoTime();
     real.syncFolder(() -> injector.awaitSync(beganNanos));
