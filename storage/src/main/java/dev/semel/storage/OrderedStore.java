@@ -60,6 +60,10 @@ public interface OrderedStore extends AutoCloseable {
 
     void delete(byte[] key);
 
+    /**
+     * The store may free the range's files whole. So nothing may be put there again, and a crash
+     * may leave some of its rows.
+     */
     void deleteRange(byte[] from, byte[] until);
 
     void commit();

@@ -1,6 +1,7 @@
 package dev.semel.storage.rocks;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -10,9 +11,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps compactions from filling the disk. A compaction frees its input only when it has written
- * all its output, so it needs as much free space as it reads. A node reserves that much, by {@link
- * #neededBytes}. If something else takes the space, the compaction is abandoned, and none runs
- * until there is room again. One thread at a time reviews.
+ * all its output, so it may need as much free space as it reads. A node reserves that much, by
+ * {@link #neededBytes}. With less, a compaction still runs, since it needs little if its input is
+ * mostly dead, and nothing else would free that. It is abandoned if the space does run out, and is
+ * tried again ever more rarely, or once there is room for certain. One thread at a time reviews.
  */
 final class CompactionGuard {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionGuard.class);
@@ -23,6 +25,9 @@ final class CompactionGuard {
    */
   private static final long LEFT_FREE_BYTES = 256 << 20;
 
+  private static final long FIRST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LONGEST_RETRY_NANOS = TimeUnit.MINUTES.toNanos(20);
+
   private final RocksDB db;
   private final SstFileManager files;
 
@@ -32,6 +37,11 @@ final class CompactionGuard {
   private long liveBytes;
   private long largestInputBytes;
   private boolean paused;
+  private long pausedNanos;
+
+  /** How long the present or the last pause lasts; 0 if there has been room for certain since. */
+  private long retryNanos;
+
   private volatile long neededBytes;
 
   CompactionGuard(RocksDB db, SstFileManager files) {
@@ -44,19 +54,26 @@ final class CompactionGuard {
     return neededBytes;
   }
 
-  void review(long freeBytes) throws RocksDBException {
+  void review(long freeBytes, long nowNanos) throws RocksDBException {
     measureLevels();
     // A file that is not live is the running compaction's output, or is about to be deleted.
     long takenBytes = Math.max(0, files.getTotalSize() - liveBytes);
     neededBytes = Math.max(0, largestInputBytes - takenBytes);
     long leftBytes = Math.min(largestInputBytes, LEFT_FREE_BYTES);
     // An abandoned output counts only once it is deleted, or the compaction would begin again.
-    long resumingBytes = leftBytes + largestInputBytes;
-    if (!paused && freeBytes < leftBytes + neededBytes) {
-      LOG.warn("compactions stop until {} MB of the disk are free", resumingBytes / 1_000_000 + 1);
+    long certainBytes = leftBytes + largestInputBytes;
+    if (freeBytes >= certainBytes) {
+      retryNanos = 0;
+    }
+    if (!paused && freeBytes < leftBytes) {
+      LOG.warn(
+          "compactions stop for want of room; {} MB free would be enough",
+          certainBytes / 1_000_000 + 1);
       db.abortAllCompactions();
       paused = true;
-    } else if (paused && freeBytes >= resumingBytes) {
+      pausedNanos = nowNanos;
+      retryNanos = Math.clamp(2 * retryNanos, FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
+    } else if (paused && freeBytes >= leftBytes && nowNanos - pausedNanos >= retryNanos) {
       LOG.info("compactions go on");
       db.resumeAllCompactions();
       paused = false;

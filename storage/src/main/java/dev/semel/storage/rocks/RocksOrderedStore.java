@@ -11,10 +11,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
@@ -65,6 +68,9 @@ final class RocksOrderedStore implements OrderedStore {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-watcher").daemon().factory());
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
+
+  /** The two bounds of each range that has been deleted since the last sync began. */
+  private final Queue<List<byte[]>> deletedRanges = new ConcurrentLinkedQueue<>();
 
   /** The last batch's buffer, which saves the next one from growing its own. */
   private final AtomicReference<@Nullable ByteWriter> spareBuffer = new AtomicReference<>();
@@ -144,7 +150,15 @@ final class RocksOrderedStore implements OrderedStore {
 
   @Override
   public void sync() {
+    List<byte[]> bounds = new ArrayList<>();
+    for (List<byte[]> range; (range = deletedRanges.poll()) != null; ) {
+      bounds.addAll(range);
+    }
     run(() -> db.flush(tuning.flushes));
+    if (!bounds.isEmpty()) {
+      // A compaction would need room before it freed these, and a snapshot may just have taken it.
+      run(() -> db.deleteFilesInRanges(db.getDefaultColumnFamily(), bounds, false));
+    }
   }
 
   @Override
@@ -182,7 +196,7 @@ final class RocksOrderedStore implements OrderedStore {
    */
   private void watch(long freeBytes) {
     try {
-      run(() -> compactions.review(freeBytes));
+      run(() -> compactions.review(freeBytes, System.nanoTime()));
       if (call(() -> db.getLongProperty("rocksdb.background-errors")) > 0) {
         // A write returns the error, unless RocksDB means to carry on in spite of it.
         try (WriteBatch empty = new WriteBatch()) {
@@ -326,6 +340,7 @@ final class RocksOrderedStore implements OrderedStore {
         Objects.requireNonNullElseGet(spareBuffer.getAndSet(null), ByteWriter::new)
             .int64(0)
             .int32(0);
+    private final List<List<byte[]>> ranges = new ArrayList<>();
     private int count;
 
     @Override
@@ -341,6 +356,7 @@ final class RocksOrderedStore implements OrderedStore {
     @Override
     public void deleteRange(byte[] from, byte[] until) {
       begin(DELETE_RANGE).bytes(from).bytes(until);
+      ranges.add(List.of(from, until));
     }
 
     @Override
@@ -355,6 +371,7 @@ final class RocksOrderedStore implements OrderedStore {
           LockSupport.parkNanos(STALLED_WRITE_PAUSE_NANOS);
         }
       }
+      deletedRanges.addAll(ranges);
     }
 
     private ByteWriter begin(int tag) {

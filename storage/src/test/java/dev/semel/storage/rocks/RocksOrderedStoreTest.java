@@ -68,6 +68,39 @@ class RocksOrderedStoreTest {
   }
 
   @Test
+  void aCompactionOfDeadRowsRunsWithNoRoomForACopyOfItsInput() throws Exception {
+    long freeBytes = (long) ROW_BYTES * RocksTuning.LEVEL_0_FILES * 3 / 2;
+    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> freeBytes)) {
+      for (int i = 1; i < RocksTuning.LEVEL_0_FILES; i++) {
+        rewriteAndSync(store);
+      }
+      await(() -> store.reservedBytes() == store.bytesOnDisk());
+      rewriteAndSync(store);
+      await(() -> store.bytesOnDisk() < 2 * ROW_BYTES);
+      assertThat(store.get(key(0, 0))).hasSize(ROW_BYTES);
+    }
+  }
+
+  @Test
+  void aDeletedRangeIsFreedWithNoCompaction() throws Exception {
+    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE)) {
+      for (int i = 0; i < RocksTuning.LEVEL_0_FILES; i++) {
+        rewriteAndSync(store);
+      }
+      await(() -> store.bytesOnDisk() < 2 * ROW_BYTES);
+
+      OrderedStore.Batch batch = store.newBatch();
+      batch.deleteRange(key(0, 0), key(1, 0));
+      batch.put(key(1, 0), new byte[1]);
+      batch.commit();
+      store.sync();
+      await(() -> store.bytesOnDisk() < ROW_BYTES / 2);
+      assertThat(store.get(key(0, 0))).isNull();
+      assertThat(store.get(key(1, 0))).hasSize(1);
+    }
+  }
+
+  @Test
   void rowsThatShrinkInTheLogShrinkHereToo() throws Exception {
     try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE)) {
       IntStream.range(0, 100).forEach(i -> put(store, key(0, i)));
