@@ -47,7 +47,7 @@ public final class ChecksummedFile {
   public static <T> Optional<T> read(Path file, int version, Function<ByteReader, T> read)
       throws DamagedDisk, IOException {
     return Files.exists(file)
-        ? Optional.of(unwrap(file.toString(), Files.readAllBytes(file), version, read))
+        ? Optional.of(unwrap(file.toString(), SyncedReads.readAll(file), version, read))
         : Optional.empty();
   }
 

@@ -4,6 +4,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * Tells damage from other failures when data that was synced is read. A worn disk reports a bad
@@ -19,6 +21,15 @@ public final class SyncedReads {
   private static final int ATTEMPTS = 3;
 
   private SyncedReads() {}
+
+  /** Reads a small file whole, as {@link #read} does. */
+  public static byte[] readAll(Path file) throws DamagedDisk, IOException {
+    try {
+      return read("", file.toString(), _ -> Files.readAllBytes(file));
+    } catch (CorruptStore unreadable) {
+      throw new DamagedDisk(String.valueOf(unreadable.getMessage()), unreadable);
+    }
+  }
 
   /**
    * Java gives an error's number only as text in the machine's language, so the error is known by

@@ -8,6 +8,7 @@ import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.storage.ChecksummedFile;
 import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.SyncedReads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,10 +57,10 @@ public final class FolderFingerprint {
     FileId now = FileId.of(file);
     try {
       return ChecksummedFile.unwrap(
-          file.toString(), Files.readAllBytes(file), FORMAT, in -> compare(in, now));
+          file.toString(), SyncedReads.readAll(file), FORMAT, in -> compare(in, now));
     } catch (DamagedDisk unreadable) {
       // An operator empties the file to mark a copy that keeps its inodes, such as a volume's
-      // snapshot.
+      // snapshot. One that is damaged could have said the same.
       return new DiskOrigin(true, DurablePosition.NONE);
     }
   }

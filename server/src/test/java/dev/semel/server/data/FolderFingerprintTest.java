@@ -72,6 +72,14 @@ class FolderFingerprintTest {
     assertThat(FolderFingerprint.read(log).showsCopyOf(identity.reboot(2, 200))).isFalse();
   }
 
+  /** A folder opens as a file does, and then every read of it fails. */
+  @Test
+  void aStampThatCannotBeReadCountsAsACopy() throws Exception {
+    shell("rm log/stamp && mkdir log/stamp");
+
+    assertThat(FolderFingerprint.read(log).copied()).isTrue();
+  }
+
   @Test
   void aFolderOfTheFirstReleaseIsTrusted() throws Exception {
     shell("rm log/stamp");

@@ -94,7 +94,7 @@ public final class StoreFolder implements Closeable {
       throws DamagedDisk, IOException {
     Optional<OldStore.Manifest> old = readCatalog(folder);
     if (old.isEmpty()) {
-      return FlushRecord.decode(Files.readAllBytes(flushRecord(folder))).checkpoints();
+      return FlushRecord.decode(SyncedReads.readAll(flushRecord(folder))).checkpoints();
     }
     Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
     old.get().groups().forEach(group -> checkpoints.put(group.number(), group.checkpoint()));
@@ -167,11 +167,9 @@ public final class StoreFolder implements Closeable {
   /** What the catalog holds if the folder has the old layout. In the new one it holds nothing. */
   private static Optional<OldStore.Manifest> readCatalog(Path folder)
       throws DamagedDisk, IOException {
-    String owner = "the state store's ";
-    byte[] file =
-        SyncedReads.read(owner, CATALOG, name -> Files.readAllBytes(folder.resolve(name)));
+    byte[] file = SyncedReads.readAll(folder.resolve(CATALOG));
     return ChecksummedFile.unwrap(
-        owner + CATALOG,
+        "the state store's " + CATALOG,
         file,
         VERSION,
         in -> file[0] < VERSION ? Optional.of(OldStore.Manifest.readFrom(in)) : Optional.empty());
