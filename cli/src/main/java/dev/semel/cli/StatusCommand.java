@@ -8,8 +8,10 @@ import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.Zones;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +26,7 @@ import picocli.CommandLine.Option;
     description = {
       "Shows the nodes, the backlog of each destination, and every group that is not whole.",
       "Exits with 0 if all is whole, 3 if every group serves but something is down, moving,"
-          + " not ready or barred on every key, and 1 if a group does not serve."
+          + " not ready, barred on every key or crowded into one zone, and 1 if a group does not serve."
     })
 final class StatusCommand implements Callable<Integer> {
   private static final int DEGRADED = 3;
@@ -58,6 +60,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
       ClusterStatus clusterStatus = waits ? awaitReady(admin) : admin.settledStatus();
+      List<Integer> crowded = Zones.crowdedGroups(clusterStatus.map());
       Result result =
           new Result(
               clusterStatus.map().cluster(),
@@ -66,7 +69,7 @@ final class StatusCommand implements Callable<Integer> {
               clusterStatus.healthy(),
               clusterStatus.ready(),
               clusterStatus.groups(),
-              clusterStatus.advice(),
+              advice(clusterStatus, crowded),
               clusterStatus.answers(),
               clusterStatus.unreachable());
       output.result(
@@ -82,8 +85,23 @@ final class StatusCommand implements Callable<Integer> {
                   clusterStatus.summary()));
       boolean barred =
           result.nodes().values().stream().anyMatch(it -> it.handlersBarredOnEveryKey() > 0);
-      return result.ready() && !barred ? 0 : result.serving() ? DEGRADED : 1;
+      // A crowded group outlives the stop of any one node, which is all that a wait asks.
+      return result.ready() && !barred && (waits || crowded.isEmpty())
+          ? 0
+          : result.serving() ? DEGRADED : 1;
     }
+  }
+
+  private static List<String> advice(ClusterStatus clusterStatus, List<Integer> crowded) {
+    List<String> advice = new ArrayList<>(clusterStatus.advice());
+    if (!crowded.isEmpty()) {
+      advice.add(
+          """
+          Groups %s have so many members in one zone that its loss would stop them.
+          To spread them, run `semel nodes add %d`."""
+              .formatted(crowded, clusterStatus.map().placement().getFirst().getFirst()));
+    }
+    return advice;
   }
 
   /** After the timeout it gives the status as it is, which shows what is still wrong. */

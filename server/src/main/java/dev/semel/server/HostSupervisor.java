@@ -1,5 +1,6 @@
 package dev.semel.server;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.semel.engine.request.GroupReply;
@@ -183,7 +184,8 @@ public final class HostSupervisor {
         map.nodes().stream()
             .filter(node -> node.state() != NodeEntry.State.ACTIVE)
             .map(NodeEntry::id)
-            .collect(toUnmodifiableSet()));
+            .collect(toUnmodifiableSet()),
+        map.nodes().stream().collect(toUnmodifiableMap(NodeEntry::id, NodeEntry::zone)));
   }
 
   private interface DiskWork {

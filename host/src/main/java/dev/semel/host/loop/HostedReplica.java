@@ -35,7 +35,6 @@ import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -426,9 +425,8 @@ public final class HostedReplica {
   }
 
   private ReconfigurationPlanner planner(Primary primaryRole) {
-    List<Integer> assigned = cluster.nodesOf(group);
     return new ReconfigurationPlanner(
-        group, primaryRole, replica.members(), assigned, cluster.health());
+        group, primaryRole, replica.members(), cluster.assignment(), cluster.health());
   }
 
   private void steer(Primary primaryRole, GroupEngine engine) {

@@ -1,25 +1,26 @@
 package dev.semel.host.membership;
 
+import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, at a primary, which member to replace next. It keeps no state, so the next primary
  * carries on where this one stopped.
- *
- * @param assigned the nodes that should hold the group
  */
 public record ReconfigurationPlanner(
     int group,
     Primary primaryRole,
     Members members,
-    List<Integer> assigned,
+    Assignment assignment,
     ClusterHealth clusterHealth) {
   public record Reconfiguration(Member leaver, Member learner) {}
 
@@ -45,29 +46,53 @@ public record ReconfigurationPlanner(
   private @Nullable Reconfiguration nextStep() {
     for (Member member : members.slots()) {
       ClusterHealth.Node node = clusterHealth.up().get(member.node());
-      if (node != null && !node.member().equals(member) && assigned.contains(member.node())) {
+      if (node != null && !node.member().equals(member) && assigned().contains(member.node())) {
         return new Reconfiguration(member, node.member()); // It is back with another disk.
       }
     }
-    // Replace members that have not caught up first, and this primary last.
-    Member leaver =
-        members.slots().stream()
-            .filter(member -> !assigned.contains(member.node()))
-            .min(
-                Comparator.comparing(primaryRole::isCaughtUp)
-                    .thenComparing(member -> member.equals(clusterHealth.self())))
-            .orElse(null);
-    // Each group starts its search at a different node, so that new nodes fill up evenly.
-    for (int turn = 0; turn < assigned.size(); turn++) {
-      int candidate = assigned.get((group / assigned.size() + turn) % assigned.size());
-      ClusterHealth.Node node = clusterHealth.up().get(candidate);
-      if (leaver != null
-          && node != null
-          && members.slots().stream().noneMatch(member -> member.node() == candidate)) {
-        return new Reconfiguration(leaver, node.member());
-      }
-    }
-    return null;
+    // Replace members that are down first, and this primary last. Whether a member has caught up
+    // changes often, so it only chooses among the steps of one learner, whose copy then goes on.
+    List<Member> learners = learners();
+    return members.slots().stream()
+        .filter(member -> !assigned().contains(member.node()))
+        .flatMap(leaver -> learners.stream().map(learner -> new Reconfiguration(leaver, learner)))
+        .filter(this::respectsZones)
+        .min(
+            Comparator.comparing((Reconfiguration it) -> clusterHealth.of(it.leaver()) != null)
+                .thenComparing(it -> it.leaver().equals(clusterHealth.self()))
+                .thenComparingInt(it -> learners.indexOf(it.learner()))
+                .thenComparing(it -> primaryRole.isCaughtUp(it.leaver())))
+        .orElse(null);
+  }
+
+  /**
+   * The assigned nodes that are up and are not members yet. Each group starts its list at a
+   * different node, so that new nodes fill up evenly.
+   */
+  private List<Member> learners() {
+    int size = assigned().size();
+    return IntStream.range(0, size)
+        .mapToObj(turn -> assigned().get((group / size + turn) % size))
+        .filter(node -> members.slots().stream().noneMatch(member -> member.node() == node))
+        .flatMap(node -> Stream.ofNullable(clusterHealth.up().get(node)))
+        .map(ClusterHealth.Node::member)
+        .toList();
+  }
+
+  /**
+   * Whether the step gives no zone more members than it has now or is to have in the end. Every
+   * leaver has such a step: to a learner in its own zone, or else in one that is to grow.
+   */
+  private boolean respectsZones(Reconfiguration step) {
+    String zone = assignment.zoneOf(step.learner().node());
+    Predicate<Integer> inZone = node -> assignment.zoneOf(node).equals(zone);
+    return inZone.test(step.leaver().node())
+        || members.slots().stream().map(Member::node).filter(inZone).count()
+            < assigned().stream().filter(inZone).count();
+  }
+
+  private List<Integer> assigned() {
+    return assignment.groups().get(group);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.semel.host.port;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -8,5 +9,12 @@ import java.util.Set;
  *
  * @param groups for each group, the nodes that should hold it
  * @param draining nodes that should lead nothing
+ * @param zones for each node, what it may fail together with
  */
-public record Assignment(long version, List<List<Integer>> groups, Set<Integer> draining) {}
+public record Assignment(
+    long version, List<List<Integer>> groups, Set<Integer> draining, Map<Integer, String> zones) {
+  /** It is empty for a node that names none. */
+  public String zoneOf(int node) {
+    return zones.getOrDefault(node, "");
+  }
+}

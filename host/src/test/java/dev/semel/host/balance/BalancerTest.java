@@ -243,7 +243,8 @@ class BalancerTest {
     ClusterHealth health = new ClusterHealth(new Member(1, 1), nodes, 64, Room.ENOUGH, exit);
     int groups = health.own().load().groups();
     List<Integer> holders = assigned == null ? List.copyOf(nodes.keySet()) : assigned;
-    Assignment assignment = new Assignment(1, Collections.nCopies(groups, holders), Set.of());
+    Assignment assignment =
+        new Assignment(1, Collections.nCopies(groups, holders), Set.of(), Map.of());
     List<Led> led = IntStream.range(0, groups).mapToObj(this::led).toList();
     return Balancer.plan(led, health, assignment);
   }

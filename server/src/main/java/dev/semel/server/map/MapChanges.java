@@ -118,10 +118,11 @@ public final class MapChanges {
 
   private static ClusterMap placed(
       ClusterMap map, List<NodeEntry> nodes, List<List<Integer>> from) {
-    if (nodes.equals(map.nodes())) {
+    if (nodes.equals(map.nodes()) && Zones.crowdedGroups(map).isEmpty()) {
       return map;
     }
     NodeEntry.checkDistinct(nodes);
+    new Zones(nodes, map.groupSize()).checkAsSafeAs(new Zones(map.nodes(), map.groupSize()));
     return map.next(nodes, Placement.next(nodes, from));
   }
 

@@ -1,8 +1,6 @@
 package dev.semel.server.map;
 
 import static java.util.Comparator.comparingInt;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,12 +12,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Decides which nodes hold each group. In order of priority: no zone has more than two members of a
- * group, nodes hold equally many replicas, few replicas move, and a node has few peers.
+ * Decides which nodes hold each group. In order of priority: no zone has more of a group than its
+ * {@linkplain Zones share}, nodes hold equally many replicas, few replicas move, and a node has few
+ * peers.
  */
 public final class Placement {
   public static final int REPLICAS = 5;
-  static final int MOST_IN_A_ZONE = 2;
 
   /** Marks a slot whose node has left. */
   private static final int EMPTY = -1;
@@ -27,6 +25,7 @@ public final class Placement {
   /** The nodes that may hold replicas. Everything below names a node by its index here. */
   private final List<NodeEntry> nodes;
 
+  private final Zones zones;
   private final int[][] before;
   private final int[][] slots;
   private final int[] load;
@@ -39,6 +38,7 @@ public final class Placement {
 
   private Placement(List<NodeEntry> nodes, List<List<Integer>> current) {
     this.nodes = nodes;
+    zones = new Zones(nodes, current.getFirst().size());
     List<Integer> ids = nodes.stream().map(NodeEntry::id).toList();
     before = new int[current.size()][];
     slots = new int[current.size()][];
@@ -49,7 +49,7 @@ public final class Placement {
       slots[group] = IntStream.of(before[group]).map(_ -> EMPTY).toArray();
       for (int slot = 0; slot < slots[group].length; slot++) {
         Move stay = new Move(group, slot, before[group][slot]);
-        if (stay.to() != EMPTY && isAllowed(stay)) {
+        if (stay.to() != EMPTY && isAllowed(stay, zones.largestShare())) {
           make(stay);
         }
       }
@@ -98,36 +98,28 @@ public final class Placement {
       throw new IllegalArgumentException(
           "each group has " + groupSize + " members, and " + nodes.size() + " nodes are too few");
     }
-    Map<String, Long> zones = nodes.stream().collect(groupingBy(NodeEntry::zone, counting()));
-    if (zones.containsKey("")) {
-      if (zones.size() > 1) {
-        throw new IllegalArgumentException("either every node names a zone, or none does");
-      }
-    } else if (zones.values().stream().mapToLong(n -> Math.min(n, MOST_IN_A_ZONE)).sum()
-        < groupSize) {
-      throw new IllegalArgumentException(
-          ("a zone holds at most %d of a group's %d members, so these zones (with their node"
-                  + " counts) are too few: %s")
-              .formatted(MOST_IN_A_ZONE, groupSize, zones));
-    }
+    new Zones(nodes, groupSize).checkRoom();
   }
 
   private void fillEmptySlots() {
     for (int group = 0; group < slots.length; group++) {
       for (int slot = 0; slot < slots[group].length; slot++) {
         if (slots[group][slot] == EMPTY) {
-          make(leastLoadedFor(group, slot));
+          Optional<Move> safe = leastLoadedFor(group, slot, zones.safeShare());
+          make(
+              safe.isPresent()
+                  ? safe.get()
+                  : leastLoadedFor(group, slot, zones.largestShare()).orElseThrow());
         }
       }
     }
   }
 
-  private Move leastLoadedFor(int group, int slot) {
+  private Optional<Move> leastLoadedFor(int group, int slot, int share) {
     return IntStream.range(0, load.length)
         .mapToObj(node -> new Move(group, slot, node))
-        .filter(this::isAllowed)
-        .min(comparingInt((Move move) -> load[move.to()]).thenComparingInt(this::peersAdded))
-        .orElseThrow();
+        .filter(move -> isAllowed(move, share))
+        .min(comparingInt((Move move) -> load[move.to()]).thenComparingInt(this::peersAdded));
   }
 
   /**
@@ -185,7 +177,7 @@ public final class Placement {
     for (int group = 0; group < slots.length; group++) {
       for (int slot = 0; slot < slots[group].length; slot++) {
         Move move = new Move(group, slot, to);
-        if (load[holder(move)] - load[to] >= margin && isAllowed(move)) {
+        if (load[holder(move)] - load[to] >= margin && isAllowed(move, zones.safeShare())) {
           moves.add(move);
         }
       }
@@ -193,7 +185,8 @@ public final class Placement {
     return moves;
   }
 
-  private boolean isAllowed(Move move) {
+  /** Whether the move stays within a zone, or leaves the new zone with at most this share. */
+  private boolean isAllowed(Move move, int share) {
     String zone = nodes.get(move.to()).zone();
     int inZone = 0;
     for (int slot = 0; slot < slots[move.group()].length; slot++) {
@@ -205,7 +198,9 @@ public final class Placement {
         inZone++;
       }
     }
-    return zone.isEmpty() || inZone < MOST_IN_A_ZONE;
+    return zone.isEmpty()
+        || inZone < share
+        || (holder(move) != EMPTY && nodes.get(holder(move)).zone().equals(zone));
   }
 
   /** 1 if the move adds a replica to be copied, and 0 if the slot's replica has to move anyway. */

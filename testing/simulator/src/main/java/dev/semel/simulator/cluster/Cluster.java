@@ -22,6 +22,7 @@ import dev.semel.vsr.message.Message;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,7 +78,8 @@ public final class Cluster {
             .limit(shape.groups())
             .map(slots -> new Members(0, slots))
             .toList();
-    assignment = new Assignment(1, founders.stream().map(Cluster::nodesOf).toList(), Set.of());
+    assignment =
+        new Assignment(1, founders.stream().map(Cluster::nodesOf).toList(), Set.of(), Map.of());
     nodes = members.stream().map(member -> entryOf(member.node())).toList();
     HexFormat hex = HexFormat.of();
     ClusterMap first =
@@ -124,7 +126,13 @@ public final class Cluster {
 
   /** Has the operator propose a change of the map, until the cluster accepts it. */
   public void assign(List<List<Integer>> groups, Set<Integer> draining) {
-    assignment = new Assignment(assignment.version() + 1, groups, draining);
+    assign(groups, draining, assignment.zones());
+  }
+
+  /** As the other {@code assign}, and puts the nodes into these zones. */
+  public void assign(
+      List<List<Integer>> groups, Set<Integer> draining, Map<Integer, String> zones) {
+    assignment = new Assignment(assignment.version() + 1, groups, draining, zones);
     world.trace(assignment::toString);
     operator.pursue(assignment);
   }

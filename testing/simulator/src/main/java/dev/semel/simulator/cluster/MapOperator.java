@@ -54,6 +54,10 @@ final class MapOperator {
     }
     List<NodeEntry> marked =
         nodes.stream()
+            .map(
+                it ->
+                    new NodeEntry(
+                        it.id(), it.http(), it.peer(), wanted.zoneOf(it.id()), it.state()))
             .map(it -> wanted.draining().contains(it.id()) ? it.in(NodeEntry.State.DRAINING) : it)
             .toList();
     ClusterMap next = base.next(marked, wanted.groups());
