@@ -27,7 +27,7 @@ groups:
         expr: max(semel_handlers_barred_on_every_key) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} handlers are barred on every key, so all their requests fail. Run semel handlers list."
+          summary: "{{ $value }} handlers are barred on every key of this node, so all their requests there fail. Run semel handlers list."
 
       - alert: SemelEffectsUnknown
         expr: sum by (destination) (semel_destination_effects_unknown) > 0
@@ -107,7 +107,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $value }} handlers are barred on some keys, and run more slowly on the rest. Run semel handlers list."
+          summary: "{{ $value }} handlers are barred on some keys. Run semel handlers list."
 
       - alert: SemelOutcomesPending
         expr: sum(semel_pending_outcomes) > 0

@@ -104,6 +104,23 @@ class RollingJarsTest {
     }
   }
 
+  record Priced(long cents) {
+    public List<Long> getParts() {
+      return List.of(cents);
+    }
+
+    public long getTax() {
+      return cents / 5;
+    }
+  }
+
+  @Test
+  void aHelperMethodsFieldIsNoUnknownOneEvenIfItsFormulaHasChanged() {
+    store("[{\"cents\":100,\"parts\":[1,99],\"tax\":7}]");
+    rewrite(Priced[].class, _ -> new Priced[] {new Priced(50)});
+    assertThat(stored()).contains("\"cents\":50", "\"parts\":[50]", "\"tax\":10");
+  }
+
   @Test
   void aWriteFailsIfAChangedElementWouldLoseAField() {
     store(LINES);

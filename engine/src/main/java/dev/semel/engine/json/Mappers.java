@@ -46,7 +46,7 @@ final class Mappers {
    */
   static final ObjectMapper RECORDS =
       common(Source.RECORD)
-          .annotationIntrospector(new UnknownFields.AlwaysReported())
+          .annotationIntrospector(new RecordAnnotations())
           .addModule(OwnJackson.module(false))
           .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
           .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)

@@ -36,6 +36,14 @@ final class OwnJackson extends NopAnnotationIntrospector {
   private static final Pattern CLASSES =
       Pattern.compile(".*jackson\\.(core\\.TreeNode|databind\\.(Json|Jackson)Serializable)");
 
+  private static final ClassValue<Boolean> CHECKED =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return check(type);
+        }
+      };
+
   private final boolean checksReads;
 
   private OwnJackson(boolean checksReads) {
@@ -106,7 +114,16 @@ final class OwnJackson extends NopAnnotationIntrospector {
         + " or a byte[] in its place";
   }
 
-  private static void checkAnnotations(Class<?> type) {
+  static boolean isForeign(Class<?> annotation) {
+    String home = annotation.getPackageName();
+    return !home.equals(SHARED_ANNOTATIONS) && ANNOTATIONS.matcher(home).matches();
+  }
+
+  static void checkAnnotations(Class<?> type) {
+    var _ = CHECKED.get(type);
+  }
+
+  private static boolean check(Class<?> type) {
     for (Class<?> each : ApplicationTypes.of(type)) {
       List<Executable> methods = new ArrayList<>(List.of(each.getDeclaredMethods()));
       Collections.addAll(methods, each.getDeclaredConstructors());
@@ -124,11 +141,11 @@ final class OwnJackson extends NopAnnotationIntrospector {
         }
       }
     }
+    return true;
   }
 
   private static void checkShared(Class<?> annotation, Class<?> owner) {
-    String home = annotation.getPackageName();
-    if (!home.equals(SHARED_ANNOTATIONS) && ANNOTATIONS.matcher(home).matches()) {
+    if (isForeign(annotation)) {
       throw new IllegalArgumentException(
           "%s has @%s, and Semel can obey only the annotations of %s"
               .formatted(owner.getName(), annotation.getName(), SHARED_ANNOTATIONS));

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +37,7 @@ final class RoundTrip {
   }
 
   private static void checkElements(@Nullable Collection<?> elements) throws IOException {
+    Map<Class<?>, Class<?>> kinds = new HashMap<>();
     for (Object element : Objects.requireNonNullElse(elements, List.of())) {
       if (element != null) {
         Collection<?> nested = elementsOf(element);
@@ -42,7 +45,28 @@ final class RoundTrip {
           checkElements(nested);
         } else if (!typesOf(element).isEmpty()) {
           checkObject(element, write(element));
+          checkOneKind(typesOf(element), kinds);
         }
+      }
+    }
+  }
+
+  /**
+   * Refuses two kinds of one sealed type that writes no type IDs, since no reader could tell them
+   * apart.
+   *
+   * @param kinds by sealed type, the class of the elements so far
+   */
+  private static void checkOneKind(List<Class<?>> types, Map<Class<?>, Class<?>> kinds)
+      throws IOException {
+    if (types.stream().anyMatch(type -> type.isAnnotationPresent(JsonTypeInfo.class))) {
+      return;
+    }
+    for (Class<?> type : types) {
+      if (type.isSealed()
+          && kinds.computeIfAbsent(type, _ -> types.getFirst()) != types.getFirst()) {
+        throw new IOException(
+            "the kinds of " + type.getName() + " would be stored alike; give it @JsonTypeInfo");
       }
     }
   }

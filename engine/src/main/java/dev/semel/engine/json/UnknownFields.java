@@ -1,14 +1,10 @@
 package dev.semel.engine.json;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
-import com.fasterxml.jackson.databind.introspect.Annotated;
-import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -27,17 +23,6 @@ import org.jspecify.annotations.Nullable;
  * collects their names while the record is read, and puts them back when that is written again.
  */
 final class UnknownFields extends DeserializationProblemHandler {
-  /** With {@code ignoreUnknown}, Jackson would skip unknown fields without a word. */
-  static final class AlwaysReported extends JacksonAnnotationIntrospector {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public JsonIgnoreProperties.Value findPropertyIgnoralByName(
-        MapperConfig<?> config, Annotated annotated) {
-      return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
-    }
-  }
-
   private final Set<String> names = new HashSet<>();
 
   @Override
@@ -47,6 +32,8 @@ final class UnknownFields extends DeserializationProblemHandler {
       JsonDeserializer<?> deserializer,
       Object bean,
       String name) {
+    // The field may be named by an annotation that a node cannot obey.
+    OwnJackson.checkAnnotations(bean instanceof Class<?> type ? type : bean.getClass());
     names.add(name);
     return false;
   }
@@ -112,18 +99,19 @@ final class UnknownFields extends DeserializationProblemHandler {
   }
 
   /** What a stored element was bound to. It has the same index in a list, but not in a set. */
-  private static @Nullable JsonNode boundForm(JsonNode element, JsonNode known, int index) {
+  private @Nullable JsonNode boundForm(JsonNode element, JsonNode known, int index) {
     if (known.has(index) && (element.isValueNode() || agree(element, known.get(index)))) {
       return known.get(index);
     }
     return known.valueStream().filter(each -> agree(element, each)).findFirst().orElse(null);
   }
 
-  /** Whether they are equal in the fields that both have. */
-  private static boolean agree(JsonNode one, JsonNode other) {
+  /** Whether they are equal in the fields that both have, but for those that are never read. */
+  private boolean agree(JsonNode one, JsonNode other) {
     if (one.isObject() && other.isObject()) {
       return one.propertyStream()
-          .allMatch(it -> !other.has(it.getKey()) || agree(it.getValue(), other.get(it.getKey())));
+          .filter(it -> other.has(it.getKey()) && !names.contains(it.getKey()))
+          .allMatch(it -> agree(it.getValue(), other.get(it.getKey())));
     } else if (one.isArray() && other.isArray()) {
       return IntStream.range(0, one.size()).allMatch(i -> boundForm(one.get(i), other, i) != null);
     } else if (one.isNumber() && other.isNumber()) {

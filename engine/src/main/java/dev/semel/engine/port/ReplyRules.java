@@ -2,6 +2,7 @@ package dev.semel.engine.port;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -226,7 +227,8 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
 
   private static JsonNode parse(Result.Response response) {
     try {
-      return JSON.readTree(response.body());
+      // A shared factory would keep thousands of the field names that providers send.
+      return JSON.with(new JsonFactory()).readTree(response.body());
     } catch (IOException notJson) {
       return MissingNode.getInstance();
     }

@@ -92,6 +92,18 @@ class RecordsReadBackTest {
         .contains("\"a\":{\"type\":\"debit\",\"cents\":1}", "\"b\":{\"credit\":{\"cents\":2}}");
   }
 
+  sealed interface Move {}
+
+  record In(long cents) implements Move {}
+
+  record Out(long cents) implements Move {}
+
+  @Test
+  void aListOfSealedValuesThatWriteNoTypesMayHoldOnlyOneKind() {
+    assertThat(read(ValueJson.writeRecord(List.of(new In(1), new In(2))), In[].class)).hasSize(2);
+    assertNotWritten(List.of(new In(1), new Out(2)), "would be stored alike");
+  }
+
   @Test
   void aListThatAnEarlierReleaseStoredWithoutTypesOpensAsOneOfThem() {
     assertThat(read("[{\"cents\":5}]", Credit[].class)).containsExactly(new Credit(5));

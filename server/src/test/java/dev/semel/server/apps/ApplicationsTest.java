@@ -186,8 +186,12 @@ class ApplicationsTest {
 
   @Test
   void aRecordThatWasStoredWithSuchAnAnnotationIgnoredReadsAsItDid() throws IOException {
-    Sandbox semel = new Sandbox(load(Librarian.class, "librarian"));
-    assertThat(semel.command("key", "open", "{\"amountCents\":1999}").json()).isEqualTo("1999");
+    for (Application librarian : List.of(load(Librarian.class, "librarian"), new Librarian())) {
+      Sandbox semel = new Sandbox(librarian);
+      assertThat(semel.command("key", "open", "{\"amountCents\":1999}").json()).isEqualTo("1999");
+      assertThatThrownBy(() -> semel.command("key", "open", "{\"amount_cents\":1999}"))
+          .hasMessageContaining("JsonNaming");
+    }
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BarsTest {
   private final AtomicLong millis = new AtomicLong();
@@ -55,6 +56,15 @@ class BarsTest {
     }
 
     one.withdraw(eighth);
+    assertThat(one.find("place", "innocent")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: stuck-runs-keep-their-threads")
+  void anyNumberOfStuckRunsLeavesOtherKeysServed() {
+    for (int key = 0; key < 100; key++) {
+      one.add("place", "key " + key);
+    }
     assertThat(one.find("place", "innocent")).isNull();
   }
 

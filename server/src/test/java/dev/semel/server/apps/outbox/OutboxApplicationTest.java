@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** JSON is written here with single quotes. */
 class OutboxApplicationTest {
@@ -31,6 +32,22 @@ class OutboxApplicationTest {
     assertThat(read("record", "a"))
         .isEqualTo("{'version':2,'value':{'n':[0.10,1e400,12345678901234567890123,null]}}");
     assertThatThrownBy(() -> read("record", "b")).hasMessageContaining("no record b");
+  }
+
+  @Test
+  void aNamesLengthIsCountedInCodePoints() {
+    String name = "😀".repeat(64);
+    transact("{'put': {'" + name + "': 1}}");
+    assertThat(read("record", name)).contains("'value':1");
+    assertThatThrownBy(() -> transact("{'put': {'" + name + "a': 1}}"))
+        .hasMessageContaining("1 to 64 characters");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: client-token-chooses-its-calls")
+  void aClientCannotMakeACallThatNoOperatorHasAllowed() {
+    assertThatThrownBy(() -> transact("{'effects': [{'destination': 'bank', 'path': '/refunds'}]}"))
+        .isInstanceOf(RuntimeException.class);
   }
 
   @Test
