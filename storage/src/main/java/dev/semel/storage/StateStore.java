@@ -39,6 +39,15 @@ public interface StateStore extends AutoCloseable {
    */
   @Nullable Snapshot openSnapshot(int group, byte[] inventory, boolean filesOnly);
 
+  /**
+   * Like {@link #openSnapshot}, but the snapshot keeps up with writes for as long as it can. Its
+   * checkpoint rises meanwhile, and the one to commit is that after the last chunk. Only a store of
+   * feature level 4 can read it.
+   *
+   * @param memoryBytes how much all such snapshots may hold of rows that they must send again
+   */
+  @Nullable Snapshot followSnapshot(int group, byte[] inventory, long memoryBytes);
+
   /** Starts to replace a group. It stays as it is, and may be written to, until the commit. */
   Install beginInstall(int group);
 

@@ -67,6 +67,11 @@ public final class HealthMonitor {
   private long stableFromNanos;
   private long noCapacityUntilNanos;
 
+  /** How often this node's entries have failed to arrive, and until when it leads nothing. */
+  private int undeliveredTimes;
+
+  private long restUntilNanos;
+
   public HealthMonitor(
       KnownCluster cluster,
       NodeLog log,
@@ -175,6 +180,9 @@ public final class HealthMonitor {
     // Once a starved node leads nothing it looks idle, and would otherwise draw groups again.
     noCapacityUntilNanos = starved ? now + Health.COOL_DOWN_NANOS : noCapacityUntilNanos;
     boolean reachesLess = now - reachedAsWellNanos > probeNanos + Health.WORSE_REACH_NANOS;
+    if (cluster.entriesUndelivered.getAndSet(false) && now >= restUntilNanos) {
+      restUntilNanos = now + Health.UNDELIVERED_REST.nanos(++undeliveredTimes);
+    }
     Exit exit = exit(disk.isShort(), starved, reachesLess, peers);
     stableFromNanos = exit == null && !full ? stableFromNanos : now + Health.COOL_DOWN_NANOS;
     NodeHealth own =
@@ -245,6 +253,9 @@ public final class HealthMonitor {
     }
     if (cluster.assignment().draining().contains(cluster.self.node())) {
       return new Exit("this node is being drained", false);
+    }
+    if (clock.nanos() < restUntilNanos) {
+      return new Exit("this node's entries do not reach others; check its network's MTU", false);
     }
     if (syncs.isLong() && syncs.standsOutFrom(peers, NodeHealth::syncNanos)) {
       return new Exit("this node's disk is slow", false);

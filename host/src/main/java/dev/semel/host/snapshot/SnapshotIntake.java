@@ -1,6 +1,7 @@
 package dev.semel.host.snapshot;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.base.TokenBucket;
 import dev.semel.host.runtime.Ticker;
@@ -34,6 +35,11 @@ final class SnapshotIntake {
   /** Snapshot receivers read the clock only once a tick, so they may use this much of the past. */
   private static final long CREDIT_NANOS = 2 * Ticker.TICK_NANOS;
 
+  /** The wait for a chunk on a quick link, and from a node that is down. */
+  private static final long LEAST_PATIENCE_NANOS = SECONDS.toNanos(4);
+
+  static final long MOST_PATIENCE_NANOS = SECONDS.toNanos(120);
+
   /** One token for each byte. */
   private final TokenBucket bucket;
 
@@ -46,6 +52,9 @@ final class SnapshotIntake {
   private final List<Member> sources = new ArrayList<>();
 
   private long urgentUntilNanos;
+
+  /** The longest of the recent waits for a chunk. It fades by an eighth with each later one. */
+  private long slowestChunkNanos;
 
   SnapshotIntake(long bytesPerSecond, LongSupplier nanoTime) {
     moveCost = Math.max(4, (double) bytesPerSecond / MOVE_BYTES_PER_SECOND);
@@ -72,6 +81,17 @@ final class SnapshotIntake {
 
   synchronized void end(Member source) {
     sources.remove(source);
+  }
+
+  /** How long to wait for a chunk before a transfer is given up. A slow link gets longer. */
+  synchronized long patienceNanos(boolean senderIsUp) {
+    return Math.clamp(
+        senderIsUp ? 4 * slowestChunkNanos : 0, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+  }
+
+  /** A chunk has come after this long, or has been given up. */
+  synchronized void onChunkAwaited(long nanos) {
+    slowestChunkNanos = Math.max(nanos, slowestChunkNanos - slowestChunkNanos / 8);
   }
 
   /** Counts a received chunk, and returns how long to wait before asking for the next. */

@@ -3,7 +3,6 @@ package dev.semel.host.snapshot;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.runtime.StoreQueue;
@@ -34,8 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
 
-  private static final long RESEND_NANOS = MILLISECONDS.toNanos(500);
-  private static final long GIVE_UP_NANOS = SECONDS.toNanos(4);
+  /** A request is small. It is the source that decides whether to send the chunk again. */
+  static final long RESEND_NANOS = MILLISECONDS.toNanos(500);
 
   /**
    * The wait after a failure, so that a source that keeps refusing is not asked in a tight loop.
@@ -82,8 +81,8 @@ public final class SnapshotReceiver {
   /** Made by a task of the queue, for each of the two members. */
   private StateStore.@Nullable Install install;
 
-  /** The first chunk's checkpoint, which every other chunk must have too. */
-  private @Nullable Checkpoint checkpoint;
+  /** The last chunk, which the next one must continue. */
+  private @Nullable Chunk previous;
 
   private Step step = Step.PREPARING;
   private int index;
@@ -124,7 +123,8 @@ public final class SnapshotReceiver {
 
   /** Returns false once the transfer is over, and has given up its place in the node's intake. */
   public boolean tick() {
-    if (step == Step.ASKING && now() - askedNanos > GIVE_UP_NANOS) {
+    if (step == Step.ASKING && now() - askedNanos > intake.patienceNanos(isAskedUp())) {
+      intake.onChunkAwaited(isAskedUp() ? now() - askedNanos : 0);
       abort("no answer came");
     } else if ((step == Step.ASKING || step == Step.PAUSING) && !hasRoom()) {
       abort("this node's disk is full");
@@ -146,9 +146,9 @@ public final class SnapshotReceiver {
     } else if (answer instanceof Chunk chunk
         && chunk.transfer() == transfer
         && chunk.index() == index) {
-      if (checkpoint != null && !checkpoint.equals(chunk.checkpoint())) {
+      if (previous != null && !chunk.continues(previous)) {
         // A late copy of the first request has reached a source that had forgotten the transfer.
-        abort("the source began again at another checkpoint");
+        abort("the source began again");
       } else if (helper != null || group.wants(chunk.checkpoint())) {
         take(chunk);
       } else {
@@ -175,7 +175,7 @@ public final class SnapshotReceiver {
   private void begin() {
     step = Step.PREPARING;
     transfer = executor.random().nextLong();
-    checkpoint = null;
+    previous = null;
     index = 0;
     queue.add(
         () -> install = store.beginInstall(executor.group()),
@@ -196,7 +196,8 @@ public final class SnapshotReceiver {
 
   private void take(Chunk chunk) {
     step = chunk.isLast() ? Step.FINISHING : Step.PAUSING;
-    checkpoint = chunk.checkpoint();
+    previous = chunk;
+    intake.onChunkAwaited(now() - askedNanos);
     index++;
     unstoredChunks++;
     bytes += chunk.bytes().length;
@@ -267,8 +268,16 @@ public final class SnapshotReceiver {
       dueNanos = now() + RESEND_NANOS;
       byte[] inventory = index == 0 ? requireNonNull(install).inventory() : new byte[0];
       GetChunk request = new GetChunk(transfer, index, urgent, helper != null, inventory);
-      sender.accept(helper == null ? source : helper, request);
+      sender.accept(asked(), request);
     }
+  }
+
+  private Member asked() {
+    return helper == null ? source : helper;
+  }
+
+  private boolean isAskedUp() {
+    return cluster.health().healthOf(asked()) != Health.DOWN;
   }
 
   private boolean hasRoom() {

@@ -2,8 +2,12 @@ package dev.semel.host.snapshot;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.semel.base.ResendTimer;
+import dev.semel.engine.entry.FeatureLevel;
+import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.SnapshotMessage.Chunk;
 import dev.semel.host.wire.SnapshotMessage.GetChunk;
@@ -26,6 +30,12 @@ public final class SnapshotSource {
    */
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
 
+  /**
+   * A transfer starts with chunks this many times smaller than the largest. They double while they
+   * arrive before the receiver asks again, and halve otherwise, so a slow link carries small ones.
+   */
+  private static final int CHUNK_SIZE_RANGE = 16;
+
   /** The group whose snapshots these are. */
   public interface Owner {
     boolean serves(Member other);
@@ -42,7 +52,8 @@ public final class SnapshotSource {
   private final BiConsumer<Member, SnapshotMessage> sender;
   private final StateStore store;
   private final Function<Boolean, StoreQueue> queueByUrgency;
-  private final int chunkBytes;
+  private final KnownCluster cluster;
+  private final HostSettings settings;
   private final Map<Member, Transfer> transfers = new LinkedHashMap<>();
 
   SnapshotSource(
@@ -51,13 +62,15 @@ public final class SnapshotSource {
       BiConsumer<Member, SnapshotMessage> sender,
       StateStore store,
       Function<Boolean, StoreQueue> queueByUrgency,
-      int chunkBytes) {
+      KnownCluster cluster,
+      HostSettings settings) {
     this.group = group;
     this.executor = executor;
     this.sender = sender;
     this.store = store;
     this.queueByUrgency = queueByUrgency;
-    this.chunkBytes = chunkBytes;
+    this.cluster = cluster;
+    this.settings = settings;
   }
 
   public void onRequest(Member from, GetChunk request) {
@@ -109,11 +122,21 @@ public final class SnapshotSource {
     private final GetChunk first;
     private final StoreQueue queue;
 
-    /** The snapshot's op; until it is open, a lower bound. */
+    /** Not 0 if the snapshot follows the group's writes; see {@link Chunk#opening}. */
+    private final long opening;
+
+    private final ResendTimer resends =
+        new ResendTimer(SnapshotReceiver.RESEND_NANOS / 2, SnapshotIntake.MOST_PATIENCE_NANOS / 2);
+
+    /** The op that the snapshot has reached; until it is open, a lower bound. */
     long op = group.checkpointOp();
 
     long askedNanos;
     private int askedIndex;
+    private int chunkBytes = settings.snapshotChunkBytes() / CHUNK_SIZE_RANGE;
+
+    /** Whether the last chunk was asked for again after it had been sent. */
+    private boolean late;
 
     /** Belongs to the queue's tasks. */
     private StateStore.@Nullable Snapshot snapshot;
@@ -129,19 +152,31 @@ public final class SnapshotSource {
       id = first.transfer();
       this.first = first;
       queue = queueByUrgency.apply(first.urgent());
+      boolean follows =
+          !first.filesOnly() && cluster.health().featureLevelOf(receiver) >= FeatureLevel.FOURTH;
+      opening = follows ? executor.random().nextLong() | 1 : 0;
     }
 
     void onRequest(int index) {
+      if (index > askedIndex) {
+        // The receiver may have paused since the chunk came, so go by its last repeat.
+        resends.onAnswer(Math.min(executor.nanos(), askedNanos + SnapshotReceiver.RESEND_NANOS));
+        askedIndex = index;
+        int most = settings.snapshotChunkBytes();
+        chunkBytes =
+            Math.clamp(late ? chunkBytes / 2 : 2L * chunkBytes, most / CHUNK_SIZE_RANGE, most);
+      }
       askedNanos = executor.nanos();
-      askedIndex = Math.max(askedIndex, index);
-      if (sent != null && sent.index() == index) {
+      late = sent != null && sent.index() == askedIndex;
+      if (sent != null && late && resends.take(askedNanos)) {
         sender.accept(receiver, sent);
       }
       sendIfAsked();
     }
 
     void read(int index) {
-      queue.add(() -> readChunk(index), () -> {});
+      int maxBytes = chunkBytes;
+      queue.add(() -> readChunk(index, maxBytes), () -> {});
     }
 
     void close() {
@@ -155,14 +190,20 @@ public final class SnapshotSource {
           () -> {});
     }
 
-    private void readChunk(int index) {
+    private void readChunk(int index, int maxBytes) {
       if (index == 0) {
-        snapshot = store.openSnapshot(executor.group(), first.inventory(), first.filesOnly());
+        // A following snapshot keeps rows in place of the log, and in half as much memory.
+        snapshot =
+            opening == 0
+                ? store.openSnapshot(executor.group(), first.inventory(), first.filesOnly())
+                : store.followSnapshot(
+                    executor.group(), first.inventory(), settings.spareBytes() / 2);
       }
       // The group may have left since it was asked. It refuses the receiver's next request.
       if (snapshot != null) {
 
-        Chunk chunk = new Chunk(id, index, snapshot.checkpoint(), snapshot.next(chunkBytes));
+        byte[] bytes = snapshot.next(maxBytes);
+        Chunk chunk = new Chunk(id, index, snapshot.checkpoint(), bytes, opening);
         executor.execute(() -> onRead(chunk));
       }
     }
@@ -179,6 +220,7 @@ public final class SnapshotSource {
       }
       sent = ahead;
       ahead = null;
+      resends.take(executor.nanos());
       sender.accept(receiver, sent);
       if (!sent.isLast()) {
         read(askedIndex + 1);

@@ -25,7 +25,7 @@ public final class Snapshots {
   private final Executor copiers;
   private final Executor highPriority;
   private final SnapshotIntake intake;
-  private final int chunkBytes;
+  private final HostSettings settings;
 
   public Snapshots(
       KnownCluster cluster,
@@ -39,12 +39,12 @@ public final class Snapshots {
     copiers = lifecycle.bind(ports.copiers());
     highPriority = lifecycle.bind(ports.highPriority());
     intake = new SnapshotIntake(settings.snapshotBytesPerSecond(), ports.log().nanoTime());
-    chunkBytes = settings.snapshotChunkBytes();
+    this.settings = settings;
   }
 
   public SnapshotSource sourceFor(SnapshotSource.Owner group, GroupTasks tasks) {
     return new SnapshotSource(
-        group, tasks, sender(tasks), store, urgent -> queue(tasks, urgent), chunkBytes);
+        group, tasks, sender(tasks), store, urgent -> queue(tasks, urgent), cluster, settings);
   }
 
   /** Starts to fetch a snapshot, or returns null if the node fetches enough of them already. */

@@ -21,9 +21,23 @@ public sealed interface SnapshotMessage {
   /** The source will not, or can no longer, serve this transfer. */
   record Refused(long transfer) implements SnapshotMessage {}
 
-  /** A part of the group as of {@code checkpoint}, which only a store can read. */
-  record Chunk(long transfer, int index, Checkpoint checkpoint, byte[] bytes)
+  /**
+   * A part of the group as of {@code checkpoint}, which only a store can read.
+   *
+   * @param opening drawn at random by the source for a snapshot that follows the group's writes,
+   *     whose checkpoint therefore rises from chunk to chunk; otherwise 0
+   */
+  record Chunk(long transfer, int index, Checkpoint checkpoint, byte[] bytes, long opening)
       implements SnapshotMessage {
+    public Chunk(long transfer, int index, Checkpoint checkpoint, byte[] bytes) {
+      this(transfer, index, checkpoint, bytes, 0);
+    }
+
+    /** False if the source forgot the transfer between the two, and began it again. */
+    public boolean continues(Chunk earlier) {
+      return opening == earlier.opening && (opening != 0 || checkpoint.equals(earlier.checkpoint));
+    }
+
     /** An empty chunk ends the transfer. */
     public boolean isLast() {
       return bytes.length == 0;
@@ -41,8 +55,12 @@ public sealed interface SnapshotMessage {
               .bytes(m.inventory());
       case Refused m -> out.int8(1).int64(m.transfer());
       case Chunk m -> {
-        m.checkpoint().writeTo(out.int8(2).int64(m.transfer()).varint(m.index()));
+        out.int8(m.opening() == 0 ? 2 : 3).int64(m.transfer()).varint(m.index());
+        m.checkpoint().writeTo(out);
         out.bytes(m.bytes());
+        if (m.opening() != 0) {
+          out.int64(m.opening());
+        }
       }
     }
   }
@@ -53,6 +71,8 @@ public sealed interface SnapshotMessage {
       case 0 -> new GetChunk(in.int64(), in.varint32(), in.bool(), in.bool(), in.bytes());
       case 1 -> new Refused(in.int64());
       case 2 -> new Chunk(in.int64(), in.varint32(), Checkpoint.readFrom(in), in.bytes());
+      case 3 ->
+          new Chunk(in.int64(), in.varint32(), Checkpoint.readFrom(in), in.bytes(), in.int64());
       default -> throw new ByteReader.Malformed("unknown snapshot message " + tag);
     };
   }

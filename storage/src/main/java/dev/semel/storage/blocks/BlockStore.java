@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,7 @@ public final class BlockStore implements StateStore {
   private final SpareFiles spares;
   private final KeyMapBudget keyMaps;
   private final Scrubber scrubber;
+  private final AtomicLong followedBytes = new AtomicLong();
   private final Map<Integer, StoredGroup> groups = new ConcurrentSkipListMap<>();
 
   /** What the last flush wrote to its file. */
@@ -175,7 +177,20 @@ public final class BlockStore implements StateStore {
             it ->
                 it == null
                     ? null
-                    : new SnapshotSender(folder, permanent, it, inventory, filesOnly));
+                    : new SnapshotSender(
+                        folder, permanent, it, inventory, filesOnly ? null : new byte[0]));
+  }
+
+  @Override
+  public @Nullable Snapshot followSnapshot(int number, byte[] inventory, long memoryBytes) {
+    checkUsable();
+    StoredGroup group = group(number);
+    FollowingSnapshot.Memory memory = new FollowingSnapshot.Memory(followedBytes, memoryBytes);
+    return group.whileStill(
+        it ->
+            it == null
+                ? null
+                : new FollowingSnapshot(group, it, folder, permanent, inventory, memory));
   }
 
   @Override

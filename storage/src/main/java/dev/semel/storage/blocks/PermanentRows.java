@@ -80,7 +80,11 @@ final class PermanentRows {
   }
 
   OrderedStore.Cursor openCursor(int generation) {
-    return store.openCursor(stored(generation, FIRST), stored(generation + 1, FIRST));
+    return openCursor(generation, FIRST);
+  }
+
+  OrderedStore.Cursor openCursor(int generation, byte[] from) {
+    return store.openCursor(stored(generation, from), stored(generation + 1, FIRST));
   }
 
   static byte[] rowKey(OrderedStore.Cursor cursor) {

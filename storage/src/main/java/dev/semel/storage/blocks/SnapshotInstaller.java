@@ -95,6 +95,10 @@ final class SnapshotInstaller {
           permanent.batchOf(generation, readRows(in.varint32(), in.bytes())).commit();
         }
         case END -> watermarkSeconds = in.varint();
+        case DELETED_ROWS -> {
+          List<Change> rows = in.list(item -> new Change(item.bytes(), null, Row.PERMANENT));
+          permanent.batchOf(generation, rows).commit();
+        }
       }
     }
   }

@@ -2,7 +2,8 @@ package dev.semel.storage.blocks;
 
 /**
  * A snapshot's chunk is a run of items, each starting with its tag. The source first gives every
- * file of the group in order, and then the permanent rows.
+ * file of the group in order, and then the permanent rows. A {@link FollowingSnapshot} gives rows
+ * before the files too. The last mention of a row holds.
  */
 enum SnapshotItem {
   /** A sealed file that the receiver has already: the receiver's ID for it. */
@@ -23,5 +24,7 @@ enum SnapshotItem {
   ROWS,
 
   /** The last item: the expiry watermark. */
-  END
+  END,
+  /** From feature level 4 on: a list of keys of permanent rows that were sent and are now gone. */
+  DELETED_ROWS
 }

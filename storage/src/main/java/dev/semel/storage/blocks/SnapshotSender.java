@@ -3,6 +3,7 @@ package dev.semel.storage.blocks;
 import com.github.luben.zstd.Zstd;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.rows.Change;
 import dev.semel.storage.OrderedStore;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.blockfile.BlockFile;
@@ -11,6 +12,7 @@ import dev.semel.storage.blockfile.Frame;
 import dev.semel.storage.blockfile.FrameCursor;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,13 +42,18 @@ final class SnapshotSender implements StateStore.Snapshot {
   private boolean ended;
   private boolean closed;
 
-  /** Nothing may change the group during this call. */
+  /**
+   * Nothing may change the group during this call.
+   *
+   * @param firstRow the key at which the permanent rows begin, or null to send only sealed files
+   */
   SnapshotSender(
       BlockFolder folder,
       PermanentRows permanent,
       GroupState state,
       byte[] inventory,
-      boolean filesOnly) {
+      byte @Nullable [] firstRow) {
+    boolean filesOnly = firstRow == null;
     this.folder = folder;
     this.state = state;
     List<BlockFile> theirs = new ByteReader(inventory).list(BlockFile::readFrom);
@@ -59,7 +66,7 @@ final class SnapshotSender implements StateStore.Snapshot {
     }
     unsent = new ArrayDeque<>(state.files());
     unsent.removeIf(file -> filesOnly && !file.isSealed());
-    rows = filesOnly ? null : permanent.openCursor(state.generation());
+    rows = firstRow == null ? null : permanent.openCursor(state.generation(), firstRow);
     folder.hold(state.files());
   }
 
@@ -134,11 +141,33 @@ final class SnapshotSender implements StateStore.Snapshot {
         ended = true;
       }
     }
-    tag(SnapshotItem.ROWS, out).varint(plain.size());
-    out.bytes(Zstd.compress(plain.toArray(), ZSTD_LEVEL));
+    packRows(plain, out);
     if (ended) {
       tag(SnapshotItem.END, out).varint(state.watermarkSeconds());
     }
+  }
+
+  /** Writes at least one item, so that the chunk is not taken for the last. */
+  static void writeRows(List<Change> rows, ByteWriter out) {
+    ByteWriter plain = new ByteWriter();
+    List<byte[]> deleted = new ArrayList<>();
+    for (Change row : rows) {
+      byte[] value = row.value();
+      if (value == null) {
+        deleted.add(row.key());
+      } else {
+        plain.bytes(row.key()).bytes(value);
+      }
+    }
+    packRows(plain, out);
+    if (!deleted.isEmpty()) {
+      tag(SnapshotItem.DELETED_ROWS, out).list(deleted, (key, item) -> item.bytes(key));
+    }
+  }
+
+  private static void packRows(ByteWriter plain, ByteWriter out) {
+    tag(SnapshotItem.ROWS, out).varint(plain.size());
+    out.bytes(Zstd.compress(plain.toArray(), ZSTD_LEVEL));
   }
 
   private static ByteWriter tag(SnapshotItem item, ByteWriter out) {

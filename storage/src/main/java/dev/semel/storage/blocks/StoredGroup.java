@@ -13,6 +13,7 @@ import dev.semel.vsr.log.Checkpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class StoredGroup implements Rows {
   private final PermanentKeys keys;
   private final BlockSearch search;
   private final BlockSearch cachedSearch;
+
+  /** The snapshots that keep up with writes. One may leave while it is told of a write. */
+  private final List<FollowingSnapshot> followers = new CopyOnWriteArrayList<>();
 
   /** What reads go by. Null if the store does not have the group. */
   private volatile @Nullable GroupState state;
@@ -71,6 +75,7 @@ final class StoredGroup implements Rows {
     if (before == null) {
       before = GroupState.of(permanent.takeGeneration(), checkpoint, 0, List.of());
     }
+    followers.forEach(follower -> follower.beforeWrite(changes.permanent()));
     // The rows come first, while they are still in the processor's cache.
     keys.add(changes.permanent());
     OrderedStore.Batch batch = permanent.batchOf(before.generation(), changes.permanent());
@@ -78,19 +83,30 @@ final class StoredGroup implements Rows {
     BucketWriter writer = new BucketWriter(folder, fileBytes, before);
     List<Bucket> buckets = writer.write(changes.blocks(), watermark, sealsNext);
     sealsNext = false;
-    commit(
-        GroupState.of(before.generation(), checkpoint, watermark, buckets, before.mapped()), batch);
+    GroupState after =
+        GroupState.of(before.generation(), checkpoint, watermark, buckets, before.mapped());
+    commit(after, batch);
+    followers.forEach(follower -> follower.afterWrite(after));
     folder.release(writer.unneeded());
   }
 
   /** Takes over the caller's hold on the new state's files. Null drops the group. */
   synchronized void replace(@Nullable GroupState next) {
     GroupState before = state;
+    followers.forEach(FollowingSnapshot::pin);
     keys.reset();
     commit(next, permanent.newBatch());
     if (before != null) {
       folder.release(before.files());
     }
+  }
+
+  void addFollower(FollowingSnapshot follower) {
+    followers.add(follower);
+  }
+
+  void removeFollower(FollowingSnapshot follower) {
+    followers.remove(follower);
   }
 
   /** The heap that its maps and its filter take, or would take. */

@@ -48,6 +48,11 @@ record FaultyStore(StateStore real, FaultInjector injector) implements StateStor
   }
 
   @Override
+  public @Nullable Snapshot followSnapshot(int group, byte[] inventory, long memoryBytes) {
+    return real.followSnapshot(group, inventory, memoryBytes);
+  }
+
+  @Override
   public Install beginInstall(int group) {
     return real.beginInstall(group);
   }

@@ -76,6 +76,11 @@ final class WatchedStore implements StateStore {
   }
 
   @Override
+  public @Nullable Snapshot followSnapshot(int group, byte[] inventory, long memoryBytes) {
+    return store.followSnapshot(group, inventory, memoryBytes);
+  }
+
+  @Override
   public Install beginInstall(int group) {
     Install install = store.beginInstall(group);
     return new Install() {

@@ -1,8 +1,8 @@
 # One old disk outweighed two complete copies
 
-**Found by.** A model, reading the code.
+**Found by.** A model, testing from outside.
 
-**How it showed.** In a script, two holders of a command were moved to copies and the third was put back. The three originals went on at once, without
+**How it showed.** Two holders of a command were moved to copies and the third was put back. The three originals went on at once, without
 the command.
 
 **Cause.** Nobody waited for a copy, and a copy beside a majority of originals never showed its log.

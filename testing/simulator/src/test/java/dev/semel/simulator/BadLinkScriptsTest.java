@@ -1,0 +1,96 @@
+package dev.semel.simulator;
+
+import static dev.semel.simulator.ScriptedCluster.status;
+import static dev.semel.simulator.world.World.MILLI;
+import static dev.semel.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.Engine;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.host.port.HostSettings;
+import dev.semel.simulator.cluster.ClusterShape;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.Rare;
+import dev.semel.vsr.port.ReplicaSettings;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A connected majority makes progress, although a link is narrow or a group is large. */
+class BadLinkScriptsTest {
+  private static final int RECORD_BYTES = 2_000;
+
+  private static HostSettings settings(int spareBytes, int chunkBytes, int snapshotBytesPerSecond) {
+    return new HostSettings(
+        ReplicaSettings.DEFAULTS,
+        ClusterShape.draw(new Prng(1)).host().logSizes(),
+        300 * MILLI,
+        SECOND,
+        1 << 20,
+        spareBytes,
+        1 << 20,
+        chunkBytes,
+        snapshotBytesPerSecond,
+        Engine.FEATURE_LEVEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aNodeWhoseLargeFramesAreLostGivesUpItsGroupsAndGetsNoneBack(int nodes) {
+    int groups = 10;
+    ScriptedCluster semel = new ScriptedCluster(nodes, groups, settings(1 << 20, 8_000, 1 << 20));
+    Machine faulty = semel.primary(0);
+    semel.cluster.network().limitFramesFrom(faulty.node(), 1_400);
+    byte[] length = "3000".getBytes(StandardCharsets.UTF_8);
+    semel.ask(faulty, 0, new GroupRequest.Command("ballast", "key", "store", "lost", length, 0));
+    semel.run(5 * SECOND);
+
+    for (int second = 0; second < 45; second++) {
+      for (int group = 0; group < groups; group++) {
+        assertThat(semel.primary(group)).isNotEqualTo(faulty);
+        semel.store(group, RECORD_BYTES);
+      }
+      semel.run(SECOND);
+    }
+  }
+
+  /** A full chunk would take 13 s. A large record cannot be split, and takes 5 s. */
+  @ParameterizedTest
+  @CsvSource({"10000, 160", "400000, 20"})
+  void aSnapshotOverASlowLinkTakesLittleLongerThanItsBytesNeed(int recordBytes, int records) {
+    int bytesPerSecond = 80_000;
+    ScriptedCluster semel = new ScriptedCluster(3, 1, settings(1 << 16, 1 << 20, 1 << 30));
+    IntStream.range(0, records).forEach(_ -> semel.store(0, recordBytes));
+    semel.run(3 * SECOND);
+    Machine emptied = semel.cluster.machine(semel.primary(0).node() % 3 + 1);
+    emptied.wipe();
+    semel.cluster.network().limitRateInto(emptied.node(), bytesPerSecond);
+    emptied.start();
+
+    IntStream.range(0, 2 * records * recordBytes / bytesPerSecond).forEach(_ -> semel.run(SECOND));
+    assertThat(semel.isWhole(0, 3)).isTrue();
+  }
+
+  @Test
+  void aGroupIsCopiedThoughItWritesMoreMeanwhileThanItsPrimaryCanKeep() {
+    int records = 200;
+    ScriptedCluster semel = new ScriptedCluster(5, 1, settings(40_000, 8_000, 20_000));
+    IntStream.range(0, records).forEach(key -> semel.overwrite(0, "key " + key, RECORD_BYTES));
+    semel.run(3 * SECOND);
+    Machine emptied = semel.cluster.machine(semel.primary(0).node() % 5 + 1);
+    emptied.wipe();
+    emptied.start();
+
+    // One copy takes 20 s, in which clients overwrite twice as much as is kept of the log.
+    for (int step = 0; step < 90; step++) {
+      semel.overwrite(0, "key " + step * 37 % records, RECORD_BYTES);
+      semel.run(500 * MILLI);
+    }
+    assertThat(status(semel.primary(0), 0).orElseThrow().epoch()).isEqualTo(1);
+    assertThat(semel.world.coverage().count(Rare.SNAPSHOT_INSTALLED)).isOne();
+  }
+}
