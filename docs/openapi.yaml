@@ -238,7 +238,7 @@ paths:
           description: >-
             Its state as the operator saw it. In any other, the answer is 409. Without this, the effect must be
             unknown, or else be resolved as refused after every attempt was turned away.
-          schema: { type: string, enum: [waiting, backing-off, unknown] }
+          schema: { type: string, enum: [waiting, backing-off, in-doubt, unknown] }
         - $ref: "#/components/parameters/Repeats"
       requestBody:
         description: The response body that the outcome handler sees, at most 64 KiB.
@@ -593,7 +593,7 @@ components:
         app: { type: string }
         key: { type: string }
         path: { type: string }
-        state: { type: string, enum: [waiting, in-flight, backing-off, unknown, outcome-pending, refused, closed] }
+        state: { type: string, enum: [waiting, in-flight, backing-off, in-doubt, unknown, outcome-pending, refused, closed] }
         ageSeconds: { type: integer }
         attempts: { type: integer, description: Those made by the present primary. }
         repeats: { type: integer, description: How often an operator has had it sent again while it was unknown. }

@@ -62,8 +62,8 @@ final class EffectText {
         commands.add("  semel effects repeat " + id + repeats, "if they do not: send it again");
         commands.add(resolve + " --refused" + repeats, "if they do not: give it up");
       }
-      case "waiting", "backing-off" -> {
-        if (state.equals("backing-off")) {
+      case "waiting", "backing-off", "in-doubt" -> {
+        if (!state.equals("waiting")) {
           commands.add("  semel effects retry " + id, "try it now");
         }
         if (mayHaveActed(effect)) {

@@ -180,7 +180,8 @@ class DestinationsTest extends ProcessTest {
         .contains("An alarm still stops", "the receiver's store", "clear-alarm");
     assertThat(semel("destinations", "clear-alarm", "shop", "--alarm=other").exitedWith(2).out())
         .contains("Cleared no alarm", "the receiver's store");
-    assertThat(json("effects", "show", id).get("state").asText()).isIn("waiting", "backing-off");
+    assertThat(json("effects", "show", id).get("state").asText())
+        .isIn("waiting", "backing-off", "in-doubt");
     assertThat(actions).containsExactlyInAnyOrder("/before", "/other");
 
     JsonNode result = json("destinations", "clear-alarm", "shop", "--alarm=the receiver's store");

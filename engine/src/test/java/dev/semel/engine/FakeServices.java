@@ -47,6 +47,7 @@ final class FakeServices implements Sender {
     long reservations;
     int closedReports;
     int pageLimit = Integer.MAX_VALUE;
+    long controlDelayMillis;
     boolean down;
     Result.Failed whileDown = REFUSED;
 
@@ -116,14 +117,20 @@ final class FakeServices implements Sender {
           Result.OfSend scripted = failure == null ? service.instead.apply(text) : failure;
           Result.OfSend result = scripted == null ? act(service, channel, call, text) : scripted;
           long delayMillis = service.delayMillis.applyAsLong(text);
-          if (delayMillis > 0) {
-            delayedByMillis
-                .computeIfAbsent(millis.getAsLong() + delayMillis, _ -> new ArrayList<>())
-                .add(() -> then.accept(result));
-          } else if (!(service.withholdsAnswers && scripted == null)) {
-            later.accept(() -> then.accept(result));
+          if (delayMillis > 0 || !(service.withholdsAnswers && scripted == null)) {
+            after(delayMillis, () -> then.accept(result));
           }
         });
+  }
+
+  private void after(long delayMillis, Runnable task) {
+    if (delayMillis == 0) {
+      later.accept(task);
+    } else {
+      delayedByMillis
+          .computeIfAbsent(millis.getAsLong() + delayMillis, _ -> new ArrayList<>())
+          .add(task);
+    }
   }
 
   private Result.OfSend act(
@@ -237,7 +244,9 @@ final class FakeServices implements Sender {
     later.accept(
         () -> {
           Result.Failure failure = admit(service, channel, namesStore);
-          later.accept(failure == null ? serve.apply(service) : () -> failed.accept(failure));
+          after(
+              service.controlDelayMillis,
+              failure == null ? serve.apply(service) : () -> failed.accept(failure));
         });
   }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fence has no gap: a view opens only when no receiver can take an earlier view's effects. */
 class LeaseTest {
@@ -111,6 +112,20 @@ class LeaseTest {
     group.runSeconds(10);
     assertThat(pay.sent).hasSizeGreaterThan(1);
     assertThat(lastLeaseMillis()).isLessThanOrEqualTo(deposedMillis + 1000);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: slow-receiver-delays-a-new-view")
+  void aReceiverThatWasSlowAndThenHangsDelaysNoQueryForLong() {
+    pay.controlDelayMillis = 2_200;
+    pay.withholdsAnswers = true;
+    group.newView().runSeconds(3);
+    group.order("a");
+    group.runSeconds(20);
+    pay.down = true;
+
+    long startMillis = group.runningMillis();
+    assertThat(openNextView() - startMillis).isLessThan(3_000);
   }
 
   @Test

@@ -146,7 +146,7 @@ class OperatorTest {
     pay.instead = _ -> response(status, "<html>Please wait</html>");
     group.order("o");
     group.ask(new GroupRequest.SetPaused("pay", true));
-    State state = kind == Kind.AT_MOST_ONCE ? State.UNKNOWN : State.BACKING_OFF;
+    State state = kind == Kind.AT_MOST_ONCE ? State.UNKNOWN : State.IN_DOUBT;
     group.runSeconds(29);
     assertConflict(new GroupRequest.RepeatEffect(CHARGE, 0));
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, state, 0));
@@ -165,8 +165,7 @@ class OperatorTest {
     if (failOver) {
       group.newView();
     }
-    GroupRequest giveUp =
-        new GroupRequest.ResolveEffect(CHARGE, NO, failOver ? State.WAITING : State.BACKING_OFF, 0);
+    GroupRequest giveUp = new GroupRequest.ResolveEffect(CHARGE, NO, State.IN_DOUBT, 0);
     group.runSeconds(kind == Kind.FENCED ? 4 : 29);
     assertConflict(giveUp);
     group.runSeconds(kind == Kind.FENCED ? 2 : 7);
@@ -193,10 +192,29 @@ class OperatorTest {
     group.runSeconds(31);
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
-    ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.BACKING_OFF, 0));
+    ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.IN_DOUBT, 0));
     group.ask(new GroupRequest.SetPaused("pay", false));
     group.runSeconds(10);
     assertThat(pay.calls).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCED", "IDEMPOTENCY_KEY"})
+  void anEffectThatFellIntoDoubtAfterItWasShownIsNotGivenUp(Kind kind) {
+    start(kind);
+    pay.instead = _ -> FakeServices.REFUSED;
+    group.order("o");
+    EffectReport seen = ask(new GroupRequest.ShowEffect(CHARGE)).getFirst();
+    assertThat(seen.mayHaveActed()).isFalse();
+
+    pay.instead = _ -> null;
+    pay.losesReply = _ -> true;
+    group.runSeconds(1);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.runSeconds(31);
+
+    assertThat(pay.actions).containsExactly("o");
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, seen.state(), 0));
   }
 
   @Test
@@ -226,7 +244,7 @@ class OperatorTest {
     group.order("o");
     group.newView().runSeconds(6);
     assertThat(
-            ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.WAITING, 0))
+            ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.IN_DOUBT, 0))
                 .getFirst()
                 .mayHaveActed())
         .isTrue();

@@ -355,6 +355,25 @@ class RestoreTest {
     assertThat(pay.actions).containsExactly("b");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatOnlyARenewalHasShownIsMissedInALaterViewToo(boolean countsReservations) {
+    start(Kind.FENCED);
+    pay.withholdsAnswers = true;
+    group.order("slow");
+    pay.highest = countsReservations ? 0 : 1;
+    pay.reservations = countsReservations ? 1 : 0;
+    group.runSeconds(2);
+
+    pay.taken.clear();
+    pay.highest = 0;
+    pay.reservations = 0;
+    group.newView().runSeconds(3);
+
+    assertThat(group.report("pay").alarm()).contains("has lost effects");
+    assertThat(pay.actions).containsExactly("slow");
+  }
+
   @Test
   void aReservationThatWasGivenBackRaisesNone() {
     reserveBelowTheHighest();

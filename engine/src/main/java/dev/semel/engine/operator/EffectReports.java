@@ -81,7 +81,8 @@ final class EffectReports {
         }
       }
       reads.add(
-          describing(queue, summaries(queue, storedRefusals.toLongArray()), State.REFUSED, ""));
+          describing(
+              queue, summaries(queue, storedRefusals.toLongArray()), true, State.REFUSED, ""));
       reads.addAll(searchStore(queue, above, all, limit));
     }
     return () -> {
@@ -96,18 +97,18 @@ final class EffectReports {
     String why = queue.status.whyWaiting();
     List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
     Supplier<List<StoredEffect>> stuck = summaries(queue, scheduler.stuck().above(above, limit));
-    reads.add(describing(queue, stuck, State.BACKING_OFF, Scheduler.WHY_SPILLED));
+    reads.add(describing(queue, stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
     if (all) {
       Supplier<List<StoredEffect>> unsent =
           summaries(queue, scheduler.unsent().above(above, limit));
-      reads.add(describing(queue, unsent, State.WAITING, why));
+      reads.add(describing(queue, unsent, false, State.WAITING, why));
     }
     if (all || !scheduler.inherited().isSurveyed()) {
       Selection selection =
           (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
       Supplier<Scanned> inherited =
           scheduler.inherited().above(above, limit, Long.MAX_VALUE, selection);
-      reads.add(describing(queue, () -> inherited.get().effects(), State.WAITING, why));
+      reads.add(describing(queue, () -> inherited.get().effects(), true, State.WAITING, why));
     }
     return reads;
   }
@@ -162,7 +163,11 @@ final class EffectReports {
   }
 
   private Supplier<List<EffectReport>> describing(
-      DestinationQueue queue, Supplier<List<StoredEffect>> read, State state, String why) {
+      DestinationQueue queue,
+      Supplier<List<StoredEffect>> read,
+      boolean mayBeTried,
+      State state,
+      String why) {
     DestinationChannel channel = queue.destinationState.channel();
     long restoredThrough = queue.destinationState.record().restore().through();
     long earlierCallsThrough = queue.status.earlierCallsThrough();
@@ -173,8 +178,10 @@ final class EffectReports {
             .map(
                 stored -> {
                   boolean mayHaveActed =
-                      Doubt.ofStored(channel.destination().kind(), stored.row()) != Doubt.NONE
-                          || stored.sequence() <= restoredThrough;
+                      mayBeTried
+                          && (Doubt.ofStored(channel.destination().kind(), stored.row())
+                                  != Doubt.NONE
+                              || stored.sequence() <= restoredThrough);
                   boolean underWay = stored.sequence() <= earlierCallsThrough;
                   Status status = new Status(state, 0, mayHaveActed, underWay, why);
                   EffectRow row = withCaution(stored.row(), running.contains(stored.sequence()));
@@ -226,7 +233,10 @@ final class EffectReports {
               mayFollowAction(answer) || known.mayHaveActed(),
               false,
               known.detail());
-      case EffectProgress.Plain _, EffectProgress.Marked _ -> known;
+      case EffectProgress.Plain _, EffectProgress.Marked _ ->
+          known.mayHaveActed() && known.state() != State.IN_FLIGHT
+              ? new Status(State.IN_DOUBT, known.attempts(), true, known.underWay(), known.detail())
+              : known;
     };
   }
 

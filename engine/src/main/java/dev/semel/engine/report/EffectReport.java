@@ -39,6 +39,11 @@ public record EffectReport(
     WAITING,
     IN_FLIGHT,
     BACKING_OFF,
+    /**
+     * It waits or backs off after an attempt that may have acted. As a state of its own, that keeps
+     * an operator who saw the effect before that attempt from resolving it unawares.
+     */
+    IN_DOUBT,
     /** It may have happened and cannot safely be sent again. An operator must decide. */
     UNKNOWN,
     /** It is closed, but its outcome handler has not yet run without failing. */

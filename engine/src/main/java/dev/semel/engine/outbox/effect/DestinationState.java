@@ -1,6 +1,7 @@
 package dev.semel.engine.outbox.effect;
 
 import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.ReceiverRecord;
 import dev.semel.engine.outbox.limit.AddressState;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.PrimaryPorts;
@@ -72,8 +73,17 @@ public final class DestinationState {
 
   /** Logs new counts. They allow or forbid nothing, so calls do not wait for them to commit. */
   void updateStuck(DestinationRecord.Stuck counts) {
-    if (!counts.equals(record.stuck())) {
-      record = record.withStuck(counts);
+    note(record.withStuck(counts));
+  }
+
+  /** Logs how much the receiver's store has shown. Calls do not wait for that either. */
+  public void updateShown(ReceiverRecord receiver) {
+    note(record.withReceiver(receiver));
+  }
+
+  private void note(DestinationRecord next) {
+    if (!next.equals(record)) {
+      record = next;
       log.entry().destination(channel.number(), record);
     }
   }

@@ -56,8 +56,13 @@ final class RestoreCheck {
 
   /** A sequence that the receiver has taken, or 0. A receiver that lacks it has lost data. */
   long acknowledged() {
+    return atLeast(highest);
+  }
+
+  /** The greater of a sequence and the highest that was closed, unless that was forgiven. */
+  private long atLeast(long sequence) {
     long closed = sequences.highestClosed();
-    return closed > receiver().forgivenThrough() ? Math.max(closed, highest) : highest;
+    return closed > receiver().forgivenThrough() ? Math.max(closed, sequence) : sequence;
   }
 
   Known known() {
@@ -124,12 +129,13 @@ final class RestoreCheck {
     boolean isLatest = reply.reservations() >= reservations;
     highest = Math.max(highest, reply.highestSequence());
     reservations = Math.max(reservations, reply.reservations());
-    // A later view cannot tell from forgiven effects which of them the receiver accepted.
-    if (receiver().store().isEmpty()
-        || known.inProgressAnswers() > inProgressLogged
-        || acknowledged() <= receiver().forgivenThrough()) {
-      inProgressLogged = Math.max(inProgressLogged, known.inProgressAnswers());
+    inProgressLogged = Math.max(inProgressLogged, known.inProgressAnswers());
+    // Any reply may be the only one to count an effect whose call then fails, so each is logged.
+    if (receiver().store().isEmpty()) {
       logReceiver(reply.store(), receiver().forgivenThrough());
+    } else if (reservations > receiver().reservations() || highest > atLeast(receiver().highest())) {
+destinationState.updateShown(
+          new ReceiverRecord(reply.store(), receiver().forgivenThrough(), highest, reservations));
     }
     if (isLogRestored()) {
       goOnAbove(reply.highestSequence());

@@ -25,12 +25,6 @@ public final class OperatorInformed implements Checker {
   /** For each intent that has acted, the last attempt that had reached a node by then. */
   private final Map<Integer, Integer> actedAfter = new HashMap<>();
 
-  /**
-   * The intents that an operator gave up. Reports on them repeat the operator's decision, which may
-   * be wrong.
-   */
-  private final Set<Integer> givenUp = new HashSet<>();
-
   private final Set<Integer> resolved = new HashSet<>();
   private int lastAttempt;
 
@@ -40,9 +34,7 @@ public final class OperatorInformed implements Checker {
     switch (event) {
       case Event.Asked(Attempt attempt) -> lastAttempt = Math.max(lastAttempt, attempt.number());
       case Event.Acted acted -> actedAfter.putIfAbsent(acted.call().intent(), lastAttempt);
-      case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
-          when Resolution.of(resolve.answer().status()) == Resolution.GIVEN_UP ->
-          givenUp.add(intent);
+
       case Event.Written(ObservedCall call, String _) when resolved.contains(call.intent()) ->
           throw new Violation("no call is written after an operator's word", call.toString());
       case Event.Answered(Attempt attempt, GroupReply.Effects reply, var _) ->
@@ -62,16 +54,10 @@ public final class OperatorInformed implements Checker {
       }
     } else if (!effect.mayHaveActed()
         && actions.hasSucceeded(intent)
-        && attempt.number() > actedAfter.getOrDefault(intent, Integer.MAX_VALUE)
-        && !(givenUp.contains(intent) && isAnswered(effect))) {
+        && attempt.number() > actedAfter.getOrDefault(intent, Integer.MAX_VALUE)) {
       throw new Violation(
           "an operator is told if an effect may have acted",
           actions.of(intent) + ", yet " + effect);
     }
-  }
-
-  private static boolean isAnswered(EffectReport effect) {
-    return effect.state() == EffectReport.State.OUTCOME_PENDING
-        || effect.state() == EffectReport.State.CLOSED;
   }
 }
