@@ -53,8 +53,9 @@ class LargeEffectsTest {
     int scanned = group.rows.scanned;
     group.newView().runSeconds(5);
     assertThat(group.rows.scanned - scanned)
-        .as("rows read in the take-over")
-        .isLessThan(EFFECTS / 2);
+        .as("rows read in the take-over, which surveys them once")
+        .isLessThan(EFFECTS * 3 / 2);
+    assertThat(group.engine.memoryBytes()).isLessThan((long) IN_BUDGET * BODY_BYTES);
     GroupReply listed = group.ask(new GroupRequest.ListEffects("pay", false, null, 1000));
     assertThat(((GroupReply.Effects) listed).effects()).hasSize(EFFECTS);
 

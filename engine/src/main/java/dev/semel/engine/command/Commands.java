@@ -230,7 +230,9 @@ final class Commands {
     for (String destination : declared.destinations()) {
       DestinationQueue queue = outbox.queue(destination);
       if (queue != null && queue.refusals.isFull()) {
-        return "this group keeps too many refusals of " + destination + " that no operator has discarded";
+        return "this group keeps too many refusals of "
+            + destination
+            + " that no operator has discarded";
       } else if (queue != null && queue.isOverQuota()) {
         return "too many effects of this group wait for " + destination;
       }

@@ -62,7 +62,7 @@ public final class DestinationQueue extends QueueParts {
 
   /** Whether commands that lead here must be refused. */
   public boolean isOverQuota() {
-    return sequences.open() - refusals.size() >= declared.backlogQuota() ;
+    return sequences.open() - refusals.size() >= declared.backlogQuota();
   }
 
   /** Why an effect cannot be emitted for the time being, or null. */

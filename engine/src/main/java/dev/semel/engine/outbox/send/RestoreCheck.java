@@ -133,8 +133,9 @@ final class RestoreCheck {
     // Any reply may be the only one to count an effect whose call then fails, so each is logged.
     if (receiver().store().isEmpty()) {
       logReceiver(reply.store(), receiver().forgivenThrough());
-    } else if (reservations > receiver().reservations() || highest > atLeast(receiver().highest())) {
-destinationState.updateShown(
+    } else if (reservations > receiver().reservations()
+        || highest > atLeast(receiver().highest())) {
+      destinationState.updateShown(
           new ReceiverRecord(reply.store(), receiver().forgivenThrough(), highest, reservations));
     }
     if (isLogRestored()) {
