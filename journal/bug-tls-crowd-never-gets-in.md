@@ -4,11 +4,14 @@
 
 **How it showed.** Of 3,500 clients that connected at once, five were answered in a minute.
 
-**Cause.** Handshakes ran in order of arrival, also for connections that had closed. Once the queue was longer than the clients' 3
-s of patience, all its work was wasted.
+**Cause.** A client gave a handshake up after 3 s and began another. The node ran handshakes in order of arrival, also for
+connections that had closed, so once its queue was 3 s long all its work was wasted.
 
-**Fix.** The newest task goes first, and a connection's tasks are dropped when it closes.
+**Fix.** A client's calls still fail after 3 s, but it keeps a connection that the node has accepted for up to 30 s. The node
+serves the newest task first, and drops a connection's tasks when it closes.
 
-**Cost.** In an overload the earliest clients must connect again.
+**Cost.** A node that vanishes within a handshake is tried again only after 30 s.
 
-**Test.** `HandshakeQueueTest`.
+**Tried and failed.** The change at the node alone let 224 clients in, on three busy cores.
+
+**Test.** `PoolTest.aHandshakeThatIsSlowFailsItsRequestsButIsNotStartedAgain` and `HandshakeQueueTest`.

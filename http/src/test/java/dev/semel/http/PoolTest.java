@@ -96,6 +96,24 @@ class PoolTest extends Http2Wire {
   }
 
   @Test
+  void aHandshakeThatIsSlowFailsItsRequestsButIsNotStartedAgain() throws Exception {
+    try (ServerSocket listener = listen()) {
+      ClientOptions options = new ClientOptions().silenceTimeout(Duration.ofSeconds(2));
+      HttpClient client = client(url(listener.getLocalPort()), options);
+      assertFails(client.send(get(), WAIT), Kind.UNREACHABLE, false);
+
+      try (Peer late = Peer.accept(listener)) {
+        late.await(SETTINGS, 0);
+        late.dataBeforePong();
+        var next = client.send(get(), WAIT);
+        late.await(HEADERS, 1);
+        late.answer(1);
+        assertThat(next.get().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
   void aCallersShortTimeoutsCostNoConnectionThatIsWatchedForSilence() throws Exception {
     try (ServerSocket listener = listen()) {
       ClientOptions options = new ClientOptions().silenceTimeout(Duration.ofMillis(WAIT));

@@ -101,8 +101,8 @@ public final class ClientOptions implements Cloneable {
   }
 
   /**
-   * For a caller that has another server to turn to. A connection is dropped, and its requests
-   * fail, if it takes this long to open, or if over HTTP/2 it says nothing for this long although
+   * For a caller that has another server to turn to. Requests fail if their connection takes this
+   * long to open. Over HTTP/2, a connection is dropped if it says nothing for this long although
    * pinged. By default each request keeps its whole timeout.
    */
   public ClientOptions silenceTimeout(Duration silenceTimeout) {

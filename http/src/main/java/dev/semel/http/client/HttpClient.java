@@ -37,6 +37,9 @@ public final class HttpClient implements AutoCloseable {
   /** An attempt to connect that has taken this long is joined by another. */
   private static final Duration SLOW_CONNECT = Duration.ofSeconds(3);
 
+  /** How long a connection that the server has accepted may outlast a silence timeout. */
+  private static final Duration LONGEST_HANDSHAKE = Duration.ofSeconds(30);
+
   /** How long a request waits for one of a full pool's connections before it gets a spare one. */
   private static final long FULL_POOL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -283,7 +286,16 @@ public final class HttpClient implements AutoCloseable {
           }
         };
     long millisLeft = longestTimeoutMillis - waited.toMillis();
-    if (options.silenceTimeout != null || millisLeft <= 0) {
+    Duration silence = options.silenceTimeout;
+    if (silence != null
+        && connecting.contains(connection)
+        && connection.isConnected()
+        && waited.compareTo(LONGEST_HANDSHAKE) < 0) {
+      // The callers turn elsewhere. To start again would only add to a busy server's work.
+      onUnreachable(why);
+      Runnable again = () -> onSlow(connection, waited.plus(silence));
+      loop.schedule(again, silence.toNanos(), TimeUnit.NANOSECONDS);
+    } else if (silence != null || millisLeft <= 0) {
       giveUp.run();
     } else if (connecting.remove(connection)) {
       slowToConnect.add(connection);
