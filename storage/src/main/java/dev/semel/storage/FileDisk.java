@@ -10,12 +10,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +46,8 @@ public final class FileDisk implements Disk, Closeable {
     final PageCacheReader cached;
     volatile long usedNanos = System.nanoTime();
 
-    OpenFile(Path path) throws IOException {
-      channel = FileChannel.open(path, READ, WRITE);
+    OpenFile(Path path, Set<OpenOption> access) throws IOException {
+      channel = FileChannel.open(path, access);
       cached = new PageCacheReader(path);
     }
 
@@ -58,6 +60,7 @@ public final class FileDisk implements Disk, Closeable {
 
   private final Path folder;
   private final int mostOpen;
+  private final Set<OpenOption> access;
 
   /** It changes only under this object's monitor, which an event loop never takes. */
   private final Map<String, OpenFile> open = new ConcurrentHashMap<>();
@@ -71,9 +74,19 @@ public final class FileDisk implements Disk, Closeable {
 
   /** For a folder of many files: only the most recently used ones stay open. */
   public FileDisk(Path folder, int mostOpen) throws IOException {
+    this(folder, mostOpen, Set.of(READ, WRITE));
+    Folders.create(folder);
+  }
+
+  private FileDisk(Path folder, int mostOpen, Set<OpenOption> access) {
     this.folder = folder;
     this.mostOpen = mostOpen;
-    Folders.create(folder);
+    this.access = access;
+  }
+
+  /** For a folder that exists, and that may be on a read-only volume. */
+  public static FileDisk readOnly(Path folder) {
+    return new FileDisk(folder, Integer.MAX_VALUE, Set.of(READ));
   }
 
   @Override
@@ -214,7 +227,7 @@ public final class FileDisk implements Disk, Closeable {
       if (file != null && file.channel.isOpen()) {
         return file.channel;
       }
-      file = new OpenFile(folder.resolve(name));
+      file = new OpenFile(folder.resolve(name), access);
       dropped = open.put(name, file);
       if (open.size() > mostOpen) {
         Comparator<Map.Entry<String, OpenFile>> byUse =

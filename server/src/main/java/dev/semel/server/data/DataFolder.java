@@ -43,9 +43,9 @@ public final class DataFolder implements Closeable {
   public record MapFile(int node, ClusterMap map) {}
 
   private final Path root;
-  private final FileChannel lock;
+  private final Closeable lock;
 
-  private DataFolder(Path root, FileChannel lock) {
+  private DataFolder(Path root, Closeable lock) {
     this.root = root;
     this.lock = lock;
   }
@@ -56,20 +56,26 @@ public final class DataFolder implements Closeable {
       throw new IOException("the data folder " + root + " is a file");
     }
     Folders.create(root);
-    FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
-    if (lock.tryLock() == null) {
+    return locked(root, FileChannel.open(root.resolve(LOCK), CREATE, WRITE), false);
+  }
+
+  private static DataFolder locked(Path root, FileChannel lock, boolean shared) throws IOException {
+    if (lock.tryLock(0, Long.MAX_VALUE, shared) == null) {
       lock.close();
       throw new IOException("another process is using the data folder " + root);
     }
     return new DataFolder(root, lock);
   }
 
-  /** As {@link #open}, but only for a folder that a node has used. */
+  /** Opens a folder that a node has used, for reading only. No node can start on it meanwhile. */
   public static DataFolder openExisting(Path root) throws IOException {
     if (Stream.of(LOCK, MAP, CURRENT).map(root::resolve).noneMatch(Files::exists)) {
       throw new IOException(root + " is not a node's data folder");
     }
-    return open(root);
+    Path lock = root.resolve(LOCK);
+    return Files.exists(lock)
+        ? locked(root, FileChannel.open(lock), true)
+        : new DataFolder(root, () -> {});
   }
 
   /**

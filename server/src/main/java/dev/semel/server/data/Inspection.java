@@ -77,7 +77,7 @@ public record Inspection(
     }
     Replay replay = new Replay(StoreFolder.checkpointsIn(folder.store()));
     if (Files.exists(folder.log())) {
-      try (FileDisk disk = new FileDisk(folder.log())) {
+      try (FileDisk disk = FileDisk.readOnly(folder.log())) {
         SharedLog.read(disk, SharedLog.Sizes.DEFAULT, (chunk, _) -> replay.addChunk(chunk));
       }
     }
