@@ -60,10 +60,7 @@ public interface OrderedStore extends AutoCloseable {
 
     void delete(byte[] key);
 
-    /**
-     * The store may free the range's files whole. So nothing may be put there again, and a crash
-     * may leave some of its rows.
-     */
+    /** No key in the range may be put again until the store is reopened. */
     void deleteRange(byte[] from, byte[] until);
 
     void commit();

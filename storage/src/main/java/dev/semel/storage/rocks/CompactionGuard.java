@@ -3,6 +3,7 @@ package dev.semel.storage.rocks;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.LevelMetaData;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -31,11 +32,13 @@ final class CompactionGuard {
   private final RocksDB db;
   private final SstFileManager files;
 
-  /** The version of RocksDB's list of files that the next two fields describe. */
+  /** The version of RocksDB's list of files that the next three fields describe. */
   private long version = -1;
 
   private long liveBytes;
   private long largestInputBytes;
+  private long level0Bytes;
+  private int level0Trigger = RocksTuning.LEVEL_0_FILES;
   private boolean paused;
   private long pausedNanos;
 
@@ -78,6 +81,24 @@ final class CompactionGuard {
       db.resumeAllCompactions();
       paused = false;
     }
+    if (!paused) {
+      boundLevel0(freeBytes - neededBytes - leftBytes);
+    }
+  }
+
+  /**
+   * A snapshot writes a group's rows a second time, and only a compaction frees those of the first
+   * copy that lie in level 0. So level 0 is merged early once it is half as large as the space that
+   * a compaction would leave to spare.
+   */
+  private void boundLevel0(long spareBytes) throws RocksDBException {
+    int trigger =
+        level0Bytes > Math.max(spareBytes, LEFT_FREE_BYTES) / 2 ? 1 : RocksTuning.LEVEL_0_FILES;
+    if (trigger != level0Trigger) {
+      db.setOptions(
+          MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(trigger).build());
+      level0Trigger = trigger;
+    }
   }
 
   /** All of level 0 is merged with all of the base level. Other compactions have a limit. */
@@ -90,9 +111,8 @@ final class CompactionGuard {
     List<LevelMetaData> levels = db.getColumnFamilyMetaData().levels();
     LevelMetaData base = levels.get((int) db.getLongProperty("rocksdb.base-level"));
     liveBytes = levels.stream().mapToLong(LevelMetaData::size).sum();
+    level0Bytes = levels.getFirst().size();
     largestInputBytes =
-        Math.max(
-            levels.getFirst().size() + base.size(),
-            Math.min(liveBytes, RocksTuning.COMPACTION_BYTES));
+        Math.max(level0Bytes + base.size(), Math.min(liveBytes, RocksTuning.COMPACTION_BYTES));
   }
 }

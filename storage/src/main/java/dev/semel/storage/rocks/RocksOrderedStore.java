@@ -14,10 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
@@ -64,13 +62,11 @@ final class RocksOrderedStore implements OrderedStore {
   private final RocksDB db;
   private final RocksTuning tuning;
   private final CompactionGuard compactions;
+  private final DeletedRanges deleted;
   private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-watcher").daemon().factory());
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
-
-  /** The two bounds of each range that has been deleted since the last sync began. */
-  private final Queue<List<byte[]>> deletedRanges = new ConcurrentLinkedQueue<>();
 
   /** The last batch's buffer, which saves the next one from growing its own. */
   private final AtomicReference<@Nullable ByteWriter> spareBuffer = new AtomicReference<>();
@@ -90,6 +86,7 @@ final class RocksOrderedStore implements OrderedStore {
     this.db = db;
     this.tuning = tuning;
     compactions = new CompactionGuard(db, tuning.files);
+    deleted = new DeletedRanges(db);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task keeps its own failure.
@@ -150,15 +147,9 @@ final class RocksOrderedStore implements OrderedStore {
 
   @Override
   public void sync() {
-    List<byte[]> bounds = new ArrayList<>();
-    for (List<byte[]> range; (range = deletedRanges.poll()) != null; ) {
-      bounds.addAll(range);
-    }
+    List<DeletedRanges.Keys> ranges = deleted.unflushed();
     run(() -> db.flush(tuning.flushes));
-    if (!bounds.isEmpty()) {
-      // A compaction would need room before it freed these, and a snapshot may just have taken it.
-      run(() -> db.deleteFilesInRanges(db.getDefaultColumnFamily(), bounds, false));
-    }
+    deleted.onFlushed(ranges);
   }
 
   @Override
@@ -196,6 +187,7 @@ final class RocksOrderedStore implements OrderedStore {
    */
   private void watch(long freeBytes) {
     try {
+      run(deleted::dropFiles);
       run(() -> compactions.review(freeBytes, System.nanoTime()));
       if (call(() -> db.getLongProperty("rocksdb.background-errors")) > 0) {
         // A write returns the error, unless RocksDB means to carry on in spite of it.
@@ -340,7 +332,7 @@ final class RocksOrderedStore implements OrderedStore {
         Objects.requireNonNullElseGet(spareBuffer.getAndSet(null), ByteWriter::new)
             .int64(0)
             .int32(0);
-    private final List<List<byte[]>> ranges = new ArrayList<>();
+    private final List<DeletedRanges.Keys> ranges = new ArrayList<>();
     private int count;
 
     @Override
@@ -356,7 +348,7 @@ final class RocksOrderedStore implements OrderedStore {
     @Override
     public void deleteRange(byte[] from, byte[] until) {
       begin(DELETE_RANGE).bytes(from).bytes(until);
-      ranges.add(List.of(from, until));
+      ranges.add(new DeletedRanges.Keys(from, until));
     }
 
     @Override
@@ -371,7 +363,7 @@ final class RocksOrderedStore implements OrderedStore {
           LockSupport.parkNanos(STALLED_WRITE_PAUSE_NANOS);
         }
       }
-      deletedRanges.addAll(ranges);
+      deleted.onWritten(ranges);
     }
 
     private ByteWriter begin(int tag) {

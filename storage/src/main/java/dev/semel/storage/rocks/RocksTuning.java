@@ -18,6 +18,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -85,6 +86,8 @@ final class RocksTuning implements AutoCloseable {
           .setMaxBytesForLevelBase(BASE_BYTES)
           .setMaxCompactionBytes(COMPACTION_BYTES)
           .setTargetFileSizeBase(COMPACTION_BYTES / 16)
+          // A compaction gives each group's rows files of their own, which can be dropped whole.
+          .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(Integer.BYTES)))
           // A stalled checkpoint would refuse commands, where more files only slow some reads.
           .setLevel0SlowdownWritesTrigger(NEVER)
           .setLevel0StopWritesTrigger(NEVER)

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.semel.storage.CorruptStore;
 import dev.semel.storage.Folders;
 import dev.semel.storage.OrderedStore;
+import java.io.File;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +69,54 @@ class RocksOrderedStoreTest {
     }
   }
 
+  /** The disk has the node's reserve free, and room for a compaction, but not for a third copy. */
+  @Test
+  void rowsThatASnapshotReplacesGiveTheirSpaceBackOnATightDisk() throws Exception {
+    int rows = 3000;
+    long copyBytes = (long) rows * ROW_BYTES;
+    long diskBytes = 2 * copyBytes + (512 << 20);
+    try (RocksOrderedStore store =
+        RocksOrderedStore.open(folder, true, () -> diskBytes - bytesInFolder())) {
+      putNoise(store, 1, rows / 10);
+      store.sync();
+      putNoise(store, 1, rows);
+      store.sync();
+      await(() -> store.bytesOnDisk() < copyBytes * 21 / 20);
+
+      putNoise(store, 2, rows);
+      deleteAll(store, 1);
+      store.sync();
+
+      await(() -> store.bytesOnDisk() < copyBytes * 11 / 10);
+      assertThat(IntStream.range(0, rows)).allMatch(row -> store.get(key(2, row)) != null);
+    }
+  }
+
+  @Test
+  void filesOfDeletedRowsAreDroppedWithNoRoomButOnlyOnceTheDeletionIsDurable() throws Exception {
+    AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
+    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, freeBytes::get)) {
+      for (int file = 0; file < RocksTuning.LEVEL_0_FILES; file++) {
+        putNoise(store, 1, 4);
+        putNoise(store, 2, 1);
+        store.sync();
+      }
+      await(() -> store.bytesOnDisk() < 6 * ROW_BYTES);
+      deleteAll(store, 1);
+      Thread.sleep(500);
+    }
+
+    freeBytes.set(0);
+    try (RocksOrderedStore store = RocksOrderedStore.open(folder, false, freeBytes::get)) {
+      assertThat(store.get(key(1, 0))).hasSize(ROW_BYTES);
+      deleteAll(store, 1);
+      store.sync();
+
+      await(() -> store.bytesOnDisk() < 2 * ROW_BYTES);
+      assertThat(store.get(key(2, 0))).hasSize(ROW_BYTES);
+    }
+  }
+
   @Test
   void aCompactionOfDeadRowsRunsWithNoRoomForACopyOfItsInput() throws Exception {
     long freeBytes = (long) ROW_BYTES * RocksTuning.LEVEL_0_FILES * 3 / 2;
@@ -78,25 +128,6 @@ class RocksOrderedStoreTest {
       rewriteAndSync(store);
       await(() -> store.bytesOnDisk() < 2 * ROW_BYTES);
       assertThat(store.get(key(0, 0))).hasSize(ROW_BYTES);
-    }
-  }
-
-  @Test
-  void aDeletedRangeIsFreedWithNoCompaction() throws Exception {
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE)) {
-      for (int i = 0; i < RocksTuning.LEVEL_0_FILES; i++) {
-        rewriteAndSync(store);
-      }
-      await(() -> store.bytesOnDisk() < 2 * ROW_BYTES);
-
-      OrderedStore.Batch batch = store.newBatch();
-      batch.deleteRange(key(0, 0), key(1, 0));
-      batch.put(key(1, 0), new byte[1]);
-      batch.commit();
-      store.sync();
-      await(() -> store.bytesOnDisk() < ROW_BYTES / 2);
-      assertThat(store.get(key(0, 0))).isNull();
-      assertThat(store.get(key(1, 0))).hasSize(1);
     }
   }
 
@@ -162,6 +193,26 @@ class RocksOrderedStoreTest {
     batch.delete(key(0, 1));
     batch.commit();
     store.sync();
+  }
+
+  private static void putNoise(OrderedStore store, int generation, int rows) {
+    byte[] noise = new byte[ROW_BYTES];
+    new Random(1).nextBytes(noise);
+    for (int row = 0; row < rows; row++) {
+      OrderedStore.Batch batch = store.newBatch();
+      batch.put(key(generation, row), noise);
+      batch.commit();
+    }
+  }
+
+  private static void deleteAll(OrderedStore store, int generation) {
+    OrderedStore.Batch batch = store.newBatch();
+    batch.deleteRange(key(generation, 0), key(generation + 1, 0));
+    batch.commit();
+  }
+
+  private long bytesInFolder() {
+    return Stream.of(folder.toFile().listFiles()).mapToLong(File::length).sum();
   }
 
   private static void put(OrderedStore store, byte[] key) {
