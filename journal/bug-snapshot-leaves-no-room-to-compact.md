@@ -11,7 +11,7 @@ back until the disk had room for all its input, dead half included, which only t
 **Fix.** Three parts, since the old copy may lie at any level.
 - Compactions give each group files of its own. Once a copy's deletion is flushed, its files are dropped, which takes no room.
 - RocksDB cannot drop files of level 0. So on a tight disk it is merged early, at half the space that a compaction would leave to spare.
-- A compaction is abandoned when the free space really falls to 256 MiB, not when its input says that it might. It is tried again after each deletion of a copy.
+- A compaction is abandoned when the free space really falls to 256 MiB, not when its input says that it might. It is tried again after 10 s, and then ever more rarely. That also frees deleted records.
 
 **Cost.** A store has at least one file for each group. A tight disk compacts more often. A compaction that cannot fit is found out by trying it.
 

@@ -1,5 +1,6 @@
 package dev.semel.engine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.semel.engine.TestGroup.body;
 import static dev.semel.engine.TestGroup.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -212,6 +213,18 @@ class ExpiryTest {
     group.runSeconds(10);
     assertThat(group.read("o")).isEqualTo("\"paid\"");
     assertThat(body(group.ask(command("a", "order", "\"o\"", 0)))).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: stuck-effect-keeps-a-busy-key")
+  void aStuckEffectKeepsOnlyTheRecordsThatItsHandlerWillRead() {
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(10));
+    Scripted app = new Scripted(group);
+    group.services.get("pay").instead = _ -> FakeServices.REFUSED;
+    group.newView().ask(app.command(tx -> review(tx, "stuck")));
+    group.ask(app.command(tx -> put(tx, Duration.ofSeconds(3))));
+    runWithCheckpoints(100);
+    assertThat(rowsWithLifetimes()).isZero();
   }
 
   private static int put(Transaction tx, Duration lifetime) {

@@ -1,5 +1,7 @@
 package dev.semel.storage.blocks;
 
+import java.io.UncheckedIOException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -178,6 +180,17 @@ class BlockStoreTest {
         .isInstanceOf(CorruptStore.class)
         .hasMessageContaining(name + " cannot be read");
     assertThatThrownBy(rig::reopen).isInstanceOf(DamagedDisk.class).hasMessageContaining(name);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: full-disk-needs-an-operator")
+  void aWriteThatFailedForWantOfRoomCanBeMadeAgainWithNoRestart() throws Exception {
+    StoreRig rig = new StoreRig(FILE_BYTES, PLENTY);
+    rig.disk.failAfter(0);
+    assertThatThrownBy(() -> write(rig, 0, 0, 1)).isInstanceOf(UncheckedIOException.class);
+
+    write(rig, 0, 0, 1);
+    assertThat(rig.store.rows(0).get(key(1))).isNotNull();
   }
 
   @Test

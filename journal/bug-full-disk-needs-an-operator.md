@@ -1,0 +1,19 @@
+# A disk that is really full needs an operator
+
+Open.
+
+**Found by** a model, in the lab.
+
+**How it showed.** On a full disk, outcomes that write over 512 bytes each wait until room is made, and a write that finds no room halts its node.
+
+**Cause.** An outcome's size is unknown when its command is admitted, and another program can take any room at any time.
+
+**What is fixed.** Semel no longer overruns its own reserve with [compressible rows](bug-compressible-outcomes-fill-the-disk.md), and [dead rows are
+freed](bug-snapshot-leaves-no-room-to-compact.md) on a tight disk.
+
+**Why the rest stays.** Two runs can be the same until their outcomes come, and then write nothing, or 1 MiB each for ever. Only reserving the worst case would
+serve both, which is 1 TB for a million open effects. A failed write may be half done, so the store takes no other until a boot has recovered it; no way to go
+on in the same process was tried. Neither case loses data. Refusals with 2.3 GB free were not reproduced. They fit the reserve, which is 512 MiB, 1 KiB for each
+open effect, and a compaction of up to 2 GB.
+
+**Test.** `BlockStoreTest.aWriteThatFailedForWantOfRoomCanBeMadeAgainWithNoRestart`, which is expected to fail.
