@@ -10,9 +10,11 @@
 limit are all measured in that, on primaries and backups, and for what a boot replays. RocksDB now compresses with zstd too, so that a log which is already
 committed fits. Compression alone is not enough: twenty copies of one noisy record shrink in an entry and not in the store.
 
+Commands are now paced by the room between two measurements, as outcomes were.
+
 **Cost.** Flushes, compactions and cold reads of permanent rows spend time on zstd. Checkpoints come sooner under compressible writes.
 
 A cluster that the last release left in this crash loop starts, keeps its data and answers queries. Its disks still hold the plain files, with under 20 MB free,
 so it refuses commands and one member lags until they are enlarged.
 
-**Test.** `PlainRoomTest` and `RocksOrderedStoreTest.rowsThatShrinkInTheLogShrinkHereToo` show the fix.
+**Test.** `FullDiskScriptsTest.recordsThatTakeNoRoomInTheLogCannotFillTheDisks` and `RocksOrderedStoreTest.rowsThatShrinkInTheLogShrinkHereToo` show the fix.

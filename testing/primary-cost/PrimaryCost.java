@@ -3,7 +3,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.management.ThreadMXBean;
 import dev.semel.engine.Engine;
 import dev.semel.engine.GroupEngine;
-import dev.semel.engine.RecoveredState;
 import dev.semel.engine.port.*;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
@@ -166,7 +165,7 @@ final class PrimaryCost {
     private final long[] highestSequences = new long[8];
 
     Group(Engine engine, int number) {
-      primary = engine.lead(new GroupId(1, number, GROUPS), this, new RecoveredState(this, this), this);
+      primary = engine.lead(new GroupId(1, number, GROUPS), this, engine.newRecoveredState(this, this), this);
     }
 
     void beforeFlush() {

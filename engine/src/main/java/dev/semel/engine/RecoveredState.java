@@ -47,10 +47,6 @@ public final class RecoveredState {
   private @Nullable Consumer<Applier> onReady;
   private volatile boolean abandoned;
 
-  public RecoveredState(Rows rows, PrimaryPorts ports) {
-    this(rows, ports, new MemoryBudget(1 << 30));
-  }
-
   RecoveredState(Rows rows, PrimaryPorts ports, MemoryBudget memory) {
     this.rows = rows;
     this.ports = ports;

@@ -1,6 +1,5 @@
 package dev.semel.engine;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.semel.engine.TestGroup.body;
 import static dev.semel.engine.TestGroup.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -24,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiryTest {
   private final TestGroup group = new TestGroup(1);

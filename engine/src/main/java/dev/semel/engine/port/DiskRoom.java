@@ -12,6 +12,17 @@ import dev.semel.base.ByteWriter;
 public record DiskRoom(long forCommands, long forOutcomes, long forFreeing) {
   public static final DiskRoom AMPLE = new DiskRoom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
+  /**
+   * One part in this many of the room may be logged before it is renewed. It can be five renewals
+   * old, and a byte in the log takes another in the store.
+   */
+  private static final int PARTS = 16;
+
+  /** Whether some room still lasts, after this much was logged since it was renewed. */
+  public static boolean allows(long roomBytes, long loggedBytes) {
+    return loggedBytes * PARTS < roomBytes;
+  }
+
   public boolean isShort() {
     return forCommands == 0;
   }

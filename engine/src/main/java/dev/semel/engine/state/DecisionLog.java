@@ -3,6 +3,7 @@ package dev.semel.engine.state;
 import dev.semel.base.Invariant;
 import dev.semel.engine.entry.EntryWriter;
 import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.engine.port.DiskRoom;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Urgency;
@@ -41,12 +42,6 @@ public final class DecisionLog {
 
   /** A commit is late once it takes this much longer than the view's quickest did. */
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
-  /**
-   * One part in this many of the disks' room may be logged before it is renewed. It can be five
-   * renewals old, and a byte in the log takes another in the store.
-   */
-  private static final int PARTS_OF_ROOM = 16;
 
   private static final long NO_ROUND = Long.MIN_VALUE;
 
@@ -181,7 +176,7 @@ public final class DecisionLog {
   }
 
   private boolean fits(long roomBytes) {
-    return (ports.loggedBytes() + uncommittedBytes()) * PARTS_OF_ROOM < roomBytes;
+    return DiskRoom.allows(roomBytes, ports.loggedBytes() + uncommittedBytes());
   }
 
   /** Whether work queues anywhere on the way to a commit: here, at the backups, or at a disk. */

@@ -22,8 +22,9 @@ final class GroupRoom {
     renewedPosition = logPosition.getAsLong();
   }
 
+  /** Rows that compress well could take the whole reserve between two renewals. */
   boolean isShort() {
-    return isShort;
+    return isShort || !DiskRoom.allows(disk.forOutcomes(), loggedBytes());
   }
 
   DiskRoom disk() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.semel.base.Interval;
 import dev.semel.engine.Engine;
 import dev.semel.engine.GroupEngine;
-import dev.semel.engine.RecoveredState;
 import dev.semel.engine.RequestQueue;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.Urgency;
@@ -115,7 +114,8 @@ public final class HostedReplica {
     enginePorts =
         new EnginePorts(ports.log().nanoTime(), ports.wallMillis(), readers, executor, calls, room);
     prewarmer =
-        new Prewarmer(() -> new RecoveredState(store.rows(group), enginePorts), executor::nanos);
+        new Prewarmer(
+            () -> engines.newRecoveredState(store.rows(group), enginePorts), executor::nanos);
     requests = engines.newRequestQueue();
     cooldown = new ReconfigurationCooldown(executor::nanos, executor.random);
     replica =

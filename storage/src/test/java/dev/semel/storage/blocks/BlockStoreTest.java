@@ -1,7 +1,5 @@
 package dev.semel.storage.blocks;
 
-import java.io.UncheckedIOException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +20,7 @@ import dev.semel.storage.Model;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.blockfile.FileAppender;
 import dev.semel.storage.blockfile.OpenIndex;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BlockStoreTest {
   private static final long BUCKET = 1_000_000;

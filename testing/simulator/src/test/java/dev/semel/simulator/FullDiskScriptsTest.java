@@ -14,6 +14,7 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;
 import dev.semel.simulator.world.Prng;
 import dev.semel.vsr.port.ReplicaSettings;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,32 @@ class FullDiskScriptsTest {
     assertThat(all.stream().map(Machine::process)).containsExactlyElementsOf(processes);
   }
 
+  /**
+   * The simulated store does not compress, as a real one cannot when only an entry repeats itself.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 400})
+  void recordsThatTakeNoRoomInTheLogCannotFillTheDisks(int burst) {
+    List<NodeProcess> processes = all.stream().map(Machine::process).toList();
+    all.forEach(machine -> machine.drive().fill(2 * RESERVE_BYTES));
+    semel.run(SECOND);
+
+    List<GroupReply> replies = new ArrayList<>();
+    while (records < 400) {
+      for (int i = 0; i < burst; i++) {
+        GroupRequest request = request("store-blank", records++);
+        semel.primary(0).withHandler(handler -> handler.submit(0, request, replies::add));
+      }
+      semel.run(2 * MILLI);
+    }
+    semel.run(3 * SECOND);
+
+    assertThat(all.stream().map(Machine::process)).containsExactlyElementsOf(processes);
+    assertThat(replies)
+        .anyMatch(GroupReply.Done.class::isInstance)
+        .anyMatch(FullDiskScriptsTest::isRefused);
+  }
+
   @Test
   void aLoneFullNodeTakesNeitherEntriesNorASnapshotUntilItHasRoom() {
     Machine full = all.stream().filter(it -> !it.equals(semel.primary(0))).findAny().orElseThrow();
@@ -107,10 +134,11 @@ class FullDiskScriptsTest {
   }
 
   private GroupReply send(String command, int record) {
+    return semel.ask(semel.primary(0), 0, request(command, record));
+  }
+
+  private static GroupRequest request(String command, int record) {
     byte[] body = ("" + RECORD_BYTES).getBytes(UTF_8);
-    return semel.ask(
-        semel.primary(0),
-        0,
-        new GroupRequest.Command("ballast", "record " + record, command, "once", body, 0));
+    return new GroupRequest.Command("ballast", "record " + record, command, "once", body, 0);
   }
 }

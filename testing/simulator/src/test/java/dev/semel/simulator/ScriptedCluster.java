@@ -65,6 +65,14 @@ final class ScriptedCluster {
             return length;
           });
       registry.command(
+          "store-blank",
+          Integer.class,
+          Set.of(),
+          (transaction, length) -> {
+            transaction.put("bytes", new byte[length]);
+            return length;
+          });
+      registry.command(
           "store-briefly",
           Integer.class,
           Set.of(),
