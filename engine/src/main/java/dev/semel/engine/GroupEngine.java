@@ -145,12 +145,21 @@ public final class GroupEngine {
     BooleanSupplier hasTime = () -> ports.nanos() - startNanos < sliceNanos;
     parts.pending.resume(hasTime);
     while (opened && requests.size() > 0 && hasTime.getAsBoolean()) {
-      Waiting next = requests.waiting.remove();
+      run(parts, requests.waiting.remove());
+    }
+  }
+
+  private static void run(Parts parts, Waiting next) {
+    try {
       switch (next.request()) {
         case GroupRequest.Command command -> parts.runner.command(command, next.then());
         case GroupRequest.Query query -> parts.runner.query(query, next.then());
         case GroupRequest.Operation operation -> parts.operations.serve(operation, next.then());
       }
+    } catch (RuntimeException failure) {
+      // A node outlives a damaged store, and no queue holds this request any more.
+      next.then().accept(ViewFailures.FAILED);
+      throw failure;
     }
   }
 

@@ -153,11 +153,22 @@ final class RowFetcher {
     do {
       Wait wait = ready.remove();
       waitingClients -= wait.client == null ? 0 : 1;
-      wait.again.run();
+      runAgain(wait);
       wait.pin.release();
     } while (!ready.isEmpty() && !log.isStopped() && hasTime.getAsBoolean());
     resuming = false;
     startBatches();
+  }
+
+  private static void runAgain(Wait wait) {
+    try {
+      wait.again.run();
+    } catch (RuntimeException failure) {
+      if (wait.client != null) {
+        wait.client.accept(ViewFailures.FAILED);
+      }
+      throw failure;
+    }
   }
 
   /** Refuses the clients that wait. Other work keeps waiting. */

@@ -18,5 +18,10 @@ public final class ViewFailures {
           "the primary lost its majority or its view before the request committed",
           true);
 
+  /** For the request whose own run has ended the view, as by finding the store damaged. */
+  public static final GroupReply FAILED =
+      new GroupReply.Failure(
+          Problem.NO_MAJORITY, "the primary failed while it ran the request", true);
+
   private ViewFailures() {}
 }
