@@ -103,6 +103,7 @@ public final class GroupRecovery {
     }
     // An interrupted run may have left groups that are on their way.
     down(status).stream()
+        .filter(group -> group.stall() != StalledGroup.LOST_COMMIT)
         .map(ClusterStatus.Group::group)
         .filter(group -> status.replicasOf(group).values().stream().anyMatch(this::isRestoring))
         .forEach(groups::add);

@@ -305,6 +305,7 @@ class PeerNetworkTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     List.of(parts).forEach(bytes::writeBytes);
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port())) {
+      socket.setSoTimeout(30_000); // A caller that is wrongly admitted is never hung up on.
       socket.getOutputStream().write(bytes.toByteArray());
       return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
     }
