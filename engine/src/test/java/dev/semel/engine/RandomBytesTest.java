@@ -65,6 +65,7 @@ class RandomBytesTest {
     }
 
     assertThat(wrong).isEmpty();
+    assertThat(group.warnings).noneMatch(warning -> warning.contains("the handler"));
     assertThat(isDone()).as("every order is confirmed, and every effect closed").isTrue();
     assertThat(group.services.get("pay").actions.stream().map(body -> body.substring(0, 8)))
         .hasSize(ORDERS * EFFECTS_AN_ORDER)
@@ -77,6 +78,7 @@ class RandomBytesTest {
   private boolean isDone() {
     return confirmed.size() == ORDERS
         && group.primary.report().opened()
+        && group.primary.report().pendingOutcomes() == 0
         && group.report("pay").open() == 0;
   }
 
@@ -142,8 +144,8 @@ class RandomBytesTest {
     return "x".repeat(sizeOf(order) / 4);
   }
 
-  /** Checks some rows against their writers, and returns a counter. */
-  private int check(Records records, int rows, String counter) {
+  /** Fails the run if a row differs from what its writer wrote, and returns a counter. */
+  private static int check(Records records, int rows, String counter) {
     int count = records.get(counter, Integer.class).orElse(0);
     for (int i = 0; i < rows; i++) {
       String row = "row" + (count + 7 * i + rows) % ROWS;
@@ -154,7 +156,7 @@ class RandomBytesTest {
               .map(RandomBytesTest::contents)
               .orElse(null);
       if (!Arrays.equals(found, written)) {
-        wrong.add(row);
+        throw new IllegalStateException(row + " is not what its writer wrote");
       }
     }
     return count;

@@ -1,12 +1,16 @@
 package dev.semel.storage.rocks;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
+import org.rocksdb.SstFileMetaData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,18 +30,24 @@ final class CompactionGuard {
    */
   private static final long LEFT_FREE_BYTES = 256 << 20;
 
+  private static final long MOST_MERGED_BYTES = 16 << 20;
+
   private static final long FIRST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long LONGEST_RETRY_NANOS = TimeUnit.MINUTES.toNanos(20);
 
   private final RocksDB db;
   private final SstFileManager files;
 
-  /** The version of RocksDB's list of files that the next three fields describe. */
+  /** The version of RocksDB's list of files that the next four fields describe. */
   private long version = -1;
 
   private long liveBytes;
   private long largestInputBytes;
   private long level0Bytes;
+
+  /** Newest first. */
+  private List<SstFileMetaData> level0 = List.of();
+
   private int level0Trigger = RocksTuning.LEVEL_0_FILES;
   private boolean paused;
   private long pausedNanos;
@@ -72,17 +82,50 @@ final class CompactionGuard {
       LOG.warn(
           "compactions stop for want of room; {} MB free would be enough",
           certainBytes / 1_000_000 + 1);
-      db.abortAllCompactions();
-      paused = true;
+      setPaused(true);
       pausedNanos = nowNanos;
       retryNanos = Math.clamp(2 * retryNanos, FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
     } else if (paused && freeBytes >= leftBytes && nowNanos - pausedNanos >= retryNanos) {
       LOG.info("compactions go on");
-      db.resumeAllCompactions();
-      paused = false;
+      setPaused(false);
     }
-    if (!paused) {
+    if (paused) {
+      measureLevels(); // A compaction may have ended just before it was stopped.
+      mergeNewestFiles(Math.min(freeBytes / 4, MOST_MERGED_BYTES));
+    } else {
       boundLevel0(freeBytes - neededBytes - leftBytes);
+    }
+  }
+
+  private void setPaused(boolean next) throws RocksDBException {
+    paused = next;
+    db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(next).build());
+    if (next) {
+      // This ends the one that is running, and leaves those that are asked for by name possible.
+      db.abortAllCompactions();
+      db.resumeAllCompactions();
+    }
+  }
+
+  /**
+   * Every checkpoint adds a file to level 0, even with no client, and each is kept open. So while
+   * compactions wait, the newest are merged within that level, as far as they come to this size.
+   */
+  private void mergeNewestFiles(long mostBytes) throws RocksDBException {
+    List<String> names = new ArrayList<>();
+    long bytes = 0;
+    for (SstFileMetaData file : level0) {
+      bytes += file.size();
+      if (bytes > mostBytes) {
+        break;
+      }
+      names.add(file.fileName());
+    }
+    if (names.size() >= RocksTuning.LEVEL_0_FILES / 2) {
+      try (CompactionOptions options = new CompactionOptions()) {
+        options.setCompression(CompressionType.DISABLE_COMPRESSION_OPTION); // The store's own.
+        db.compactFiles(options, names, 0, 0, null);
+      }
     }
   }
 
@@ -111,6 +154,7 @@ final class CompactionGuard {
     List<LevelMetaData> levels = db.getColumnFamilyMetaData().levels();
     LevelMetaData base = levels.get((int) db.getLongProperty("rocksdb.base-level"));
     liveBytes = levels.stream().mapToLong(LevelMetaData::size).sum();
+    level0 = levels.getFirst().files();
     level0Bytes = levels.getFirst().size();
     largestInputBytes =
         Math.max(level0Bytes + base.size(), Math.min(liveBytes, RocksTuning.COMPACTION_BYTES));

@@ -132,6 +132,29 @@ class RocksOrderedStoreTest {
   }
 
   @Test
+  void filesDoNotPileUpWhileCompactionsWaitForRoom() throws Exception {
+    int rounds = 5 * RocksTuning.LEVEL_0_FILES;
+    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> 10L * ROW_BYTES)) {
+      putNoise(store, 1, 20);
+      store.sync();
+      await(() -> store.reservedBytes() == store.bytesOnDisk());
+      Thread.sleep(500);
+      for (int round = 1; round <= rounds; round++) {
+        OrderedStore.Batch batch = store.newBatch();
+        batch.put(key(0, 0), key(0, round));
+        batch.put(key(2, round), key(0, round));
+        batch.commit();
+        store.sync();
+      }
+
+      await(() -> store.checks().size() < RocksTuning.LEVEL_0_FILES);
+      assertThat(store.get(key(0, 0))).isEqualTo(key(0, rounds));
+      assertThat(IntStream.rangeClosed(1, rounds)).allMatch(it -> store.get(key(2, it)) != null);
+      assertThat(store.get(key(1, 0))).hasSize(ROW_BYTES);
+    }
+  }
+
+  @Test
   void rowsThatShrinkInTheLogShrinkHereToo() throws Exception {
     try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE)) {
       IntStream.range(0, 100).forEach(i -> put(store, key(0, i)));
