@@ -184,8 +184,10 @@ class RestoreTest {
     assertThat(issued).doesNotHaveDuplicates();
   }
 
-  @Test
-  void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.THIRD, FeatureLevel.FOURTH})
+  void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce(int level) {
+    group.featureLevel = level;
     start(Kind.FENCED);
     int copy = group.commit;
     pay.down = true;
@@ -194,6 +196,7 @@ class RestoreTest {
     pay.down = false;
     group.restore(copy);
     group.order("later");
+    group.runSeconds(3);
 
     group.log.clear();
     group.log.addAll(kept);

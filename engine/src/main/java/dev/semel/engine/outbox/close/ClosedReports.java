@@ -2,6 +2,7 @@ package dev.semel.engine.outbox.close;
 
 import dev.semel.engine.entry.SequenceSet;
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.SequenceJump;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.port.Result;
@@ -87,7 +88,12 @@ public final class ClosedReports {
       return;
     }
     send(excused.outside(closed), /* accepted= */ true, replies);
-    send(excused.within(closed), /* accepted= */ false, replies);
+    // At the third feature level, only its length tells that an excused range is a restore's gap.
+    List<Range> givenUp =
+        excused.within(closed).stream()
+            .filter(range -> range.size() < SequenceJump.LEAST_GAP)
+            .toList();
+    send(givenUp, /* accepted= */ false, replies);
     closed = List.of();
   }
 

@@ -15,7 +15,7 @@ import java.time.Instant;
  * Only the time of day is sure to have moved on since, so the next sequence is made from it.
  */
 public final class SequenceJump {
-  /** No log issues this many sequences between a copy and its restore, unless it jumps. */
+  /** Every jump is at least this long, and no run of effects that are open together is. */
   public static final long LEAST_GAP = 1L << 32;
 
   private static final long ORIGIN_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
@@ -44,28 +44,33 @@ public final class SequenceJump {
     this.wasRestored = restoredCommandId != CommandId.NONE;
   }
 
-  public boolean isPossible() {
+  /** Whether the destination's record can list a gap. */
+  public boolean recordsGaps() {
     return log.featureLevel() >= FeatureLevel.FOURTH;
   }
 
   /** Jumps, if that is still owed since the last restore. */
   public void beforeIssue() {
-    if (wasRestored && !destinationState.record().restore().jumped() && isPossible()) {
+    if (wasRestored && !destinationState.record().restore().jumped() && recordsGaps()) {
       jumpAbove(0);
     }
   }
 
-  /** Makes the next sequence higher than any of a lost log, and than {@code seen}. */
-  public void jumpAbove(long seen) {
-    long known = Math.max(seen, sequences.issued());
+  /**
+   * Makes the next sequence higher than any of a lost log and than {@code seen}. Returns the gap.
+   */
+  public Range jumpAbove(long seen) {
+    long least = Math.max(seen, sequences.issued()) + LEAST_GAP;
     long byTime = (ports.wallMillis() - ORIGIN_MILLIS) << BITS_PER_MILLI;
-    // A clock that has gone back proves nothing, so chance must then keep two restores apart.
-    long last =
-        byTime > known ? byTime : known + ports.random().nextLong(LEAST_GAP, LEAST_GAP << 8);
-    DestinationRecord record = destinationState.record();
+    // If the clock has gone back, or the last jump was recent, chance must keep two restores apart.
+    long last = byTime >= least ? byTime : least + ports.random().nextLong(LEAST_GAP << 8);
     Range gap = new Range(sequences.issued() + 1, last);
-    destinationState.update(record.withRestore(record.restore().jumpedOver(gap)));
+    if (recordsGaps()) {
+      DestinationRecord record = destinationState.record();
+      destinationState.update(record.withRestore(record.restore().jumpedOver(gap)));
+    }
     log.entry().skipThrough(destinationState.channel().number(), last);
     sequences.skipThrough(last);
+    return gap;
   }
 }

@@ -183,16 +183,13 @@ final class RestoreCheck {
   /** Ends a restore, unless there are sequences to skip and the group cannot log that yet. */
   private void goOnAbove(long shown) {
     Range lost = new Range(sequences.issued() + 1, shown);
-    if (jump.isPossible()) {
-      jump.jumpAbove(shown);
-    } else if (lost.size() > 0) {
-      // These will be reported closed, and a receiver may keep closed sequences one by one.
-      if (log.featureLevel() < FeatureLevel.THIRD || lost.size() >= SequenceJump.LEAST_GAP) {
-        return;
+    if (log.featureLevel() >= FeatureLevel.THIRD) {
+      Range gap = jump.jumpAbove(shown);
+      if (!jump.recordsGaps()) {
+        excuse(gap);
       }
-      log.entry().skipThrough(destinationState.channel().number(), shown);
-      sequences.skipThrough(shown);
-      excuse(lost);
+    } else if (lost.size() > 0) {
+      return;
     }
     if (lost.size() > 0) {
       ports.warn(
