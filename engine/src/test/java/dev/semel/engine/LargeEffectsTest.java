@@ -12,6 +12,8 @@ import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backlog of far fewer effects than the window, but of far more bytes than the budget. */
 class LargeEffectsTest {
@@ -66,6 +68,26 @@ class LargeEffectsTest {
       assertThat(group.report("pay").inFlight()).isLessThanOrEqualTo(IN_BUDGET);
     }
     assertThat(pay.actions).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"IDEMPOTENCY_KEY, PT1H", "AT_MOST_ONCE, PT0S"})
+  void aRestoredBacklogIsMarkedWithinTheBudget(Kind kind, Duration keyLifetime) {
+    start(Destination.of("pay", kind, keyLifetime));
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    orderAll();
+    group.checkpoint();
+
+    group.restore(group.commit);
+    for (int round = 0; round < EFFECTS; round++) {
+      group.run(Duration.ofMillis(200));
+      assertThat(group.engine.memoryBytes()).isLessThan(2L * IN_BUDGET * BODY_BYTES);
+      group.checkpoint();
+    }
+
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(120);
+    assertThat(pay.actions.size() + group.report("pay").unknown()).isEqualTo(EFFECTS);
   }
 
   @Test

@@ -73,8 +73,8 @@ final class EffectLoader {
   private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
   private long stepDueNanos;
 
-  /** The op from whose checkpoint on all that the survey has loaded can be spilled. */
-  private long surveyOp;
+  /** The op of the last change to an inherited row as it was loaded. */
+  private long amendedOp;
 
   /** Only one read runs at a time, so none can bring back a row that has changed since it began. */
   private boolean reading;
@@ -144,14 +144,23 @@ final class EffectLoader {
       readSpilled(due, stored -> admitStuck(stored, scheduler::resume), () -> {});
     } else if (scheduler.hasBacklog()
         && hasRoomForBacklog(window)
+        && (inherited.isEmpty() || hasRoomToAmend())
         && memory.hasRoomForRead(ready.oldCount() + takeOver.size() == 0)) {
       loadBacklog(window, nowNanos);
-    } else if (!inherited.isSurveyed()
-        && (!memory.isFull() || scheduler.isCheckpointed(surveyOp))) {
+    } else if (!inherited.isSurveyed() && hasRoomToAmend()) {
       survey(window);
     } else if (scheduler.storedCommands().needsSearch()) {
       read(scheduler.storedCommands().search(), scheduler.storedCommands()::onSearched);
     }
+  }
+
+  /**
+   * Loading may change an inherited row, as it does every row after a restore. Such an effect waits
+   * in no queue that would slow the reads, and cannot be spilled until a checkpoint.
+   */
+  private boolean hasRoomToAmend() {
+    return scheduler.isCheckpointed(amendedOp)
+        || (!table.memory().isFull() && !log.isAheadOfBackups());
   }
 
   /**
@@ -170,9 +179,6 @@ final class EffectLoader {
         part -> {
           inherited.onSurveyed(part);
           admitInherited(part.effects());
-          if (!part.effects().isEmpty()) {
-            surveyOp = log.tipOp();
-          }
         });
   }
 
@@ -300,6 +306,9 @@ final class EffectLoader {
         case EffectProgress.Marked _ -> scheduler.awaitRetry(effect);
         case EffectProgress.Unknown _ -> scheduler.park(effect);
         case EffectProgress.Answered _ -> scheduler.backOff(effect, 0);
+      }
+      if (!effect.row.progress().equals(stored.row().progress())) {
+        amendedOp = effect.op;
       }
     }
     takeOver.add(toCheck);

@@ -1,0 +1,16 @@
+# A receiver that is slow and then hangs delays a new view
+
+Open.
+
+**Found by.** A model, testing from outside.
+
+**How it showed.** A fenced receiver took 2.2 s for each fence, and then hung. After a planned stop, its group answered no query for 17 s.
+
+**Cause.** Slow renewals had raised the lease to 16 s, and a new primary that cannot fence waits for the lease to end.
+
+**Tried and failed.** No change was kept. The new primary cannot tell two runs apart: in one the receiver hangs, and in the other it is only
+cut off from the new primary, and takes the old one's calls until the lease ends. Any answer from the new view in the second run breaks the
+promise that an old view's effects are rejected. A shorter lease would bound the wait, but a receiver whose replies take longer than the
+lease would then never get an effect.
+
+**Test.** `LeaseTest.aReceiverThatWasSlowAndThenHangsDelaysNoQueryForLong`, which is expected to fail.
