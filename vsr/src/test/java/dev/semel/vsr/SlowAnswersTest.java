@@ -6,9 +6,10 @@ import dev.semel.vsr.message.Message.Committed;
 import dev.semel.vsr.message.Message.Entries;
 import dev.semel.vsr.message.Message.GetCommitted;
 import dev.semel.vsr.message.Message.GetEntries;
+import dev.semel.vsr.message.Message.Prepare;
 import org.junit.jupiter.api.Test;
 
-/** A large answer that is late must not be asked for so often that its copies fill the link. */
+/** How a replica that lacks entries gets them over a link that takes time. */
 class SlowAnswersTest extends Script {
   @Test
   void aNewPrimaryAsksLessAndLessOftenForTheEntriesThatItLacks() {
@@ -40,5 +41,21 @@ class SlowAnswersTest extends Script {
     heal();
     runMillis(4_000);
     assertThat(d.replica.members().epoch()).isOne();
+  }
+
+  @Test
+  void aBackupThatTheGroupWaitsForCatchesUpInFewRoundTrips() {
+    cutOff(c);
+    for (int entry = 0; entry < 1_000; entry++) {
+      a.append("x".repeat(4_000));
+    }
+    crash(d, e);
+    runMillis(1_000);
+    sent.clear();
+    heal();
+    runMillis(100);
+    assertThat(c.committed()).hasSize(1_000);
+    assertThat(sentBy(a, Prepare.class).stream().filter(it -> !it.entries().isEmpty()))
+        .hasSizeLessThan(20);
   }
 }

@@ -30,6 +30,18 @@ final class Gateway {
    */
   private static final long FIND_PRIMARY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
+  /**
+   * The promised bound on a refusal. A request that this node held for longer was waiting for other
+   * things.
+   */
+  private static final long REFUSAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * The least that is left of the search after this node has held a request: enough for a
+   * hand-over.
+   */
+  private static final long LEAST_FIND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** Only a backstop: a primary that is alive answers every request, if only to refuse it. */
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -97,11 +109,12 @@ final class Gateway {
     if (!direct) {
       int primary = cluster.primary(group);
       if (primary != cluster.self()) {
-        forward(group, primary, request, http, responder);
+        forward(group, primary, request, http, responder, FIND_PRIMARY_NANOS);
         return;
       }
     }
     int otherLoop = direct ? cluster.otherLoop(group) : -1;
+    long arrivedNanos = direct ? 0 : routerOf(responder).nanos();
     cluster.submit(
         group,
         request,
@@ -109,13 +122,23 @@ final class Gateway {
             ? reply ->
                 onLoopOf(responder, () -> responder.respond(directResponse(reply, otherLoop)))
             : reply ->
-                onLoopOf(responder, () -> answerOrForward(group, request, http, responder, reply)));
+                onLoopOf(
+                    responder,
+                    () -> answerOrForward(group, request, http, responder, reply, arrivedNanos)));
   }
 
   private void answerOrForward(
-      int group, GroupRequest request, HttpRequest http, Responder responder, GroupReply reply) {
+      int group,
+      GroupRequest request,
+      HttpRequest http,
+      Responder responder,
+      GroupReply reply,
+      long arrivedNanos) {
     if (reply instanceof GroupReply.NotPrimary(int primary)) {
-      forward(group, primary, request, http, responder);
+      // A primary that is cut off holds a request until it notices, and that time counts.
+      long heldNanos = routerOf(responder).nanos() - arrivedNanos;
+      long findNanos = FIND_PRIMARY_NANOS - (heldNanos < REFUSAL_NANOS ? heldNanos : 0);
+      forward(group, primary, request, http, responder, Math.max(findNanos, LEAST_FIND_NANOS));
     } else {
       responder.respond(ReplyJson.response(reply));
     }
@@ -142,13 +165,21 @@ final class Gateway {
     }
   }
 
-  private void forward(
-      int group, int primary, GroupRequest request, HttpRequest http, Responder responder) {
+  private RequestRouter routerOf(Responder responder) {
     // The node keeps its own map fresh, so the router has no need to ask for one.
-    RequestRouter router =
-        routers.computeIfAbsent(
-            responder.loop(),
-            loop -> new RequestRouter(clientLoops.apply(loop), routing(), stale -> {}));
+    return routers.computeIfAbsent(
+        responder.loop(),
+        loop -> new RequestRouter(clientLoops.apply(loop), routing(), stale -> {}));
+  }
+
+  private void forward(
+      int group,
+      int primary,
+      GroupRequest request,
+      HttpRequest http,
+      Responder responder,
+      long findNanos) {
+    RequestRouter router = routerOf(responder);
     router.follow(routing());
     router.suggest(group, primary);
     Headers headers = only(FORWARDED, http.headers()).add(ApiNames.DIRECT, ApiNames.TRUE);
@@ -160,6 +191,7 @@ final class Gateway {
         new Forwarding(
             new HttpRequest(method, http.target(), headers, http.body()),
             router.nanos(),
+            findNanos,
             TimeUnit.MILLISECONDS.toNanos(settleMillis),
             responder));
   }
@@ -180,8 +212,9 @@ final class Gateway {
     private final boolean keyed;
     private final Responder responder;
 
-    Forwarding(HttpRequest request, long nowNanos, long settleNanos, Responder responder) {
-      super(request, nowNanos + FIND_PRIMARY_NANOS, nowNanos + settleNanos + DEADLINE_NANOS);
+    Forwarding(
+        HttpRequest request, long nowNanos, long findNanos, long settleNanos, Responder responder) {
+      super(request, nowNanos + findNanos, nowNanos + settleNanos + DEADLINE_NANOS);
       this.changes = !request.method().equals("GET");
       this.keyed = request.target().startsWith(ApiNames.APPS_PATH);
       this.responder = responder;

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A connected majority makes progress, although a link is narrow or a group is large. */
 class BadLinkScriptsTest {
@@ -73,6 +74,24 @@ class BadLinkScriptsTest {
 
     IntStream.range(0, 2 * records * recordBytes / bytesPerSecond).forEach(_ -> semel.run(SECOND));
     assertThat(semel.isWhole(0, 3)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: down-during-a-snapshot")
+  void aMajorityServesWhileOneOfItsMembersTakesASnapshot() {
+    ScriptedCluster semel = new ScriptedCluster(3, 1, settings(0, 8_000, 20_000));
+    Machine late = semel.cluster.machine(semel.primary(0).node() % 3 + 1);
+    late.kill();
+    IntStream.range(0, 200).forEach(_ -> semel.store(0, RECORD_BYTES));
+    semel.run(3 * SECOND);
+    Machine primary = semel.primary(0);
+    semel.cluster.machines().stream().filter(it -> !it.equals(primary)).forEach(Machine::kill);
+    late.start();
+    semel.run(SECOND);
+
+    long startNanos = semel.world.now();
+    semel.count(0);
+    assertThat(semel.world.now() - startNanos).isLessThan(5 * SECOND);
   }
 
   @Test

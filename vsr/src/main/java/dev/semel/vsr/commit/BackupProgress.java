@@ -159,10 +159,12 @@ final class BackupProgress {
     return true;
   }
 
-  void flush(long round) {
+  /** A backup that is {@code awaited}, since nothing commits without it, gains a whole message. */
+  void flush(long round, boolean awaited) {
     ReplicaLog log = state.log;
     outOfReach |= !log.canServeAfter(sentOp);
-    long leftBytes = CATCH_UP_BYTES + log.bytesAfter(Math.max(flushedOp, log.baseOp()));
+    int gainBytes = Math.max(CATCH_UP_BYTES, awaited ? state.settings.messageBytes() : 0);
+    long leftBytes = gainBytes + log.bytesAfter(Math.max(flushedOp, log.baseOp()));
     flushedOp = log.lastOp();
     while (hasUnsent() && leftBytes > 0 && bytesInFlight() < state.settings.windowBytes()) {
       int mostBytes = (int) Math.min(leftBytes, state.settings.messageBytes());

@@ -287,8 +287,9 @@ public final class Primary implements Role, PrimaryLog {
       round++;
       roundNanos = state.host.sharedNanos();
     }
+    boolean awaited = awaitsLaggingBackup();
     for (BackupProgress progress : backups) {
-      progress.flush(round);
+      progress.flush(round, awaited);
     }
     if (votes.length == 1) {
       countVotes();
@@ -397,7 +398,7 @@ public final class Primary implements Role, PrimaryLog {
       // Tell the backups at once that the reconfiguration has committed, so that they need not ask
       // whether the epoch has ended.
       round++;
-      backups.forEach(progress -> progress.flush(round));
+      backups.forEach(progress -> progress.flush(round, /* awaited= */ false));
     }
   }
 
@@ -411,6 +412,17 @@ public final class Primary implements Role, PrimaryLog {
         .sorted(Comparator.comparing(BackupProgress::isOutOfReach))
         .limit(state.members().majority() - 1)
         .anyMatch(lagging::equals);
+  }
+
+  /** Whether the members that answer and hold all that has committed are no majority. */
+  private boolean awaitsLaggingBackup() {
+    int current = 1;
+    for (int i = 0; i < votes.length - 1; i++) {
+      BackupProgress progress = backups.get(i);
+      boolean holdsCommitted = progress.acknowledgedOp() >= commit();
+      current += holdsCommitted && progress.wasHeardWithin(ReplicaTimeouts.CONTACT_NANOS) ? 1 : 0;
+    }
+    return current < state.members().majority();
   }
 
   private long silenceNanos() {

@@ -1,6 +1,6 @@
 # A peer that had missed a thousand boots discarded intact disks
 
-**Found by.** A model, reading the code.
+**Found by.** A model, testing from outside.
 
 **How it showed.** In the simulator, a node that booted 1,010 times while its peers were down gave up its intact disk when they returned. A crash loop
 of three nodes could have cost a group its majority.
