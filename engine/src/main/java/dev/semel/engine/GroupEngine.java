@@ -38,6 +38,9 @@ public final class GroupEngine {
    */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** Before a hand-over, queued requests get this long. The rest are sent to the next primary. */
+  private static final long HAND_OVER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** What a primary has once it has loaded its state. */
   record Parts(
       DecisionLog log,
@@ -130,19 +133,19 @@ public final class GroupEngine {
       return;
     }
     if (!stopped) {
-      work(parts, SLICE_NANOS);
+      work(parts, SLICE_NANOS, SLICE_NANOS);
     }
     parts.log.flush();
     onProgress(); // A group of one confirms a round at once.
   }
 
-  private void work(Parts parts, long sliceNanos) {
+  private void work(Parts parts, long outcomeSliceNanos, long requestSliceNanos) {
     openIfReady(parts);
     long outcomesNanos = ports.nanos();
-    parts.runner.runOutcomes(() -> ports.nanos() - outcomesNanos < sliceNanos);
+    parts.runner.runOutcomes(() -> ports.nanos() - outcomesNanos < outcomeSliceNanos);
 
     long startNanos = ports.nanos();
-    BooleanSupplier hasTime = () -> ports.nanos() - startNanos < sliceNanos;
+    BooleanSupplier hasTime = () -> ports.nanos() - startNanos < requestSliceNanos;
     parts.pending.resume(hasTime);
     while (opened && requests.size() > 0 && hasTime.getAsBoolean()) {
       run(parts, requests.waiting.remove());
@@ -237,7 +240,10 @@ public final class GroupEngine {
    */
   public void quiesce() {
     if (parts != null && !stopped) {
-      work(parts, Long.MAX_VALUE);
+      work(parts, Long.MAX_VALUE, HAND_OVER_NANOS);
+      // An outcome that is not logged now may be lost, so those whose rows have come still run.
+      parts.pending.abandonRetries();
+      parts.pending.resume(() -> true);
       parts.outbox.beforeHandOver();
       parts.log.flush();
     }

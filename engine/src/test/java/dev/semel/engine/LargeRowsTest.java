@@ -198,6 +198,23 @@ class LargeRowsTest {
     }
   }
 
+  @Test
+  void aHandOverDoesNotWaitForAllQueuedReads() {
+    List<CompletableFuture<GroupReply>> replies = new ArrayList<>();
+    for (int i = 0; i < 2_000; i++) {
+      replies.add(
+          group.submit(app.query((_, _) -> write(() -> group.freeze(Duration.ofMillis(1))))));
+    }
+    long startMillis = group.wallMillis;
+    group.primary.quiesce();
+    group.drain();
+
+    assertThat(group.wallMillis - startMillis).isLessThan(100);
+    assertThat(replies)
+        .map(reply -> reply.getNow(null))
+        .hasOnlyElementsOfTypes(GroupReply.Done.class, GroupReply.NotPrimary.class);
+  }
+
   private void store(Duration lifetime) {
     for (int row = 0; row < ROWS; row++) {
       String name = "row" + row;
