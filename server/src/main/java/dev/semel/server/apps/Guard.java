@@ -54,19 +54,9 @@ final class Guard {
       run.run();
       return run.result();
     }
-    CompletableFuture<Void> endedOrStuck = new CompletableFuture<>();
-    Run run = new Run((WriteSet<?>) records, () -> ContextLoader.with(loader, body), endedOrStuck);
-    threads
-        .spare()
-        .execute(
-            () -> {
-              try {
-                run.run();
-              } finally {
-                endedOrStuck.complete(null);
-              }
-            });
-    endedOrStuck.join();
+    CompletableFuture<Boolean> stuck = new CompletableFuture<>();
+    Run run = new Run((WriteSet<?>) records, () -> ContextLoader.with(loader, body), stuck);
+    threads.spare().run(run::run, stuck);
     return run.result();
   }
 
@@ -79,8 +69,10 @@ final class Guard {
     private final String key;
     private final Supplier<Object> body;
 
-    /** What the loop waits for; null if the run is on the loop's own thread. */
-    private final @Nullable CompletableFuture<Void> endedOrStuck;
+    /**
+     * Tells the waiting loop to leave the run behind; null if the run is on the loop's own thread.
+     */
+    private final @Nullable CompletableFuture<Boolean> stuck;
 
     private @Nullable Object returned;
     private @Nullable RuntimeException thrown;
@@ -90,14 +82,11 @@ final class Guard {
 
     private volatile @Nullable Bar bar;
 
-    Run(
-        WriteSet<?> records,
-        Supplier<Object> body,
-        @Nullable CompletableFuture<Void> endedOrStuck) {
+    Run(WriteSet<?> records, Supplier<Object> body, @Nullable CompletableFuture<Boolean> stuck) {
       this.records = records;
       this.key = records.key();
       this.body = body;
-      this.endedOrStuck = endedOrStuck;
+      this.stuck = stuck;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -138,13 +127,13 @@ final class Guard {
         }
         case STUCK -> {
           bar = bars.add(handler, key);
-          if (endedOrStuck != null) {
+          if (stuck != null) {
             report("The {} cannot be stopped on the key {}, and is left behind", runner);
-            endedOrStuck.complete(null);
+            stuck.complete(true);
           }
         }
         case GIVEN_UP -> {
-          if (endedOrStuck == null) {
+          if (stuck == null) {
             report("halting: the {} cannot be stopped on the key {}", runner);
             halt.run();
           }

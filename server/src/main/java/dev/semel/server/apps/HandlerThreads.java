@@ -3,18 +3,13 @@ package dev.semel.server.apps;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 /** The spare threads, and the watchdog that ticks the timer of every thread that runs handlers. */
 @SuppressWarnings("ThreadLocalUsage") // Each node in a process has its own watchdog.
 final class HandlerThreads implements AutoCloseable {
   private final List<RunTimer> timers = new CopyOnWriteArrayList<>();
   private final ThreadLocal<RunTimer> ownTimer = ThreadLocal.withInitial(this::watchThisThread);
-
-  /** Its threads end when they have been idle for a minute. */
-  private final Executor spare =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("handler-", 1).factory());
+  private final ThreadLocal<SpareThread> ownSpare = ThreadLocal.withInitial(SpareThread::new);
 
   private final Thread watchdog =
       Thread.ofPlatform().daemon().name("handler-watchdog").start(this::tickAll);
@@ -24,8 +19,9 @@ final class HandlerThreads implements AutoCloseable {
     return ownTimer.get();
   }
 
-  Executor spare() {
-    return spare;
+  /** The spare thread of the calling event loop. */
+  SpareThread spare() {
+    return ownSpare.get();
   }
 
   @Override
