@@ -11,6 +11,9 @@ monitor. Bars were counted over all nodes and all time, though only a living pro
 **Fix.** A jar's handler always runs on a spare thread, which the loop can leave behind. The trial, the list of calls that may wait and the restart at
 such a call are gone. Bars close a handler for every key only in the process that [holds eight of its runs](bug-stuck-runs-keep-their-threads.md).
 
-**Cost.** Two switches of thread for each run.
+**Cost.** An order of the plain Larkfield, which is five runs, holds its loop for 79 µs where it took 35, with the other fixes to values included
+(`testing/primary-cost/run`, 4 cores of a shared machine). Each side spins for up to 50 µs at a hand-over, so a busy loop takes up to two cores.
+
+**Tried and failed.** With a shared pool of threads that slept between runs, an order took 667 µs against 55.
 
 **Test.** `StuckHandlerTest`, `ApplicationsTest.aRunThatCannotBeStoppedIsBarredAndLeftBehind` and `BarsTest`.
