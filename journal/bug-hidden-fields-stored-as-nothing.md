@@ -6,8 +6,8 @@
 
 **Cause.** The check saw only classes for which Jackson had built no serializer at all, and only their own fields.
 
-**Fix.** It now compares what Jackson writes with the fields of the whole hierarchy. A reply or an effect may not lose them all. A record may lose
-none, but for those that are transient or ignored by an annotation. A getter with another name than any field's is taken to stand for one of them.
+**Fix.** It now looks at the fields of the whole hierarchy, and a reply or an effect may not lose them all. A record may lose none, but for those that
+are transient or ignored by an annotation: [it is compared with its copy](bug-equal-json-hid-a-changed-record.md).
 
 **Cost.** A stored class must mark a field that it only uses as a cache.
 

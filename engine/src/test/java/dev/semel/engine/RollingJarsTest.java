@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.semel.api.Application;
 import dev.semel.api.Transaction;
 import dev.semel.engine.request.GroupReply;
@@ -156,6 +158,40 @@ class RollingJarsTest {
       run(way);
       assertThat(stored()).isEqualTo("{\"item\":\"tea\",\"count\":1}");
     }
+  }
+
+  @Test
+  void aFieldThatTheRunReadsAsAnotherTypeIsMigratedAndNotKept() {
+    record Old(long points) {}
+    record New(long credit) {}
+    store("{\"points\":500,\"tier\":1}");
+    run(
+        tx -> {
+          long credit = tx.get("it", New.class).orElseThrow().credit();
+          tx.put("it", new New(credit + tx.get("it", Old.class).orElseThrow().points()));
+        });
+    assertThat(stored()).isEqualTo("{\"credit\":500,\"tier\":1}");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  @JsonSubTypes({@JsonSubTypes.Type(Card.class), @JsonSubTypes.Type(Voucher.class)})
+  interface Method {}
+
+  record Card() implements Method {}
+
+  record Voucher() implements Method {}
+
+  @Test
+  void aFieldFollowsItsElementToAnotherListAndDoesNotPassToAnotherKind() {
+    record Order(List<Line> open, List<Line> sent, Method method) {}
+    store(
+        """
+        {"open":[{"item":"tea","count":1,"gift":true}],"method":{"@type":"Card","fee":1}}""");
+    rewrite(Order.class, old -> new Order(List.of(), old.open(), new Voucher()));
+    assertThat(stored())
+        .isEqualTo(
+            """
+            {"open":[],"sent":[{"item":"tea","count":1,"gift":true}],"method":{"@type":"Voucher"}}""");
   }
 
   private void store(String json) {

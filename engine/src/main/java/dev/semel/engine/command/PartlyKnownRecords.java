@@ -1,13 +1,14 @@
 package dev.semel.engine.command;
 
 import dev.semel.engine.json.StoredRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The records that one run has read as a type which lacks some of their fields. If it writes one
+ * The records that one run has read, as types that may lack some of their fields. If it writes one
  * back, those fields stay, so an older jar does not drop what a newer one has added.
  */
 final class PartlyKnownRecords {
@@ -15,30 +16,30 @@ final class PartlyKnownRecords {
   private final Map<String, Map<Class<?>, StoredRecord<?>>> records = new HashMap<>();
 
   synchronized void note(String name, StoredRecord<?> record) {
-    if (record.hasUnknownFields()) {
-      records
-          .computeIfAbsent(name, _ -> new LinkedHashMap<>())
-          .put(record.value().getClass(), record);
-    }
+    records
+        .computeIfAbsent(name, _ -> new LinkedHashMap<>())
+        .put(record.value().getClass(), record);
   }
 
   synchronized void forget(String name) {
     records.remove(name);
   }
 
-  /** The JSON of a value that is to be stored, with the fields that its type did not know. */
+  /**
+   * The JSON of a value that is to be stored, with the fields that its type did not know. This runs
+   * the application's code, so it holds no lock.
+   */
   byte[] complete(String name, Object value, byte[] json) {
-    StoredRecord<?> earlier = rewrittenBy(name, value);
-    // This runs the application's code, so it holds no lock.
-    return earlier == null ? json : earlier.carryInto(json);
-  }
-
-  private synchronized @Nullable StoredRecord<?> rewrittenBy(String name, Object value) {
-    for (StoredRecord<?> record : records.getOrDefault(name, Map.of()).values()) {
-      if (record.isRewrittenBy(value)) {
-        return record;
+    List<StoredRecord<?>> reads = readsOf(name);
+    for (int i = 0; i < reads.size(); i++) {
+      if (reads.get(i).hasUnknownFields() && reads.get(i).isRewrittenBy(value)) {
+        return reads.remove(i).carryInto(json, reads);
       }
     }
-    return null;
+    return json;
+  }
+
+  private synchronized List<StoredRecord<?>> readsOf(String name) {
+    return new ArrayList<>(records.getOrDefault(name, Map.of()).values());
   }
 }

@@ -52,9 +52,9 @@ final class ExactNumbers extends BeanDeserializerModifier {
   private static final Pattern JSON_NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
-  private final Source source;
+  private final JsonSource source;
 
-  private ExactNumbers(Source source) {
+  private ExactNumbers(JsonSource source) {
     this.source = source;
   }
 
@@ -63,8 +63,8 @@ final class ExactNumbers extends BeanDeserializerModifier {
    * FAIL_ON_NUMBERS_FOR_ENUMS} enabled. Anything but an input may also hold what has one meaning:
    * 20.0 as a whole number, and seconds since 1970 as an instant.
    */
-  static Module module(Source source) {
-    boolean lenient = source != Source.INPUT;
+  static Module module(JsonSource source) {
+    boolean lenient = source != JsonSource.INPUT;
     return new SimpleModule("exact-numbers")
         .setDeserializerModifier(new ExactNumbers(source))
         .setSerializerModifier(new BoundedDecimals())
@@ -78,7 +78,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
     Class<?> declared = description.getBeanClass();
     Class<?> type = declared.isPrimitive() ? ClassUtil.wrapperType(declared) : declared;
     if (BOUNDED.contains(type) || WHOLE.contains(type)) {
-      return new Quantity(standard, type, source != Source.INPUT, false);
+      return new Quantity(standard, type, source != JsonSource.INPUT, false);
     } else if (Times.isTime(type)) {
       return new Times(standard, source, JsonFormat.Value.empty());
     }
@@ -153,7 +153,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
         if (!quoted || !JSON_NUMBER.matcher(parser.getText()).matches()) {
           return context.reportInputMismatch(this, "a string is not a number");
         }
-        try (JsonParser unquoted = Source.INPUT.newFactory().createParser(parser.getText())) {
+        try (JsonParser unquoted = JsonSource.INPUT.newFactory().createParser(parser.getText())) {
           unquoted.nextToken();
           return deserialize(unquoted, context);
         }

@@ -3,91 +3,99 @@ package dev.semel.engine.json;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.impl.UnknownSerializer;
 import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Refuses to write an object whose fields Jackson does not see. A reply or an effect may leave some
- * out, but not all. A record may leave out only those that are marked as transient or ignored.
+ * Refuses to write an object of which Jackson sees no field, although it has some. It would be
+ * stored or sent as {@code {}}. An object that really is empty is still written that way.
  */
 final class HiddenFields extends BeanSerializerModifier {
   private static final long serialVersionUID = 1;
 
-  private final boolean forRecords;
+  private static final ClassValue<List<Field>> OWN_STATE =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return state(type).stream()
+              .filter(field -> !ApplicationTypes.of(field.getDeclaringClass()).isEmpty())
+              .filter(Field::trySetAccessible)
+              .toList();
+        }
+      };
 
-  HiddenFields(boolean forRecords) {
-    this.forRecords = forRecords;
+  /** The fields that the application's classes declare, and have not said to leave out. */
+  static List<Field> ownState(Class<?> type) {
+    return OWN_STATE.get(type);
+  }
+
+  /**
+   * Whether its class extends one of the JDK's whole collections, and has fields. Those of any
+   * other collection are taken to hold its elements.
+   */
+  static boolean addsStateToACollection(Object collection) {
+    Class<?> base = collection.getClass();
+    while (!ownState(base).isEmpty()) {
+      base = base.getSuperclass();
+    }
+    return base != collection.getClass()
+        && base != Object.class
+        && !Modifier.isAbstract(base.getModifiers());
   }
 
   @Override
   public JsonSerializer<?> modifySerializer(
       SerializationConfig config, BeanDescription description, JsonSerializer<?> standard) {
-    if (description.isRecordType()
-        || !(standard instanceof UnknownSerializer || standard instanceof BeanSerializerBase)
-        || description.getClassAnnotations().has(JsonIncludeProperties.class)) {
-      return standard;
-    }
-    List<String> hidden = fieldsWithState(config, description);
-    int written = description.findAnyGetter() == null ? 0 : 1;
-    int unmatched = written;
-    for (BeanPropertyDefinition property : description.findProperties()) {
-      if (property.couldSerialize()) {
-        written++;
-        // A getter with another name than any field's is taken to stand for one of them.
-        unmatched += hidden.remove(property.getInternalName()) ? 0 : 1;
-      }
-    }
-    String type = description.getBeanClass().getName();
-    if (written == 0 && !hidden.isEmpty()) {
+    Class<?> type = description.getBeanClass();
+    if ((standard instanceof UnknownSerializer || standard instanceof BeanSerializerBase)
+        && description.findAnyGetter() == null
+        && description.findProperties().stream().noneMatch(BeanPropertyDefinition::couldSerialize)
+        && !state(type).isEmpty()) {
       throw new IllegalArgumentException(
-          type + " would lose all its fields; make it a record, or give it getters");
-    } else if (forRecords && hidden.size() > unmatched) {
-      throw new IllegalArgumentException(
-          type
-              + " would lose fields among "
-              + hidden
-              + "; give each a getter, or make it transient");
+          type.getName() + " would lose all its fields; make it a record, or give it getters");
     }
     return standard;
   }
 
-  /** Inherited fields count too, but not those that the application has said to leave out. */
-  private static List<String> fieldsWithState(
-      SerializationConfig config, BeanDescription description) {
-    Set<String> ignored = new HashSet<>();
-    for (AnnotatedMethod method : description.getClassInfo().memberMethods()) {
-      if (method.hasAnnotation(JsonIgnore.class)) {
-        ignored.add(method.getName().replaceFirst("^(get|is|set)", "").toLowerCase(Locale.ROOT));
-      }
-    }
-    var ignorals =
-        config.getDefaultPropertyIgnorals(description.getBeanClass(), description.getClassInfo());
-    if (ignorals != null) {
-      ignorals.getIgnored().forEach(name -> ignored.add(name.toLowerCase(Locale.ROOT)));
-    }
-    List<String> names = new ArrayList<>();
-    for (Class<?> type = description.getBeanClass(); type != null; type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        if (holdsState(field) && !ignored.contains(field.getName().toLowerCase(Locale.ROOT))) {
-          names.add(field.getName());
+  private static List<Field> state(Class<?> type) {
+    Set<String> ignored = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (Class<?> each : ApplicationTypes.of(type)) {
+      JsonIgnoreProperties listed = each.getAnnotation(JsonIgnoreProperties.class);
+      Collections.addAll(ignored, listed == null ? new String[0] : listed.value());
+      for (Method method : each.getDeclaredMethods()) {
+        if (method.isAnnotationPresent(JsonIgnore.class)) {
+          String name = method.getName();
+          ignored.add(type.isRecord() ? name : name.replaceFirst("^(get|is|set)", ""));
         }
       }
     }
-    return names;
+    JsonIncludeProperties only = type.getAnnotation(JsonIncludeProperties.class);
+    List<Field> fields = new ArrayList<>();
+    for (Class<?> each = type; each != null; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (holdsState(field)
+            && !ignored.contains(field.getName())
+            && (only == null || List.of(only.value()).contains(field.getName()))) {
+          fields.add(field);
+        }
+      }
+    }
+    return fields;
   }
 
   private static boolean holdsState(Field field) {

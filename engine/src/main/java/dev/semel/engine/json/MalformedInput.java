@@ -60,7 +60,7 @@ public final class MalformedInput extends RuntimeException {
   private static String syntax(String field, IOException failure) {
     return switch (failure) {
       case StreamConstraintsException limit when limit.getOriginalMessage().contains("nesting") ->
-          "the body is nested more than " + Source.MAX_INPUT_DEPTH + " levels deep";
+          "the body is nested more than " + JsonSource.MAX_INPUT_DEPTH + " levels deep";
       case StreamConstraintsException _ -> field + " holds a number or a name that is too long";
       case InputCoercionException _ -> field + " is out of range";
       case JsonProcessingException json when json.getOriginalMessage().startsWith("Duplicate") ->

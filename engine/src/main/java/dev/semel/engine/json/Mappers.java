@@ -14,13 +14,15 @@ import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Jackson's mappers, each with the rules for one use. */
 final class Mappers {
   /** Reads commands' inputs. */
   static final ObjectMapper INPUTS =
-      common(Source.INPUT)
+      common(JsonSource.INPUT)
           .annotationIntrospector(new RequiredFields())
           .addModule(OwnJackson.module(true))
           .addModule(new SimpleModule("aliases").setDeserializerModifier(new Aliases()))
@@ -38,27 +40,29 @@ final class Mappers {
 
   /** Reads providers' answers, and writes replies and effects' bodies. */
   static final ObjectMapper MESSAGES =
-      common(Source.ANSWER).addModule(OwnJackson.module(true)).build();
+      common(JsonSource.ANSWER).addModule(OwnJackson.module(true)).build();
 
   /**
    * Reads and writes records. They keep a time's zone ID, so that they read back as written.
    * Replies and effects leave it out, because their readers expect plain ISO 8601.
    */
   static final ObjectMapper RECORDS =
-      common(Source.RECORD)
+      common(JsonSource.RECORD)
           .annotationIntrospector(new RecordAnnotations())
           .addModule(OwnJackson.module(false))
+          .addModule(
+              new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
           .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
           .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)
           .build();
 
   /** For JSON that no handler binds, so it takes trees and all of Jackson's annotations. */
   static final ObjectMapper PLAIN =
-      common(Source.ANSWER).disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
+      common(JsonSource.ANSWER).disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
 
   private Mappers() {}
 
-  private static JsonMapper.Builder common(Source source) {
+  private static JsonMapper.Builder common(JsonSource source) {
     JsonMapper.Builder builder =
         JsonMapper.builder()
             .accessorNaming(new RecordComponents.Naming())
@@ -68,7 +72,7 @@ final class Mappers {
                 new SimpleModule("objects")
                     .addDeserializer(Verbatim.class, new Verbatim.Reader())
                     .setDeserializerModifier(new RecordComponents())
-                    .setSerializerModifier(new HiddenFields(source == Source.RECORD)))
+                    .setSerializerModifier(new HiddenFields()))
             .addModule(new SimpleModule("type-ids").setSerializerModifier(new TypeIds()))
             .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
             .disable(SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
@@ -92,7 +96,7 @@ final class Mappers {
           config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail));
     }
     // A record may hold an input that an earlier release took, and must read as it did then.
-    if (source != Source.RECORD) {
+    if (source != JsonSource.RECORD) {
       for (Class<?> date : List.of(Date.class, Calendar.class)) {
         builder.withConfigOverride(
             date, config -> config.setFormat(JsonFormat.Value.forLeniency(false)));

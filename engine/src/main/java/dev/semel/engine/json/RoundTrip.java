@@ -1,14 +1,9 @@
 package dev.semel.engine.json;
 
-import static java.util.function.Function.identity;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toMap;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,42 +18,43 @@ import org.jspecify.annotations.Nullable;
  * the value's own stands in for it.
  */
 final class RoundTrip {
+  /** By sealed type, the class of the elements so far. */
+  private final Map<Class<?>, Class<?>> kinds = new HashMap<>();
+
   private RoundTrip() {}
 
   static void check(Object value, byte[] json) throws IOException {
-    Collection<?> elements = elementsOf(value);
-    if (elements == null && !typesOf(value).isEmpty()) {
+    if (elementsOf(value) == null && !typesOf(value).isEmpty()) {
       checkObject(value, json);
     } else {
-      // Its elements' types are erased, or it is one of the JDK's values.
       var _ = read(json, Object.class);
-      checkElements(elements);
+      new RoundTrip().checkErased(value);
     }
   }
 
-  private static void checkElements(@Nullable Collection<?> elements) throws IOException {
-    Map<Class<?>, Class<?>> kinds = new HashMap<>();
-    for (Object element : Objects.requireNonNullElse(elements, List.of())) {
-      if (element != null) {
-        Collection<?> nested = elementsOf(element);
-        if (nested != null) {
-          checkElements(nested);
-        } else if (!typesOf(element).isEmpty()) {
-          checkObject(element, write(element));
-          checkOneKind(typesOf(element), kinds);
-        }
+  /** A collection does not say what its elements are to be read as, so each is read by itself. */
+  private void checkErased(@Nullable Object value) throws IOException {
+    if (value == null) {
+      return;
+    }
+    Collection<?> elements = elementsOf(value);
+    if (elements != null) {
+      // Jackson writes only the elements of a collection.
+      if (Likeness.comparatorOf(value) != null || HiddenFields.addsStateToACollection(value)) {
+        throw new IOException(
+            "a " + value.getClass().getName() + " would lose its comparator or its own fields");
       }
+      for (Object element : elements) {
+        checkErased(element);
+      }
+    } else if (!(value instanceof String || value instanceof Long) && !typesOf(value).isEmpty()) {
+      checkObject(value, Mappers.RECORDS.writeValueAsBytes(value));
+      checkOneKind(typesOf(value));
     }
   }
 
-  /**
-   * Refuses two kinds of one sealed type that writes no type IDs, since no reader could tell them
-   * apart.
-   *
-   * @param kinds by sealed type, the class of the elements so far
-   */
-  private static void checkOneKind(List<Class<?>> types, Map<Class<?>, Class<?>> kinds)
-      throws IOException {
+  /** No reader could tell two kinds of one sealed type apart, unless it writes type IDs. */
+  private void checkOneKind(List<Class<?>> types) throws IOException {
     if (types.stream().anyMatch(type -> type.isAnnotationPresent(JsonTypeInfo.class))) {
       return;
     }
@@ -76,9 +72,7 @@ final class RoundTrip {
     IOException first = null;
     for (Class<?> type : typesOf(value)) {
       try {
-        Object again = read(json, type);
-        // Not every class has an equals method, and a field of type Object gives back a map.
-        if (value.equals(again) || isSame(json, write(again))) {
+        if (new Likeness().holds(value, read(json, type), null)) {
           return;
         }
         throw new IOException("a " + value.getClass().getName() + " would read back as another");
@@ -89,9 +83,15 @@ final class RoundTrip {
     throw Objects.requireNonNull(first);
   }
 
+  /** What a reader might ask for. It is empty for a class that the JDK keeps to itself. */
   private static List<Class<?>> typesOf(Object value) {
-    return ApplicationTypes.of(
-        value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass());
+    Class<?> type =
+        value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+    List<Class<?>> own = ApplicationTypes.of(type);
+    boolean isPublic =
+        Modifier.isPublic(type.getModifiers())
+            && type.getModule().isExported(type.getPackageName());
+    return own.isEmpty() && isPublic ? List.of(type) : own;
   }
 
   private static @Nullable Collection<?> elementsOf(Object value) {
@@ -105,28 +105,8 @@ final class RoundTrip {
 
   /** Under an answer's limits on numbers and names, which every release can read. */
   private static @Nullable Object read(byte[] json, Class<?> type) throws IOException {
-    try (JsonParser parser = Source.ANSWER.newFactory().createParser(json)) {
+    try (JsonParser parser = JsonSource.ANSWER.newFactory().createParser(json)) {
       return Mappers.RECORDS.readValue(parser, type);
     }
-  }
-
-  private static byte[] write(@Nullable Object value) throws IOException {
-    return Mappers.RECORDS.writeValueAsBytes(value);
-  }
-
-  private static boolean isSame(byte[] one, byte[] other) throws IOException {
-    return Arrays.equals(one, other)
-        || content(Trees.parse(one)).equals(content(Trees.parse(other)));
-  }
-
-  /** Leaves out how numbers are spelt, and the order of arrays, which a set does not keep. */
-  private static Object content(JsonNode node) {
-    if (node.isObject()) {
-      return node.propertyStream().collect(toMap(Map.Entry::getKey, it -> content(it.getValue())));
-    } else if (node.isArray()) {
-      return List.of(
-          node.valueStream().map(RoundTrip::content).collect(groupingBy(identity(), counting())));
-    }
-    return node.isNumber() ? node.decimalValue().stripTrailingZeros() : node;
   }
 }

@@ -3,7 +3,9 @@ package dev.semel.engine.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 
 /** A record that a handler has read, with the fields that its type lacks. */
 public final class StoredRecord<T> {
@@ -33,18 +35,30 @@ public final class StoredRecord<T> {
         || (value instanceof Object[] && next instanceof Collection);
   }
 
-  /** The JSON of that later version, with the unknown fields added. */
-  public byte[] carryInto(byte[] next) {
-    // The handler may have changed the value that it was given, so the record is bound again.
-    T unchanged = ValueJson.readRecord(json, type, new UnknownFields());
+  /**
+   * The JSON of that later version, with the unknown fields added.
+   *
+   * @param others the same run's reads of this record as other types. A field that one of them
+   *     knows is no newer jar's, but one that the handler is migrating from.
+   */
+  public byte[] carryInto(byte[] next, List<StoredRecord<?>> others) {
     try {
+      List<JsonNode> knownOtherwise = new ArrayList<>();
+      for (StoredRecord<?> other : others) {
+        knownOtherwise.add(other.known());
+      }
       JsonNode merged = Trees.parse(next);
-      JsonNode known = Trees.parse(Mappers.RECORDS.writeValueAsBytes(unchanged));
-      unknown.carry(Trees.parse(json), known, merged);
+      unknown.carrier(knownOtherwise).carry(Trees.parse(json), known(), merged);
       return Trees.write(merged);
     } catch (IOException e) {
       throw new UncheckedIOException(
           "a " + type.getName() + " cannot be written back: " + ValueJson.reason(e), e);
     }
+  }
+
+  /** The handler may have changed the value that it was given, so the record is bound again. */
+  private JsonNode known() throws IOException {
+    T unchanged = ValueJson.readRecord(json, type, new UnknownFields());
+    return Trees.parse(Mappers.RECORDS.writeValueAsBytes(unchanged));
   }
 }

@@ -49,10 +49,10 @@ final class Times extends DelegatingDeserializer {
   /** As seconds this is the year 5138, and as milliseconds 1973. */
   private static final double MOST_EPOCH_SECONDS = 1e11;
 
-  private final Source source;
+  private final JsonSource source;
   private final JsonFormat.Value format;
 
-  Times(JsonDeserializer<?> standard, Source source, JsonFormat.Value format) {
+  Times(JsonDeserializer<?> standard, JsonSource source, JsonFormat.Value format) {
     super(standard);
     this.source = source;
     this.format = format;
@@ -89,7 +89,7 @@ final class Times extends DelegatingDeserializer {
           parser.getText(),
           handledType().getSimpleName());
     }
-    if (source == Source.INPUT
+    if (source == JsonSource.INPUT
         && !format.hasPattern()
         && saysMoreThanItsType(parser.getText().strip())) {
       return context.reportInputMismatch(this, "a zone or a time of day would be dropped");
@@ -104,7 +104,7 @@ final class Times extends DelegatingDeserializer {
       String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText().strip() : null;
       Object time = super.deserialize(parser, context);
       // A record may hold an input that an earlier release took, and must read as it did then.
-      if (source != Source.RECORD && text != null && namesNoDay(text, context)) {
+      if (source != JsonSource.RECORD && text != null && namesNoDay(text, context)) {
         return context.reportInputMismatch(this, "the month of %s has no such day", text);
       }
       return time;
@@ -180,7 +180,7 @@ final class Times extends DelegatingDeserializer {
   }
 
   private boolean isEpochSeconds(JsonParser parser) throws IOException {
-    return source != Source.INPUT
+    return source != JsonSource.INPUT
         && INSTANTS.contains(handledType())
         && Math.abs(parser.getValueAsDouble()) < MOST_EPOCH_SECONDS;
   }

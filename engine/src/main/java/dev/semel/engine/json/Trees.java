@@ -35,7 +35,7 @@ final class Trees {
                     it.group(1) == null
                         ? "$0"
                         : Character.toString(HexFormat.fromHexDigits(it.group(1))));
-    return Source.RECORD.newFactory().createParser(text);
+    return JsonSource.RECORD.newFactory().createParser(text);
   }
 
   static byte[] write(JsonNode tree) throws IOException {

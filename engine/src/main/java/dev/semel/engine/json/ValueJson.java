@@ -53,7 +53,7 @@ public final class ValueJson {
       return type.cast(json);
     }
     try {
-      T input = bind(json, Source.INPUT, INPUT_READERS.get(type));
+      T input = bind(json, JsonSource.INPUT, INPUT_READERS.get(type));
       if (input == null) {
         throw new MalformedInput("the body must not be null");
       }
@@ -83,7 +83,7 @@ public final class ValueJson {
   static <T> T readRecord(byte[] json, Class<T> type, UnknownFields unknown) {
     ObjectReader reader = RECORD_READERS.get(type).withHandler(unknown);
     try {
-      return bind(json, Source.RECORD, reader);
+      return bind(json, JsonSource.RECORD, reader);
     } catch (IOException e) {
       // Jackson tells this failure from others only in its message.
       if (String.valueOf(e.getMessage()).contains("surrogate")) {
@@ -125,14 +125,15 @@ public final class ValueJson {
       return type.cast(json.clone());
     }
     try {
-      return bind(json, Source.ANSWER, readers.get(type));
+      return bind(json, JsonSource.ANSWER, readers.get(type));
     } catch (IOException e) {
       throw doesNotFit(type, e);
     }
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader has the type.
-  private static <T> T bind(byte[] json, Source source, ObjectReader reader) throws IOException {
+  private static <T> T bind(byte[] json, JsonSource source, ObjectReader reader)
+      throws IOException {
     try (JsonParser parser = source.newFactory().createParser(json)) {
       return reader.readValue(parser);
     }

@@ -14,10 +14,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** A record reads back as it was written, or its write fails. */
@@ -163,7 +166,8 @@ class RecordsReadBackTest {
     record Loose(Object any, byte[] bytes, Set<String> names, @JsonIgnore String note) {}
     Set<String> names = new LinkedHashSet<>(List.of("c", "a", "b"));
     Loose loose = new Loose(List.of(1L, 1e10, new Credit(1)), new byte[] {1}, names, "note");
-    assertThat(read(ValueJson.writeRecord(loose), Loose.class).names()).isEqualTo(names);
+    assertThat(read(ValueJson.writeRecord(loose), Loose.class).names())
+        .containsExactlyElementsOf(names);
   }
 
   @Test
@@ -217,12 +221,66 @@ class RecordsReadBackTest {
       assertNotWritten(value, "would lose all its fields");
       assertThatThrownBy(() -> ValueJson.write(value)).hasMessageContaining("lose all its fields");
     }
-    assertNotWritten(new Price(), "would lose fields among [cents]");
+    Payment price = new Price();
+    price.cents = 5;
+    assertNotWritten(price, "would read back as another");
     assertThat(ValueJson.write(new Price())).asString(UTF_8).isEqualTo("{\"currency\":\"EUR\"}");
 
     Basket basket = new Basket();
     basket.getItems().add("tea");
     assertThat(read(ValueJson.writeRecord(basket), Basket.class).getItems()).containsExactly("tea");
+  }
+
+  static class Purse {
+    private long held;
+
+    public boolean isEmpty() {
+      return held == 0;
+    }
+  }
+
+  static class Sale {
+    public long cents = 1;
+
+    public long getAge() {
+      return System.nanoTime();
+    }
+  }
+
+  static class Gift extends Sale {}
+
+  static class Cart extends ArrayList<String> {
+    private static final long serialVersionUID = 1;
+    public String coupon = "TEN";
+  }
+
+  @Test
+  void whatEqualJsonWouldHideIsNotWritten() {
+    record Holder(Sale sale, Cart cart, TreeSet<Long> bids) {}
+    record Reversed(List<Long> all) {
+      Reversed {
+        all = all.reversed();
+      }
+    }
+    Purse wallet = new Purse();
+    wallet.held = 300;
+    for (Object value :
+        List.of(
+            wallet,
+            new Holder(new Gift(), null, null),
+            new Holder(null, new Cart(), null),
+            new Holder(null, null, new TreeSet<>(Comparator.reverseOrder())),
+            new Cart(),
+            new Reversed(List.of(1L, 2L)),
+            Map.of("mon", List.of(new In(1)), "tue", List.of(new Out(1))),
+            BitSet.valueOf(new long[] {1}))) {
+      assertNotWritten(value, "could not be read back");
+    }
+  }
+
+  @Test
+  void aHelperMethodMayGiveAnotherValueEachTime() {
+    assertThat(read(ValueJson.writeRecord(new Sale()), Sale.class).cents).isEqualTo(1);
   }
 
   private static void assertReadsBack(Object value) {

@@ -6,14 +6,14 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 
 /** Where JSON comes from, which decides how strictly it is read. */
-enum Source {
+enum JsonSource {
   /** A client can mend its input, so nothing in it is guessed. */
   INPUT(
       new JsonFactoryBuilder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxNestingDepth(Source.MAX_INPUT_DEPTH).build())),
+              StreamReadConstraints.builder().maxNestingDepth(JsonSource.MAX_INPUT_DEPTH).build())),
 
   /** A provider may write whatever has one meaning. */
   ANSWER(new JsonFactoryBuilder()),
@@ -36,7 +36,7 @@ enum Source {
   @SuppressWarnings("ImmutableEnumChecker") // It is only ever copied.
   private final JsonFactory template;
 
-  Source(JsonFactoryBuilder builder) {
+  JsonSource(JsonFactoryBuilder builder) {
     template = builder.disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
   }
 

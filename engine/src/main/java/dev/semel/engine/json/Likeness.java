@@ -1,0 +1,160 @@
+package dev.semel.engine.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.time.temporal.Temporal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SequencedCollection;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a value with what it read back as, field by field. An {@code equals} method would not
+ * do: many classes have none, and that of a set or a map ignores its order.
+ */
+final class Likeness {
+  /** The objects whose fields are being compared, each with its copy, so that a cycle ends. */
+  private final IdentityHashMap<Object, Object> open = new IdentityHashMap<>(4);
+
+  static @Nullable Comparator<?> comparatorOf(Object value) {
+    return switch (value) {
+      case SortedMap<?, ?> map -> map.comparator();
+      case SortedSet<?> set -> set.comparator();
+      case PriorityQueue<?> queue -> queue.comparator();
+      default -> null;
+    };
+  }
+
+  /** Whether the copy is the value, as far as its field's type and format let it be. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean holds(@Nullable Object value, @Nullable Object copy, @Nullable JsonFormat format) {
+    if (value == null || copy == null) {
+      // @JsonInclude may leave an empty value out.
+      return copy == null && (value == null || isEmpty(value));
+    } else if (value == copy || open.get(value) == copy) {
+      return true;
+    } else if ((comparatorOf(value) == null) != (comparatorOf(copy) == null) && isSorted(copy)) {
+      return false;
+    }
+    boolean sameClass = value.getClass() == copy.getClass();
+    if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> other) {
+      return !HiddenFields.addsStateToACollection(value)
+          && alike(map.entrySet(), other.entrySet(), format);
+    } else if (value instanceof Collection<?> all && copy instanceof Collection<?> other) {
+      return !HiddenFields.addsStateToACollection(value) && alike(all, other, format);
+    } else if (value instanceof Object[] all && copy instanceof Object[] other) {
+      return alike(Arrays.asList(all), Arrays.asList(other), format);
+    } else if (sameClass
+        && !(value instanceof Enum)
+        && !ApplicationTypes.of(value.getClass()).isEmpty()) {
+      return fieldsAlike(value, copy);
+    } else if (value instanceof Map.Entry<?, ?> entry && copy instanceof Map.Entry<?, ?> other) {
+      return holds(entry.getKey(), other.getKey(), null)
+          && holds(entry.getValue(), other.getValue(), format);
+    }
+    return Objects.deepEquals(value, copy)
+        || (sameClass ? isNear(value, copy, format) : isPlainFormOf(value, copy));
+  }
+
+  private boolean fieldsAlike(Object value, Object copy) {
+    open.put(value, copy);
+    try {
+      for (Field field : HiddenFields.ownState(value.getClass())) {
+        if (!holds(field.get(value), field.get(copy), field.getAnnotation(JsonFormat.class))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("an application's fields are open to Semel", e);
+    } finally {
+      open.remove(value);
+    }
+  }
+
+  @SuppressWarnings("UndefinedEquals") // It is only a short cut, for sets.
+  private boolean alike(Collection<?> all, Collection<?> copies, @Nullable JsonFormat format) {
+    if (all.size() != copies.size()) {
+      return false;
+    }
+    Iterator<?> next = copies.iterator();
+    if (all.stream().allMatch(each -> holds(each, next.next(), format))) {
+      return true;
+    } else if (all instanceof SequencedCollection && copies instanceof SequencedCollection) {
+      return false;
+    } else if (all.equals(copies)) {
+      return true;
+    }
+    List<?> left = new ArrayList<>(copies);
+    for (Object each : all) {
+      int match = 0;
+      while (match < left.size() && !holds(each, left.get(match), format)) {
+        match++;
+      }
+      if (match == left.size()) {
+        return false;
+      }
+      left.remove(match);
+    }
+    return true;
+  }
+
+  /** For two unequal values of one of the JDK's classes. A format may round a time. */
+  private static boolean isNear(Object value, Object copy, @Nullable JsonFormat format) {
+    if (format == null) {
+      // Some classes, such as AtomicLong, have no equals method. A bare Object is a lock.
+      return value.getClass() == Object.class || value.toString().equals(copy.toString());
+    } else if (value instanceof Duration length) {
+      return ((Duration) copy).abs().compareTo(length.abs()) <= 0;
+    } else if (format.pattern().isEmpty()
+        && (value instanceof Instant
+            || value instanceof OffsetDateTime
+            || value instanceof ZonedDateTime)) {
+      return Duration.between((Temporal) value, (Temporal) copy).abs().toSeconds() == 0;
+    }
+    return true;
+  }
+
+  /** A field of type {@code Object}, or of a type variable, gives back what JSON itself has. */
+  private static boolean isPlainFormOf(Object value, Object copy) {
+    return copy instanceof Map
+        || copy instanceof List
+        || copy instanceof String
+        || copy instanceof Boolean
+        || copy instanceof Integer
+        || copy instanceof Long
+        || copy instanceof BigDecimal
+        || copy.equals(value);
+  }
+
+  private static boolean isSorted(Object value) {
+    return value instanceof SortedMap
+        || value instanceof SortedSet
+        || value instanceof PriorityQueue;
+  }
+
+  private static boolean isEmpty(Object value) {
+    return switch (value) {
+      case Collection<?> collection -> collection.isEmpty();
+      case Map<?, ?> map -> map.isEmpty();
+      case String text -> text.isEmpty();
+      default -> value.getClass().isArray() && Array.getLength(value) == 0;
+    };
+  }
+}
