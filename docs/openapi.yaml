@@ -353,12 +353,16 @@ paths:
     post:
       operationId: refreshClusterMap
       tags: [Node]
-      summary: Tell this node to fetch the map from another
+      summary: Give this node a committed map, or tell it to fetch one from another
       security: [{ operatorToken: [] }]
       parameters:
         - { name: from, in: query, required: true, schema: { type: integer } }
+      requestBody:
+        content:
+          application/json:
+            schema: { $ref: "" }
       responses:
-        "204": { description: The fetch has started. }
+        "204": { description: The node will take the map if it is newer. }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/cluster/recover:

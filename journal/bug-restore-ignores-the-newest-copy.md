@@ -10,6 +10,7 @@ majority of those.
 **Fix.** A waiting copy fetches the committed entries of any replica that shows more, which takes it into the newest epoch. No replica
 retires on the word of a copy. Each status carries an outline of the log. The command picks the newest (`GroupLogs`), and only members that
 have reached its epoch accept the decision.
+It also hands out the newest map, since the older copies' cluster files may not list the node that has it.
 
 **Cost.** Every node must run this release before `semel recover`. A newest copy whose members are mostly gone cannot go on; the command
 says so.

@@ -145,37 +145,58 @@ class RecoverTest extends ProcessTest {
   }
 
   @Test
-  void aRestoreAtNewAddressesGoesOnFromANodeThatWasAddedBetweenTheBackups() throws Exception {
+  void aRestoreGoesOnFromANodeThatNoOlderCopyOrClusterFileKnows() throws Exception {
     cluster.configure(ONE_GROUP, 3).startAll();
+    String threeNodes = Files.readString(cluster.config());
     add();
-    moveToACopy(1, 2, 3);
-    start(1, 2, 3);
-    awaitStall(StalledGroup.COPIES);
-    Run.on(cluster, "recover", "copies").succeeded();
+    cluster.close();
+    for (int node : List.of(1, 2)) {
+      copy(cluster.data(node), backup(node));
+    }
+    cluster.startAll();
     cluster.declare(4, "");
     start(4);
     awaitLog(4, "is blank");
     Run.on(cluster, "nodes", "replace", "3", "4").succeeded();
     add();
     backUp(4);
-    Run.on(cluster, "nodes", "drain", "1").succeeded();
-    long lostVersion = cluster.await(ClusterStatus::healthy).map().version();
-    cluster.close();
+    putBack(1, 2, 4);
 
-    for (int node : List.of(1, 2, 4)) {
-      Folders.delete(cluster.data(node));
-      copy(backup(node), cluster.data(node));
-    }
-    cluster.configure(ONE_GROUP, 4);
-    start(1, 2, 4);
-    awaitStall(StalledGroup.COPIES);
-    cluster.await(it -> Stream.of(1, 2, 4).allMatch(it::isServing));
+    String fourNodes = Files.readString(cluster.config());
+    Files.writeString(cluster.config(), threeNodes);
+    start(1, 2);
+    cluster.await(it -> it.isServing(1) && it.isServing(2));
+    Files.writeString(cluster.config(), fourNodes);
+    start(4);
+    cluster.await(it -> it.isServing(4));
     Run.on(cluster, "recover", "copies").succeeded();
 
     assertThat(add().text()).isEqualTo("3");
+  }
+
+  @Test
+  void aRestoreAtNewAddressesLeavesThemInAMapThatIsAboveTheLostOne() throws Exception {
+    cluster.configure(ONE_GROUP, 3).startAll();
+    add();
+    cluster.close();
+    for (int node = 1; node <= 3; node++) {
+      copy(cluster.data(node), backup(node));
+    }
+    cluster.startAll();
+    Run.on(cluster, "nodes", "drain", "1").succeeded();
+    Run.on(cluster, "nodes", "drain", "2").succeeded();
+    long lostVersion = cluster.await(ClusterStatus::healthy).map().version();
+    putBack(1, 2, 3);
+
+    cluster.configure(ONE_GROUP, 3);
+    start(1, 2, 3);
+    cluster.await(it -> Stream.of(1, 2, 3).allMatch(it::isServing));
+    Run.on(cluster, "recover", "copies").succeeded();
+
+    assertThat(add().text()).isEqualTo("2");
     ClusterMap map = cluster.await(ClusterStatus::healthy).map();
     assertThat(map.version()).isGreaterThan(lostVersion);
-    assertThat(cluster.file().nodes()).containsAll(map.nodes());
+    assertThat(map.nodes()).isEqualTo(cluster.file().nodes());
   }
 
   @Test
@@ -335,6 +356,15 @@ class RecoverTest extends ProcessTest {
     cluster.close();
     Folders.delete(cluster.data(2));
     copy(backup(2), cluster.data(2));
+  }
+
+  /** Stops every node, and gives these their backups. */
+  private void putBack(int... nodes) throws Exception {
+    cluster.close();
+    for (int node : nodes) {
+      Folders.delete(cluster.data(node));
+      copy(backup(node), cluster.data(node));
+    }
   }
 
   /** Stops the nodes and leaves each a copy, with its original files as its backup. */

@@ -116,7 +116,12 @@ public final class AdminRoutes {
 
   private void refresh(RouteRequest request, Responder out) {
     String from = request.parametersAmong(List.of("from")).getOrDefault("from", "");
-    maps.fetchFrom(RouteRequest.number("from", from, 1, NodeEntry.MAX_ID));
+    int holder = RouteRequest.number("from", from, 1, NodeEntry.MAX_ID);
+    if (request.body().length == 0) {
+      maps.fetchFrom(holder);
+    } else {
+      maps.offer(RouteRequest.parsed(() -> StatusJson.read(request.body(), ClusterMap.class)));
+    }
     out.respond(HttpResponse.text(204, ""));
   }
 

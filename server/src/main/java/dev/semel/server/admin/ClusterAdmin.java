@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,13 +192,29 @@ public final class ClusterAdmin implements AutoCloseable {
               .formatted(authority.group(), authority.trouble()));
     }
     result(client.propose(addressOf(primary, clusterStatus.map()), next));
-    // Nodes would find the map by themselves within seconds, so failures here do not matter.
-    next.nodes().stream()
-        .filter(node -> clusterStatus.answers().containsKey(node.id()))
-        .map(node -> client.refresh(addressOf(node.id(), next), primary).exceptionally(_ -> null))
+    spread(next, primary, clusterStatus);
+    return next;
+  }
+
+  /**
+   * Gives the newest map to the nodes that lack it. After a restore, only a node that the others
+   * have never heard of may have it.
+   */
+  void spreadMap(ClusterStatus status) {
+    NodeStatus holder =
+        Collections.max(status.answers().values(), comparingLong(NodeStatus::mapVersion));
+    spread(status.map(), holder.node(), status);
+  }
+
+  /** Failures do not matter, since nodes also pass maps on by themselves. */
+  private void spread(ClusterMap map, int holder, ClusterStatus status) {
+    status.answers().values().stream()
+        .filter(node -> node.mapVersion() < map.version() && map.node(node.node()).isPresent())
+        .map(
+            node ->
+                client.refresh(addressOf(node.node(), map), holder, map).exceptionally(_ -> null))
         .toList()
         .forEach(CompletableFuture::join);
-    return next;
   }
 
   /** The nodes that answer, and listen where the cluster file lists them. */

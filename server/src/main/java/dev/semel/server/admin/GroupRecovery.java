@@ -58,6 +58,7 @@ public final class GroupRecovery {
     ClusterStatus now = requireEveryNode(admin.settledStatus());
     boolean mapRenewed = false;
     while (true) {
+      admin.spreadMap(now);
       mapRenewed = mapRenewed || renewMap(now);
       if (now.serving()) {
         return List.copyOf(accepted);

@@ -99,6 +99,11 @@ public final class MapKeeper {
         });
   }
 
+  /** Takes a committed map if it is newer. Its holder may be a node that this one does not know. */
+  void offer(ClusterMap committed) {
+    loop.execute(() -> consider(committed));
+  }
+
   /** Takes a first map unless this node has one, and completes with the map that it then has. */
   CompletableFuture<Optional<ClusterMap>> found(ClusterMap first) {
     CompletableFuture<Optional<ClusterMap>> done = new CompletableFuture<>();

@@ -92,10 +92,10 @@ public final class OperatorClient {
         node, HttpRequest.post(AdminRoutes.MAP, headers, StatusJson.write(map)), CHANGE_MILLIS);
   }
 
-  /** Tells a node that another has a newer map. */
-  CompletableFuture<?> refresh(NodeEntry node, int from) {
+  /** Gives a node the map that another has. An earlier release fetches it from there instead. */
+  CompletableFuture<?> refresh(NodeEntry node, int from, ClusterMap map) {
     String target = AdminRoutes.REFRESH + "?from=" + from;
-    return call(node, HttpRequest.post(target, headers, new byte[0]), READ_MILLIS);
+    return call(node, HttpRequest.post(target, headers, StatusJson.write(map)), READ_MILLIS);
   }
 
   CompletableFuture<?> recover(NodeEntry node, RecoveryRoutes.Decision decision) {
