@@ -360,7 +360,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: { $ref: "" }
+            schema: { type: object, description: A map from /v1/cluster. }
       responses:
         "204": { description: The node will take the map if it is newer. }
         default: { $ref: "#/components/responses/Problem" }

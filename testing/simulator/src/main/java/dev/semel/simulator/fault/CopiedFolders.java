@@ -82,21 +82,7 @@ final class CopiedFolders {
   void restoreOlderCopies(long lostNanos, Runnable onRestored) {
     context.history.record(new Event.ClusterBackedUp());
     refund = () -> {};
-    Map<Machine, Backup> backups = new HashMap<>();
-    boolean together = context.prng.chance(0.3);
-    for (Machine machine : machines) {
-      Runnable backUp =
-          () -> backups.put(machine, new Backup(machine.data().copy(), machine.isTampered()));
-      if (together || context.prng.chance(0.4)) {
-        backUp.run();
-      } else {
-        context.after(context.prng.nextLong(lostNanos), backUp);
-      }
-    }
-    if (!together) {
-      Fault move = context.prng.pick(new Moves(context, budget).harmless());
-      move.strike().accept(context.prng.pick(machines));
-    }
+    Map<Machine, Backup> backups = backUpWithin(lostNanos);
     context.after(
         lostNanos,
         () -> {
@@ -112,6 +98,41 @@ final class CopiedFolders {
           context.history.add(checker);
           context.after(DOWN_NANOS, () -> recoverOnceAllAreUp(checker));
         });
+  }
+
+  /** The result is complete once the time has passed. */
+  private Map<Machine, Backup> backUpWithin(long nanos) {
+    Map<Machine, Backup> backups = new HashMap<>();
+    Consumer<Machine> backUp =
+        machine -> backups.put(machine, new Backup(machine.data().copy(), machine.isTampered()));
+    machines.forEach(backUp);
+    if (context.prng.chance(0.3)) {
+      return backups;
+    }
+    List<List<Integer>> before = context.cluster.assignment().groups();
+    context
+        .prng
+        .pick(new Moves(context, budget).harmless())
+        .strike()
+        .accept(context.prng.pick(machines));
+    List<List<Integer>> after = context.cluster.assignment().groups();
+    List<Machine> joining =
+        IntStream.range(0, after.size())
+            .boxed()
+            .flatMap(it -> after.get(it).stream().filter(node -> !before.get(it).contains(node)))
+            .map(context.cluster::machine)
+            .toList();
+    if (!joining.isEmpty() && context.prng.chance(0.7)) {
+      // The hardest case: the only newer copy is of a node that the others do not count as a
+      // member.
+      Machine last = context.prng.pick(joining);
+      context.after(nanos - MILLI, () -> backUp.accept(last));
+    } else {
+      machines.stream()
+          .filter(_ -> context.prng.chance(0.6))
+          .forEach(it -> context.after(context.prng.nextLong(nanos), () -> backUp.accept(it)));
+    }
+    return backups;
   }
 
   /** The command refuses to run while a node is down. The restore may have undone the last move. */
