@@ -132,11 +132,15 @@ public final class Group
 
   public void acceptCopy(RestorePoint point, long wallMillis) {
     if (held == null) {
+      if (provenance.copy()) {
+        forgetLeavingAfter(point);
+      }
       return;
     }
     Replica replica = held.replica;
     if (replica.provenance().divergence() == null
         && awaits(replica, point)
+        && replica.members().contains(cluster.self)
         && replica.members().epoch() == point.epoch()) {
       LOG.warn("group {}: going on from a copy at op {}", number, point.lastEntry().op());
       held.restore(RestoreViews.after(replica.view(), wallMillis), point.lastEntry());
@@ -145,6 +149,7 @@ public final class Group
 
   public void resolveDivergence(int keptNode, RestorePoint point, long wallMillis) {
     if (held == null || replacingStore) {
+      forgetLeavingAfter(point);
       return;
     }
     Replica replica = held.replica;
@@ -164,6 +169,17 @@ public final class Group
       drop(
           new Members(0, replica.members().slots()),
           Provenance.ORIGINAL.restoredAt(restoreView, point.lastEntry()));
+    }
+  }
+
+  /**
+   * This disk may have left the group in the history that a restore gives up. It would then refuse
+   * the restored log, and keep sending its members to an epoch that nobody holds.
+   */
+  private void forgetLeavingAfter(RestorePoint point) {
+    if (leftTo != null && leftTo.epoch() > point.epoch()) {
+      leftTo = new Members(0, leftTo.slots());
+      executor.write(new Left(number, leftTo), _ -> {});
     }
   }
 

@@ -118,7 +118,7 @@ public final class GroupRecovery {
 
   /**
    * Tells the members of each waiting group which log to go on from, and says whether any group is
-   * on its way. Members that have yet to reach that log's epoch are told in a later round.
+   * on its way. Members that have yet to reach that log's epoch accept it in a later round.
    */
   private boolean acceptNewest(ClusterStatus status, Set<Integer> accepted) throws IOException {
     Map<Integer, Map<Integer, RestorePoint>> originals = new LinkedHashMap<>();
@@ -137,8 +137,10 @@ public final class GroupRecovery {
       }
       busy = true;
       RestorePoint point = logs.newestCopy().orElse(null);
-      for (int node : point == null ? List.<Integer>of() : logs.voters()) {
-        (Objects.requireNonNull(logs.byNode().get(node)).copy() ? copies : originals)
+      List<Integer> members = newest.members().stream().filter(status::isServing).toList();
+      for (int node : point == null ? List.<Integer>of() : members) {
+        LogOutline log = logs.byNode().get(node);
+        (log == null || log.copy() ? copies : originals)
             .computeIfAbsent(node, _ -> new TreeMap<>())
             .put(group.group(), point);
         accepted.add(group.group());

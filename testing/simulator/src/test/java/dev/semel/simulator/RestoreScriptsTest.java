@@ -43,6 +43,24 @@ class RestoreScriptsTest {
   }
 
   @Test
+  void aMemberWhoseNewerCopyHasLeftTheGroupRejoinsTheOlderOnes() {
+    semel.count(0);
+    semel.run(3 * SECOND);
+    List<FakeDataFolder> before = copies();
+    Machine leaver =
+        semel.cluster.machine(semel.cluster.assignment().groups().getFirst().getLast());
+    moveOneMember();
+    semel.await("it has left", () -> ScriptedCluster.status(leaver, 0).isEmpty());
+    semel.run(3 * SECOND);
+    List<FakeDataFolder> after = copies();
+
+    restore(all.stream().map(it -> (it == leaver ? after : before).get(it.node() - 1)).toList());
+
+    semel.await("the group is whole", () -> semel.isWhole(0));
+    assertThat(semel.count(0)).isEqualTo(2);
+  }
+
+  @Test
   void aSecondRestoreOfOneCopyGetsAboveTheFenceThatTheFirstLeft() {
     pay("before the backup");
     List<FakeDataFolder> copies = copies();

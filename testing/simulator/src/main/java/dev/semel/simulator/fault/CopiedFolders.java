@@ -110,11 +110,7 @@ final class CopiedFolders {
       return backups;
     }
     List<List<Integer>> before = context.cluster.assignment().groups();
-    context
-        .prng
-        .pick(new Moves(context, budget).harmless())
-        .strike()
-        .accept(context.prng.pick(machines));
+    new Moves(context, budget).placeAnew();
     List<List<Integer>> after = context.cluster.assignment().groups();
     List<Machine> joining =
         IntStream.range(0, after.size())

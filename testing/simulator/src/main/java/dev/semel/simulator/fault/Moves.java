@@ -8,17 +8,11 @@ import java.util.Set;
 /** An operator who changes the cluster map, without waiting for the last change to finish. */
 record Moves(FaultContext context, BadDiskBudget budget) {
   List<Fault> all() {
-    List<Fault> all = new ArrayList<>(harmless());
-    all.add(new Fault("destroy and replace", this::destroy));
-    return all;
-  }
-
-  /** The changes that cost no machine. */
-  List<Fault> harmless() {
     return List.of(
         new Fault("move groups off", this::moveOff),
         new Fault("place groups anew", _ -> placeAnew()),
-        new Fault("drain", this::drain));
+        new Fault("drain", this::drain),
+        new Fault("destroy and replace", this::destroy));
   }
 
   private void moveOff(Machine victim) {
@@ -34,7 +28,7 @@ record Moves(FaultContext context, BadDiskBudget budget) {
     context.cluster.assign(groups, Set.of());
   }
 
-  private void placeAnew() {
+  void placeAnew() {
     int size = context.cluster.shape().groupSize();
     context.cluster.assign(
         context.cluster.assignment().groups().stream()

@@ -125,7 +125,9 @@ public final class Nemesis {
    */
   public void beginLosingCommits(Runnable onRestored) {
     long backupNanos = prng.millis(20, 500);
-    long lostNanos = prng.millis(100, 3_000);
+    // With a spare node, groups move between the backups, which takes some seconds.
+    boolean spare = context.cluster.machines().size() > context.cluster.shape().groupSize();
+    long lostNanos = prng.millis(100, spare ? 10_000 : 3_000);
     serviceFaults.degradeAllCalls(backupNanos + lostNanos);
     clients.burst(prng.between(10, 40));
     context.after(

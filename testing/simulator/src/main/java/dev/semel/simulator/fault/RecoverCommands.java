@@ -9,6 +9,7 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.recovery.GroupLogs;
 import dev.semel.vsr.recovery.LogOutline;
 import dev.semel.vsr.recovery.RestorePoint;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,11 +25,13 @@ public record RecoverCommands(Cluster cluster, int group) {
     GroupLogs logs = logs();
     RestorePoint point = logs.newestCopy().orElse(null);
     GroupStatus newest = requireNonNull(replicas.get(logs.mostCommitted()));
-    if (point == null || !logs.needsRestore(newest.members().stream().map(Member::node).toList())) {
+    List<Integer> members = newest.members().stream().map(Member::node).toList();
+    if (point == null || !logs.needsRestore(members)) {
       return;
     }
-    logs.voters().stream()
+    members.stream()
         .map(cluster::machine)
+        .filter(machine -> machine.process() != null)
         .filter(reached)
         .forEach(
             machine ->
