@@ -10,7 +10,7 @@ repeat got `duplicate`, and the charge was gone once the standby was promoted.
 passed for a success, since PostgreSQL only warns of that.
 
 **Fix.** Every answer that reports stored state first takes a key-share lock on its group's fence row, which writes to the
-database's log, and commits. A warning from `COMMIT` fails the call.
+database's log, and commits. A warning from that `COMMIT` fails the call.
 
 **Cost.** One synced commit for each repeat, page and lease renewal. While the standby is away, the receiver answers none of them.
 

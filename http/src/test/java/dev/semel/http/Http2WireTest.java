@@ -374,6 +374,26 @@ class Http2WireTest extends Http2Wire {
   }
 
   @Test
+  void aResponseWhoseHeadIsOverTheLimitFailsOnlyItsOwnRequest() throws Exception {
+    try (ServerSocket listener = listen()) {
+      HttpClient client = client(url(listener.getLocalPort()), new ClientOptions());
+      var large = client.send(get(), WAIT);
+      var other = client.send(get(), WAIT);
+      try (Peer server = Peer.accept(listener)) {
+        server.await(HEADERS, 3);
+        byte[] block = Arrays.copyOf(STATUS_200, 2000);
+        Arrays.fill(block, 1, block.length, ACCEPT_ENCODING);
+        server.write(HEADERS, END_HEADERS | END_STREAM, 1, block);
+        server.await(RST_STREAM, 1);
+        server.answer(3);
+
+        assertFails(large, Kind.BROKEN, true);
+        assertThat(other.get().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
   void aLineBreakInAHeaderFailsOnlyItsOwnRequest() throws Exception {
     HttpClient client = client(serve(new ServerOptions(), ECHO), new ClientOptions());
     var bad = client.send(HttpRequest.post("/", Headers.of("a", "b\r\nc"), new byte[1]), WAIT);

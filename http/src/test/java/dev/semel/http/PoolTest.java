@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
+import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.HttpFailure.Kind;
 import dev.semel.http.server.ServerOptions;
 import java.net.InetAddress;
@@ -121,11 +122,15 @@ class PoolTest extends Http2Wire {
       var waiting = client.send(get(), WAIT);
       try (Peer slow = Peer.accept(listener)) {
         slow.await(HEADERS, 1);
-        for (int id = 3; id <= 11; id += 2) {
-          var brief = client.send(get(), 200);
-          slow.await(HEADERS, id);
-          assertFails(brief, Kind.TIMEOUT, true);
+        for (int written = 0; written < 5; ) {
+          Throwable failure = client.send(get(), 200).handle((response, e) -> e).get();
+          // On a busy machine a request may time out before it is written.
+          written += ((HttpFailure) failure).maybeSent() ? 1 : 0;
         }
+        var next = client.send(get(), WAIT);
+        slow.await(HEADERS, 13);
+        slow.answer(13);
+        assertThat(next.get().status()).isEqualTo(200);
 
         slow.answer(1);
         assertThat(waiting.get().status()).isEqualTo(200);

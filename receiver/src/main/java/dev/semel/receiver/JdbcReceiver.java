@@ -3,6 +3,7 @@ package dev.semel.receiver;
 import dev.semel.receiver.Answer.Refusal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.time.Duration;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +60,7 @@ public final class JdbcReceiver {
         Answer known = decideWithoutService(call, tables, transaction);
         if (known != null) {
           if (reportsWhatIsStored(known)) {
-            tables.makeCommitWait(call.source());
-            transaction.commit();
+            commitOnTheStandbyToo(call, tables, transaction);
           }
           return known;
         }
@@ -70,8 +70,21 @@ public final class JdbcReceiver {
       tables.restoreLockTimeout();
       Outcome outcome = action.perform(connection);
       tables.storeOutcome(((Call.Effect) call).id(), outcome);
-      transaction.commit();
+      if (transaction.commit() != null) {
+        // The warning may be a trigger's. A commit that fires none tells whether all is durable.
+        transaction.begin();
+        commitOnTheStandbyToo(call, tables, transaction);
+      }
       return new Answer.Accepted(outcome);
+    }
+  }
+
+  private static void commitOnTheStandbyToo(
+      Call call, JdbcTables tables, JdbcTransaction transaction) throws SQLException {
+    tables.makeCommitWait(call.source());
+    SQLWarning warning = transaction.commit();
+    if (warning != null) {
+      throw new SQLException("the commit may not be durable: " + warning.getMessage(), warning);
     }
   }
 

@@ -177,7 +177,8 @@ final class JdbcTables {
    */
   void makeCommitWait(Source source) throws SQLException {
     query(
-        "SELECT FROM semel_fence WHERE cluster = ? AND grp = ? FOR KEY SHARE",
+        "SELECT %s FROM semel_fence WHERE cluster = ? AND grp = ? FOR KEY SHARE"
+            .formatted(SYNCHRONOUS_COMMIT),
         ResultSet::next,
         source.cluster(),
         source.group());

@@ -17,8 +17,6 @@ import org.postgresql.PGConnection;
  * the service may have given them before, so both are sent as text.
  */
 final class JdbcTransaction implements AutoCloseable {
-  private static final String NOTICE = "00000";
-
   private final Connection connection;
   private final PGConnection driver;
   private final boolean foundAutoCommit;
@@ -45,17 +43,13 @@ final class JdbcTransaction implements AutoCloseable {
   }
 
   /**
-   * If its wait for a synchronous standby is cancelled, a commit succeeds with only a warning. Any
-   * warning therefore fails the call, and the sender's repeat learns what was committed.
+   * Returns the commit's warning, if any. That is the only sign that its wait for a synchronous
+   * standby was cancelled, so the session may not hide it.
    */
-  void commit() throws SQLException {
-    SQLWarning first = execute("COMMIT");
+  @Nullable SQLWarning commit() throws SQLException {
+    SQLWarning warning = execute("SET LOCAL client_min_messages = warning; COMMIT");
     open = false;
-    for (SQLWarning each = first; each != null; each = each.getNextWarning()) {
-      if (!NOTICE.equals(each.getSQLState())) {
-        throw new SQLException("the commit may not be durable: " + each.getMessage(), each);
-      }
-    }
+    return warning;
   }
 
   void rollback() throws SQLException {

@@ -144,6 +144,22 @@ class JdbcPoolTest {
   }
 
   @Test
+  void aTriggersWarningAtTheCommitFailsNoCall() throws Exception {
+    JdbcReceiver receiver = JdbcReceiver.open(pool(""));
+    sql(
+        real,
+        """
+        CREATE FUNCTION warn() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN RAISE WARNING 'low stock'; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER warn AFTER INSERT ON charge INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION warn()
+        """);
+
+    assertThat(receiver.answer(effect(1, 1, store(receiver)), JdbcPoolTest::charge))
+        .isEqualTo(new Answer.Accepted(DONE));
+  }
+
+  @Test
   void theNameThatTheServicesOwnCommitGotIsNotUsed() throws Exception {
     JdbcReceiver receiver = JdbcReceiver.open(pool(""));
     real.setAutoCommit(false);

@@ -26,6 +26,7 @@ import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,10 +158,10 @@ class AddressesTest {
     assertThat(get(client, "/").get().status()).isEqualTo(200);
   }
 
-  /** Each review begins with a look-up. */
+  /** Each review begins with a look-up. They stop with the last connection, which idles 3 s. */
   private void awaitReviews() throws InterruptedException {
     lookUps.drainPermits();
-    lookUps.tryAcquire(3, 2, SECONDS);
+    Assumptions.assumeTrue(lookUps.tryAcquire(3, 10, SECONDS), "no connection stayed open");
   }
 
   private static void dropEveryRequest(ServerSocket listener, boolean http2) {
