@@ -55,7 +55,7 @@ final class EffectExchange extends Exchange {
   public void onResponse(HttpResponse response) {
     Result.OfSend result;
     try {
-      result = read(ContentCoding.decode(response, head.maxReplyBytes));
+      result = read(ReplyBodies.decode(response, head.maxReplyBytes));
     } catch (RuntimeException e) {
       result = CallFailures.unreadable(response, e);
     }

@@ -37,6 +37,10 @@ class ReplyRulesTest {
           DOUBT   | 200 | content-type: text/plain | <HTML lang=en>Back soon
           DOUBT   | 200 | content-type: text/html | Warning: no database <html>Back soon
           DONE    | 200 | content-type: text/html | {'sent':'<html>Dear Ada'}
+          DOUBT   | 200 |                         | <!-- v2 --> <!DOCTYPE html>Back soon
+          DOUBT   | 200 |                         | <?xml version='1.0'?><html>Back soon
+          DONE    | 200 | content-type: text/xml  | <Body><id>7</id></Body>
+          DONE    | 200 | content-type: text/html | Принято<br>7
           DONE    | 200 | content-type: text/xml  | <header><id>7</id></header>
           REFUSED | 402 |                         |
           DOUBT   | 402 |                         | Payment required: deployment disabled
