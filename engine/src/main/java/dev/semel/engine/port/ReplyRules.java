@@ -35,9 +35,13 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
   private static final int SNIFFED_BYTES = 4096;
-  private static final Pattern NOT_ASCII = Pattern.compile("[^\\x01-\\x7f]");
-  private static final Pattern PAGE_TAG =
-      Pattern.compile("(?i)<(!doctype\\s+html|html|head|body|title|h1)[\\s>]");
+
+  /** A byte-order mark, and the zeros of UTF-16, in bytes that were read as Latin-1. */
+  private static final Pattern ENCODING =
+      Pattern.compile("^(\\xef\\xbb\\xbf|\\xff\\xfe|\\xfe\\xff)|\\x00");
+
+  private static final Pattern PROLOG = Pattern.compile("(?s)<!--.*?-->|<\\?.*?\\?>");
+  private static final Pattern PAGE_TAG = Pattern.compile("(?i)<(!doctype\\s+html|html|h1)[\\s>]");
 
   private static final ObjectReader JSON =
       new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -204,7 +208,7 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
 
   /**
    * Some services label every body as HTML, and some gateways label no page so. The body's start
-   * decides, read as ASCII so that a byte-order mark and UTF-16 do not matter.
+   * decides.
    */
   private static boolean isWebPage(Result.Response response) {
     byte[] body = response.body();
@@ -212,13 +216,13 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
       return false;
     }
     String start =
-        NOT_ASCII
+        ENCODING
             .matcher(new String(body, 0, Math.min(body.length, SNIFFED_BYTES), ISO_8859_1))
             .replaceAll("")
             .stripLeading();
     String type = response.headers().apply("content-type");
     if (type == null || !type.toLowerCase(Locale.ROOT).contains("html")) {
-      return PAGE_TAG.matcher(start).lookingAt();
+      return PAGE_TAG.matcher(PROLOG.matcher(start).replaceAll("").stripLeading()).lookingAt();
     }
     return start.startsWith("<")
         || (start.isEmpty() && (response.truncated() || body.length > SNIFFED_BYTES))

@@ -6,7 +6,6 @@ import dev.semel.engine.port.Result;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
-import dev.semel.http.client.ContentCoding;
 import dev.semel.http.client.Exchange;
 import dev.semel.http.client.HttpFailure;
 import io.netty.util.AsciiString;
