@@ -15,4 +15,11 @@ Pausing the primary for 3 s during the hold gave the same failure, with 2,158 in
 | Count only the present view's held replies, in the service | Right, but the kill could then meet fewer effects than the scenario claims. |
 | **Begin the hold again if the view has changed, five times at most** | Chosen. The claims, limits and sizes are as before. With the same pause it passes. |
 
-Why the view changed in that CI run is not known, since its logs were not kept.
+## Why the view changes
+
+The logs of that CI run were not kept. Two short runs at once on three cores showed the same thing three times in six holds, and there the cause was
+the balancer. A primary that is short of processor time hands its hot group "to spread the load" to a node that leads only idle ones, and so
+seems to have time. On a machine that is busy throughout, that repeats every few seconds: 26 times in the two runs. Those runs also had view changes that no
+kill or hand-over explains, so a short run cannot be held to one view.
+
+The scenario now claims that no view change during a hold is unplanned. A full run fails on one, and a short run prints the count, as other scenarios do.

@@ -138,12 +138,14 @@ final class InDoubt implements Scenario {
 
   /**
    * Returns once the services hold enough replies, all to calls of one view. A view change on the
-   * way closes the effects whose replies are held, so it is then begun again.
+   * way closes the effects whose replies are held, so it is then begun again. Only a hand-over may
+   * cause one: a primary that is short of processor time gives the hot group away.
    */
   private Held buildDoubt(ScenarioContext context) throws Exception {
     int wanted = context.sized(200_000, 400);
     expected += wanted;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      ViewChanges viewChanges = new ViewChanges(context);
       ClusterStatus before = context.await("the group has a primary", ClusterStatus::serving);
       for (Service service : FIRST_CALLED) {
         context.services.set(service, "holdReplies", true);
@@ -155,6 +157,11 @@ final class InDoubt implements Scenario {
         RunningService.Counters counters = context.services.counters(service);
         toClose.put(service, counters.doubt().closed() + counters.held());
       }
+      context.claims.timed(
+          "no false view changes while replies are held",
+          viewChanges.unplanned(context.nodes.running()),
+          0,
+          "changes");
       ClusterStatus after = context.await("the group has a primary", ClusterStatus::serving);
       if (!Primaries.changed(before, after).contains(GROUP)) {
         return new Held(primary(after), toClose);
