@@ -17,7 +17,7 @@ Pausing the primary for 3 s during the hold gave the same failure, with 2,158 in
 
 ## Why the view changes
 
-The logs of that CI run were not kept. Two short runs at once on three cores showed the same thing three times in six holds, and there the cause was
+The logs of that CI run were not kept. Two short runs at once on three cores showed the same thing three times, and there the cause was
 the balancer. A primary that is short of processor time hands its hot group "to spread the load" to a node that leads only idle ones, and so
 seems to have time. On a machine that is busy throughout, that repeats every few seconds: 26 times in the two runs. Those runs also had view changes that no
 kill or hand-over explains, so a short run cannot be held to one view.
