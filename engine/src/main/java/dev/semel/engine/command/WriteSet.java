@@ -38,6 +38,11 @@ public abstract class WriteSet<R> implements Transaction {
   private static final int USUAL_EFFECTS = 6;
   private static final int USUAL_RECORDS = 6;
 
+  /**
+   * The loop writes this, so it shares no class, and thus no lock, with an application's values.
+   */
+  record RefusalReply(String detail) {}
+
   /** An effect that the handler has emitted. */
   public record Emitted(String destination, Intent intent) {}
 
@@ -122,7 +127,7 @@ public abstract class WriteSet<R> implements Transaction {
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
   public final byte[] replyTo(Refusal refusal) {
-    byte[] reply = ValueJson.write(Map.of("detail", refusal.detail()));
+    byte[] reply = ValueJson.write(new RefusalReply(refusal.detail()));
     checkWithinLimit(reply.length);
     return reply;
   }

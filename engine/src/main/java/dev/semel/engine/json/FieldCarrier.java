@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -30,6 +31,10 @@ final class FieldCarrier {
   private final Map<JsonNode, Queue<JsonNode>> gone = new HashMap<>();
 
   private final List<Place> newcomers = new ArrayList<>();
+
+  /** For each array that had to be searched, its elements by their known fields. */
+  private final IdentityHashMap<JsonNode, Map<JsonNode, JsonNode>> indexes =
+      new IdentityHashMap<>();
 
   FieldCarrier(Set<String> names, Set<String> typeIdNames) {
     this.names = names;
@@ -135,7 +140,24 @@ final class FieldCarrier {
     if (known.has(index) && (element.isValueNode() || agree(element, known.get(index)))) {
       return known.get(index);
     }
-    return known.valueStream().filter(each -> agree(element, each)).findFirst().orElse(null);
+    JsonNode equal = indexes.computeIfAbsent(known, this::indexOf).get(withoutUnknown(element));
+    return equal != null
+        ? equal
+        : known.valueStream().filter(each -> agree(element, each)).findFirst().orElse(null);
+  }
+
+  private Map<JsonNode, JsonNode> indexOf(JsonNode list) {
+    Map<JsonNode, JsonNode> index = new HashMap<>();
+    list.forEach(element -> index.putIfAbsent(withoutUnknown(element), element));
+    return index;
+  }
+
+  private JsonNode withoutUnknown(JsonNode element) {
+    JsonNode copy = element.deepCopy();
+    for (String name : names) {
+      copy.findParents(name).forEach(parent -> ((ObjectNode) parent).remove(name));
+    }
+    return copy;
   }
 
   /** Whether they are equal in the fields that both have, but for those that are never read. */

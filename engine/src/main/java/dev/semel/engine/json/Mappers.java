@@ -3,7 +3,6 @@ package dev.semel.engine.json;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
@@ -21,44 +20,49 @@ import java.util.Set;
 /** Jackson's mappers, each with the rules for one use. */
 final class Mappers {
   /** Reads commands' inputs. */
-  static final ObjectMapper INPUTS =
-      common(JsonSource.INPUT)
-          .annotationIntrospector(new RequiredFields())
-          .addModule(OwnJackson.module(true))
-          .addModule(new SimpleModule("aliases").setDeserializerModifier(new Aliases()))
-          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
-          .withCoercionConfig(
-              LogicalType.Textual,
-              text ->
-                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-          .build();
+  static final Binder INPUTS =
+      new Binder(
+          common(JsonSource.INPUT)
+              .annotationIntrospector(new RequiredFields())
+              .addModule(OwnJackson.module(true))
+              .addModule(new SimpleModule("aliases").setDeserializerModifier(new Aliases()))
+              .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+              .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+              .withCoercionConfig(
+                  LogicalType.Textual,
+                  text ->
+                      text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                          .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                          .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+              .build());
 
   /** Reads providers' answers, and writes replies and effects' bodies. */
-  static final ObjectMapper MESSAGES =
-      common(JsonSource.ANSWER).addModule(OwnJackson.module(true)).build();
+  static final Binder MESSAGES =
+      new Binder(common(JsonSource.ANSWER).addModule(OwnJackson.module(true)).build());
 
   /**
    * Reads and writes records. They keep a time's zone ID, so that they read back as written.
    * Replies and effects leave it out, because their readers expect plain ISO 8601.
    */
-  static final ObjectMapper RECORDS =
-      common(JsonSource.RECORD)
-          .annotationIntrospector(new RecordAnnotations())
-          .addModule(OwnJackson.module(false))
-          .addModule(
-              new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
-          .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-          .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)
-          .build();
+  static final Binder RECORDS =
+      new Binder(
+          common(JsonSource.RECORD)
+              .annotationIntrospector(new RecordAnnotations())
+              .addModule(OwnJackson.module(false))
+              .addModule(
+                  new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+              .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+              .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)
+              .build());
 
   /** For JSON that no handler binds, so it takes trees and all of Jackson's annotations. */
-  static final ObjectMapper PLAIN =
-      common(JsonSource.ANSWER).disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
+  static final Binder PLAIN =
+      new Binder(
+          common(JsonSource.ANSWER)
+              .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+              .build());
 
   private Mappers() {}
 
@@ -71,7 +75,7 @@ final class Mappers {
             .addModule(
                 new SimpleModule("objects")
                     .addDeserializer(Verbatim.class, new Verbatim.Reader())
-                    .setDeserializerModifier(new RecordComponents())
+                    .setDeserializerModifier(new RecordComponents(source == JsonSource.RECORD))
                     .setSerializerModifier(new HiddenFields()))
             .addModule(new SimpleModule("type-ids").setSerializerModifier(new TypeIds()))
             .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
@@ -95,6 +99,9 @@ final class Mappers {
           primitive,
           config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail));
     }
+    builder.configure(
+        DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE,
+        source != JsonSource.INPUT);
     // A record may hold an input that an earlier release took, and must read as it did then.
     if (source != JsonSource.RECORD) {
       for (Class<?> date : List.of(Date.class, Calendar.class)) {

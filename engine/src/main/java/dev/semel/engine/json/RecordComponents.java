@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBuilder;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.introspect.AccessorNamingStrategy;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
@@ -22,6 +23,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordComponents extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
+
+  private final boolean forStoredRecords;
+
+  RecordComponents(boolean forStoredRecords) {
+    this.forStoredRecords = forStoredRecords;
+  }
+
+  /** A helper method's field is written afresh each time, so it is no unknown field to be kept. */
+  @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
+    for (BeanPropertyDefinition property : description.findProperties()) {
+      if (forStoredRecords
+          && property.hasGetter()
+          && !builder.hasProperty(property.getFullName())
+          && !property.couldDeserialize()) {
+        builder.addIgnorable(property.getName());
+      }
+    }
+    return builder;
+  }
 
   @Override
   public List<BeanPropertyDefinition> updateProperties(

@@ -25,7 +25,9 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
     RecordComponent component = componentOf(member);
     return component == null
         ? super.hasRequiredMarker(member)
-        : Boolean.valueOf(!isNullable(component) && !isIgnored(component));
+        : Boolean.valueOf(
+            Boolean.TRUE.equals(super.hasRequiredMarker(member))
+                || (!isNullable(component) && !isIgnored(component)));
   }
 
   @Override
@@ -38,7 +40,8 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
     return component == null
         ? super.findSetterInfo(annotated)
         : JsonSetter.Value.construct(
-            isNullable(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component));
+                isNullable(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component))
+            .withOverrides(super.findSetterInfo(annotated));
   }
 
   /** Free-form JSON, bound as a map or list of objects, may hold nulls. */

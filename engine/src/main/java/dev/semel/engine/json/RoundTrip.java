@@ -48,7 +48,7 @@ final class RoundTrip {
         checkErased(element);
       }
     } else if (!(value instanceof String || value instanceof Long) && !typesOf(value).isEmpty()) {
-      checkObject(value, Mappers.RECORDS.writeValueAsBytes(value));
+      checkObject(value, Mappers.RECORDS.write(value));
       checkOneKind(typesOf(value));
     }
   }
@@ -106,7 +106,7 @@ final class RoundTrip {
   /** Under an answer's limits on numbers and names, which every release can read. */
   private static @Nullable Object read(byte[] json, Class<?> type) throws IOException {
     try (JsonParser parser = JsonSource.ANSWER.newFactory().createParser(json)) {
-      return Mappers.RECORDS.readValue(parser, type);
+      return Mappers.RECORDS.reader(type).readValue(parser);
     }
   }
 }

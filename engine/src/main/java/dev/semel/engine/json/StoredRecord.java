@@ -59,6 +59,6 @@ public final class StoredRecord<T> {
   /** The handler may have changed the value that it was given, so the record is bound again. */
   private JsonNode known() throws IOException {
     T unchanged = ValueJson.readRecord(json, type, new UnknownFields());
-    return Trees.parse(Mappers.RECORDS.writeValueAsBytes(unchanged));
+    return Trees.parse(Mappers.RECORDS.write(unchanged));
   }
 }

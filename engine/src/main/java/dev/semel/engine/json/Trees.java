@@ -18,7 +18,7 @@ final class Trees {
 
   static JsonNode parse(byte[] record) throws IOException {
     try (JsonParser parser = parserOfText(record)) {
-      return Mappers.PLAIN.readTree(parser);
+      return Mappers.PLAIN.reader(JsonNode.class).readValue(parser);
     }
   }
 
@@ -39,6 +39,6 @@ final class Trees {
   }
 
   static byte[] write(JsonNode tree) throws IOException {
-    return Mappers.PLAIN.writeValueAsBytes(tree);
+    return Mappers.PLAIN.write(tree);
   }
 }

@@ -2,10 +2,7 @@ package dev.semel.engine.json;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,14 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class ValueJson {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
-
-  private static final ClassValue<ObjectReader> INPUT_READERS = readersOf(Mappers.INPUTS);
-  private static final ClassValue<ObjectReader> ANSWER_READERS = readersOf(Mappers.MESSAGES);
-  private static final ClassValue<ObjectReader> RECORD_READERS = readersOf(Mappers.RECORDS);
-  private static final ClassValue<ObjectReader> PLAIN_READERS = readersOf(Mappers.PLAIN);
-  private static final ClassValue<ObjectWriter> MESSAGE_WRITERS = writersOf(Mappers.MESSAGES);
-  private static final ClassValue<ObjectWriter> RECORD_WRITERS = writersOf(Mappers.RECORDS);
-  private static final ClassValue<ObjectWriter> PLAIN_WRITERS = writersOf(Mappers.PLAIN);
 
   private ValueJson() {}
 
@@ -53,7 +42,7 @@ public final class ValueJson {
       return type.cast(json);
     }
     try {
-      T input = bind(json, JsonSource.INPUT, INPUT_READERS.get(type));
+      T input = bind(json, JsonSource.INPUT, Mappers.INPUTS.reader(type));
       if (input == null) {
         throw new MalformedInput("the body must not be null");
       }
@@ -67,21 +56,21 @@ public final class ValueJson {
 
   /** Builds the readers for an input type now, so that the first command need not wait for that. */
   public static void expectInput(Class<?> type) {
-    var _ = INPUT_READERS.get(type);
+    var _ = Mappers.INPUTS.reader(type);
   }
 
   /** Binds an outcome's body, ignoring the fields that {@code type} lacks. */
   public static <T> T readAnswer(byte[] json, Class<T> type) {
-    return read(json, type, ANSWER_READERS);
+    return read(json, type, Mappers.MESSAGES);
   }
 
   /** Binds as {@link #readAnswer} does, for code outside a handler, which shares this Jackson. */
   public static <T> T read(byte[] json, Class<T> type) {
-    return read(json, type, PLAIN_READERS);
+    return read(json, type, Mappers.PLAIN);
   }
 
   static <T> T readRecord(byte[] json, Class<T> type, UnknownFields unknown) {
-    ObjectReader reader = RECORD_READERS.get(type).withHandler(unknown);
+    ObjectReader reader = Mappers.RECORDS.reader(type).withHandler(unknown);
     try {
       return bind(json, JsonSource.RECORD, reader);
     } catch (IOException e) {
@@ -99,17 +88,17 @@ public final class ValueJson {
 
   /** Writes a reply or an effect's body. */
   public static byte[] write(@Nullable Object value) {
-    return write(value, MESSAGE_WRITERS);
+    return write(value, Mappers.MESSAGES);
   }
 
   /** Writes as {@link #write} does, for code outside a handler, which shares this Jackson. */
   public static byte[] writePlain(Object value) {
-    return write(value, PLAIN_WRITERS);
+    return write(value, Mappers.PLAIN);
   }
 
   /** Writes a record, unless it would not read back as it is. */
   public static byte[] writeRecord(Object value) {
-    byte[] json = write(Objects.requireNonNull(value, "value"), RECORD_WRITERS);
+    byte[] json = write(Objects.requireNonNull(value, "value"), Mappers.RECORDS);
     try {
       if (!(value instanceof byte[])) {
         RoundTrip.check(value, json);
@@ -120,12 +109,12 @@ public final class ValueJson {
     }
   }
 
-  private static <T> T read(byte[] json, Class<T> type, ClassValue<ObjectReader> readers) {
+  private static <T> T read(byte[] json, Class<T> type, Binder binder) {
     if (type == byte[].class) {
       return type.cast(json.clone());
     }
     try {
-      return bind(json, JsonSource.ANSWER, readers.get(type));
+      return bind(json, JsonSource.ANSWER, binder.reader(type));
     } catch (IOException e) {
       throw doesNotFit(type, e);
     }
@@ -144,12 +133,12 @@ public final class ValueJson {
         "the JSON does not fit " + type.getName() + ": " + reason(failure), failure);
   }
 
-  private static byte[] write(@Nullable Object value, ClassValue<ObjectWriter> writers) {
+  private static byte[] write(@Nullable Object value, Binder binder) {
     if (value instanceof byte[] bytes) {
       return bytes.clone();
     }
     try {
-      return writers.get(value == null ? Object.class : value.getClass()).writeValueAsBytes(value);
+      return binder.write(value);
     } catch (IOException e) {
       throw new UncheckedIOException("a value cannot be written as JSON: " + reason(e), e);
     }
@@ -162,26 +151,5 @@ public final class ValueJson {
     return failure instanceof JacksonException json
         ? json.getOriginalMessage()
         : failure.getMessage();
-  }
-
-  private static ClassValue<ObjectWriter> writersOf(ObjectMapper mapper) {
-    return new ClassValue<>() {
-      @Override
-      protected ObjectWriter computeValue(Class<?> type) {
-        return mapper.writerFor(type);
-      }
-    };
-  }
-
-  private static ClassValue<ObjectReader> readersOf(ObjectMapper mapper) {
-    return new ClassValue<>() {
-      @Override
-      protected ObjectReader computeValue(Class<?> type) {
-        // Text such as "1 299" must not be read as its first number.
-        return type.isPrimitive() || Number.class.isAssignableFrom(type)
-            ? mapper.readerFor(type).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            : mapper.readerFor(type);
-      }
-    };
   }
 }

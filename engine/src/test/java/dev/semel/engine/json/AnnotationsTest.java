@@ -12,7 +12,10 @@ import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
@@ -23,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -62,7 +66,7 @@ class AnnotationsTest {
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Fields(
-      @Nullable Plain plain,
+      @Nullable DayOfWeek plain,
       @Nullable LowerCase lower,
       @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
           @Nullable Plain open,
@@ -151,6 +155,19 @@ class AnnotationsTest {
       assertThat(ValueJson.readInput(json("item", "\"tea\"" + rest), Order.class))
           .isEqualTo(new Order("tea", 0, null, null));
     }
+  }
+
+  @Test
+  void anApplicationsOwnRulesForMissingAndUnknownValuesHold() {
+    record Order(
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @Nullable List<String> items,
+        @JsonProperty(required = true) @Nullable String note) {}
+    assertThat(ValueJson.readInput(json("items", "null,\"note\":null"), Order.class).items())
+        .isEmpty();
+    assertThatThrownBy(() -> ValueJson.readInput(json("items", "[]"), Order.class))
+        .hasMessage("note is required");
+    assertThat(ValueJson.readAnswer("\"LATER\"".getBytes(UTF_8), Plain.class))
+        .isEqualTo(Plain.UNKNOWN);
   }
 
   @Test

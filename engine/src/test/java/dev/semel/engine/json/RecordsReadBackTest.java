@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A record reads back as it was written, or its write fails. */
 @SuppressWarnings({"unused", "EffectivelyPrivate"}) // Jackson calls the getters.
@@ -276,6 +278,41 @@ class RecordsReadBackTest {
             BitSet.valueOf(new long[] {1}))) {
       assertNotWritten(value, "could not be read back");
     }
+  }
+
+  @Test
+  void aHelperMethodsFieldIsNotAnUnknownOne() {
+    byte[] json = ValueJson.writeRecord(new Ledger(List.of(1L)));
+    assertThat(new StoredRecord<>(json, Ledger.class).hasUnknownFields()).isFalse();
+  }
+
+  private static final CompletableFuture<Void> INITIALISING = new CompletableFuture<>();
+  private static final CompletableFuture<Void> MAY_GO_ON = new CompletableFuture<>();
+
+  enum Slow {
+    ONLY;
+
+    static {
+      INITIALISING.complete(null);
+      MAY_GO_ON.join();
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anInitialiserThatHangsHoldsUpNoOtherClass() {
+    record Stuck(Slow slow) {}
+    record Innocent(long cents) {}
+    var stuck =
+        CompletableFuture.runAsync(
+            () -> read("{}", Stuck.class), Thread.ofPlatform().daemon()::start);
+    try {
+      INITIALISING.join();
+      assertReadsBack(new Innocent(1));
+    } finally {
+      MAY_GO_ON.complete(null);
+    }
+    stuck.join();
   }
 
   @Test
