@@ -15,7 +15,9 @@ import dev.semel.engine.port.DiskRoom;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import dev.semel.engine.request.GroupRequest;
+import dev.semel.rows.Row;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +52,21 @@ class CommandsTest {
 
   @Test
   void aCommandFromBeforeAnUpgradeIsStillToldFromAnother() {
-    TestGroup old = new TestGroup(1);
-    old.featureLevel = FeatureLevel.FIRST;
-    old.newView().ask(command("key", "add", "5", 0));
-    old.featureLevel = FeatureLevel.THIRD;
-    old.runSeconds(1);
+    // Build 8faf95b stored the first of these fingerprints, and build e92b62ad the second.
+    for (String frozen : List.of("25d5042de6bdb028", "ebd63e85cf596e6b")) {
+      TestGroup old = new TestGroup(1);
+      old.newView().ask(command("key", "add", "5", 0));
+      old.checkpoint();
+      byte[] key = AppKey.of("shop", "ann").idempotencyRecord("key");
+      Row written = old.rows.get(key);
+      byte[] earlier = Arrays.copyOf(written.value(), written.value().length - Long.BYTES);
+      System.arraycopy(HexFormat.of().parseHex(frozen), 0, earlier, 0, Long.BYTES);
+      old.rows.rows.put(key, new Row(key, earlier, written.bucket()));
+      old.newView();
 
-    assertThat(((GroupReply.Done) old.ask(command("key", "add", "5", 0))).repeated()).isTrue();
-    assertThat(problem(old.ask(command("key", "add", "6", 0)))).isEqualTo(Problem.KEY_REUSED);
+      assertThat(((GroupReply.Done) old.ask(command("key", "add", "5", 0))).repeated()).isTrue();
+      assertThat(problem(old.ask(command("key", "add", "6", 0)))).isEqualTo(Problem.KEY_REUSED);
+    }
   }
 
   @Test

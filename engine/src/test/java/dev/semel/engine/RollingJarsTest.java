@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.semel.api.Application;
 import dev.semel.api.Transaction;
 import dev.semel.engine.request.GroupReply;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While a jar rolls out, either version may lead a group. */
 class RollingJarsTest {
@@ -192,6 +194,22 @@ class RollingJarsTest {
         .isEqualTo(
             """
             {"open":[],"sent":[{"item":"tea","count":1,"gift":true}],"method":{"@type":"Voucher"}}""");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: removed-field-freezes-a-list")
+  void anElementWhoseClassHasLostAFieldCanBeChanged() {
+    store(LINES);
+    rewrite(Line[].class, old -> new Line[] {new Line("tea", 9), old[1]});
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: unwrapped-class-drops-fields")
+  void aClassWithAnUnwrappedPartKeepsUnknownFields() {
+    record Flat(long cents, @JsonUnwrapped Line line) {}
+    store("{\"cents\":1,\"item\":\"tea\",\"count\":1,\"gift\":true}");
+    rewrite(Flat.class, old -> old);
+    assertThat(stored()).contains("gift");
   }
 
   private void store(String json) {

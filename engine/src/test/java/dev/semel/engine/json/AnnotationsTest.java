@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An annotation is obeyed or refused, and never lets a value change. */
 class AnnotationsTest {
@@ -168,6 +169,13 @@ class AnnotationsTest {
         .hasMessage("note is required");
     assertThat(ValueJson.readAnswer("\"LATER\"".getBytes(UTF_8), Plain.class))
         .isEqualTo(Plain.UNKNOWN);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: shared-annotations-are-passed-over")
+  void anInputMayHaveAReadOnlyPrimitive() {
+    record Order(String item, @JsonProperty(access = JsonProperty.Access.READ_ONLY) long fee) {}
+    assertThat(ValueJson.readInput(json("item", "\"tea\""), Order.class).fee()).isZero();
   }
 
   @Test

@@ -145,6 +145,30 @@ class ApplicationsTest {
   }
 
   @Test
+  void aRunOfTheNodesOwnCodeThatHoldsItsLoopIsBarredBeforeTheNodeHalts() throws Exception {
+    ClassLoader own = Blocker.class.getClassLoader();
+    Runnable halt = () -> warningsAtHalt.complete(bars.warnings());
+    try (HandlerThreads threads = new HandlerThreads()) {
+      Sandbox semel =
+          new Sandbox(
+              new GuardedApplication(
+                  new Blocker(), own, handler -> new Guard(handler, own, threads, bars, halt)));
+      CompletableFuture<?> run;
+      synchronized (Blocker.LOCK) {
+        run = CompletableFuture.runAsync(() -> semel.command("key", "write", "\"late\""));
+        assertThat(warningsAtHalt.get())
+            .containsExactly(
+                "the command write of blocker is barred on one key; see `semel handlers list`");
+      }
+
+      // This halt is a pretence, so the run goes on once it has the lock.
+      assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
+      assertThat(bars.warnings()).as("a run that ends takes its bar back").isEmpty();
+      assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
+    }
+  }
+
+  @Test
   void aBarKeepsOneHandlerFromOneKey() throws IOException {
     Sandbox semel = new Sandbox(load(Blocker.class, "blocker"));
     bars.add("command write of blocker", "key");
