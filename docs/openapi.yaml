@@ -426,7 +426,7 @@ components:
       description: >-
         A repeat with the same app, key and idempotency key gets the first answer. It has 1 to
         255 characters, and is the same key whether it is written bare or as a quoted string.
-      schema: { type: string, pattern: "^[!-~]{1,512}$" }
+      schema: { type: string, pattern: '^([!-~]{1,255}|"([!#-\[\]-~]|\\["\\]){1,255}")$' }
     Wait:
       name: wait
       in: query

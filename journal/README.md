@@ -4,6 +4,12 @@ One page for each key decision: the problem, the options with their numbers, and
 from when it was written. [Performance](../docs/performance.md) has the current ones. A page that is marked *replaced* describes
 code that is gone; its measurements still say why.
 
+## Bugs
+
+Each file `bug-NAME.md` is one bug: who found it, how it showed, its cause, its fix with what that costs, and its test. The open ones are the
+README's [known issues](../README.md#known-issues). [The fix for stuck handlers](bug-stuck-handler-halts-nodes.md) replaces the choices in
+`handlers-on-the-loop.md` and `guard-by-public-means.md`.
+
 ## The shape of the system
 
 - [Why chronon is slow, and what Semel does instead](why-chronon-is-slow.md)
