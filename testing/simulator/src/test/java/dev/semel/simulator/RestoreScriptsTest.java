@@ -54,9 +54,12 @@ class RestoreScriptsTest {
     semel.run(3 * SECOND);
     List<FakeDataFolder> after = copies();
 
+    // With two other members given up, there is no majority without the leaver.
+    semel.cluster.assignment().groups().getFirst().subList(0, 2).stream()
+        .map(semel.cluster::machine)
+        .forEach(Machine::destroy);
     restore(all.stream().map(it -> (it == leaver ? after : before).get(it.node() - 1)).toList());
 
-    semel.await("the group is whole", () -> semel.isWhole(0));
     assertThat(semel.count(0)).isEqualTo(2);
   }
 
@@ -103,8 +106,11 @@ class RestoreScriptsTest {
     all.forEach(it -> it.putBack(copies.get(it.node() - 1).copy(), /* old= */ false));
     all.forEach(Machine::start);
     semel.run(5 * SECOND);
-    recover.acceptCopies(all.getFirst().wallMillis(), _ -> true);
-    semel.run(SECOND);
+    long wallMillis = all.getFirst().wallMillis();
+    for (int round = 0; round < 5; round++) {
+      recover.acceptCopies(wallMillis, _ -> true);
+      semel.run(SECOND);
+    }
   }
 
   private GroupStatus primary() {
