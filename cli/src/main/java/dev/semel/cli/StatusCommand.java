@@ -8,7 +8,6 @@ import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.map.NodeEntry;
-import dev.semel.server.map.Zones;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
       ClusterStatus clusterStatus = waits ? awaitReady(admin) : admin.settledStatus();
-      List<Integer> crowded = Zones.crowdedGroups(clusterStatus.map());
+      List<Integer> crowded = clusterStatus.map().crowdedGroups();
       Result result =
           new Result(
               clusterStatus.map().cluster(),

@@ -154,4 +154,9 @@ public record ClusterMap(
       throw new IllegalArgumentException("not a usable cluster map: " + otherwise);
     }
   }
+
+  /** The groups that the loss of one zone would stop, although a better placement exists. */
+  public List<Integer> crowdedGroups() {
+    return Zones.crowdedGroups(nodes, placement);
+  }
 }

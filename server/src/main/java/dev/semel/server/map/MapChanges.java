@@ -118,7 +118,7 @@ public final class MapChanges {
 
   private static ClusterMap placed(
       ClusterMap map, List<NodeEntry> nodes, List<List<Integer>> from) {
-    if (nodes.equals(map.nodes()) && Zones.crowdedGroups(map).isEmpty()) {
+    if (nodes.equals(map.nodes()) && map.crowdedGroups().isEmpty()) {
       return map;
     }
     NodeEntry.checkDistinct(nodes);

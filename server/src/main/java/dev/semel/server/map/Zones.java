@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** How many of a group's members a zone may hold, given the nodes that are to stay. */
-public final class Zones {
+final class Zones {
   /** What a zone may hold of a small group if there are too few zones to outlive each of them. */
   private static final int MOST_WITH_FEW_ZONES = 2;
 
@@ -26,13 +26,13 @@ public final class Zones {
    * The groups that the loss of one zone would stop, although the nodes allow a better placement.
    * Earlier versions placed groups of three or four members so.
    */
-  public static List<Integer> crowdedGroups(ClusterMap map) {
-    Zones zones = new Zones(map.nodes(), map.groupSize());
+  static List<Integer> crowdedGroups(List<NodeEntry> nodes, List<List<Integer>> placement) {
+    Zones zones = new Zones(nodes, placement.getFirst().size());
     if (!zones.canOutliveAny()) {
       return List.of();
     }
-    return IntStream.range(0, map.groups())
-        .filter(group -> mostInAZone(map, group) > zones.safeShare())
+    return IntStream.range(0, placement.size())
+        .filter(group -> mostInAZone(nodes, placement.get(group)) > zones.safeShare())
         .boxed()
         .toList();
   }
@@ -81,10 +81,9 @@ public final class Zones {
     return nodeCounts.values().stream().mapToLong(it -> Math.min(it, share)).sum() >= groupSize;
   }
 
-  private static long mostInAZone(ClusterMap map, int group) {
-    List<Integer> placed = map.placement().get(group);
-    List<NodeEntry> nodes = map.nodes().stream().filter(it -> placed.contains(it.id())).toList();
-    return Collections.max(count(nodes).values());
+  private static long mostInAZone(List<NodeEntry> nodes, List<Integer> placed) {
+    List<NodeEntry> members = nodes.stream().filter(it -> placed.contains(it.id())).toList();
+    return Collections.max(count(members).values());
   }
 
   private static Map<String, Long> count(List<NodeEntry> nodes) {

@@ -28,7 +28,7 @@ class ZonesTest {
     assertThat(zonesOfGroups(map)).containsOnly(expected);
     assertThat(map.placement().stream().flatMap(List::stream).distinct())
         .hasSameSizeAs(map.nodes());
-    assertThat(Zones.crowdedGroups(map)).isEmpty();
+    assertThat(map.crowdedGroups()).isEmpty();
   }
 
   @Test
@@ -52,7 +52,7 @@ class ZonesTest {
   void groupsThatAnEarlierVersionCrowdedAreNamedAndSpreadByAddingAnyMember() {
     List<NodeEntry> nodes = nodes(1, "abca");
     ClusterMap crowded = found("abc").next(nodes, List.of(List.of(1, 2, 3), List.of(1, 4, 3)));
-    assertThat(Zones.crowdedGroups(crowded)).containsExactly(1);
+    assertThat(crowded.crowdedGroups()).containsExactly(1);
 
     ClusterMap spread = MapChanges.add(crowded, nodes.subList(0, 1));
 

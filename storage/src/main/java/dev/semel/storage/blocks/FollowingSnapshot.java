@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * to be sent again no longer fit in memory. A {@link SnapshotSender} then gives the rest. The
  * group's monitor guards all state here, and no disk is read under it.
  */
-final class FollowingSnapshot implements StateStore.Snapshot {
+final class FollowingSnapshot implements StateStore.Snapshot, StoredGroup.Follower {
   /** What a row that waits takes in memory, beside its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 100;
 
@@ -105,8 +105,8 @@ final class FollowingSnapshot implements StateStore.Snapshot {
     }
   }
 
-  /** The group, whose monitor the caller holds, is about to make these changes. */
-  void beforeWrite(List<Change> changes) {
+  @Override
+  public void beforeWrite(List<Change> changes) {
     List<Change> stale =
         changes.stream()
             .filter(change -> reading || Arrays.compareUnsigned(change.key(), unread) < 0)
@@ -123,13 +123,13 @@ final class FollowingSnapshot implements StateStore.Snapshot {
     }
   }
 
-  /** The group, whose monitor the caller holds, has made the changes. */
-  void afterWrite(GroupState written) {
+  @Override
+  public void afterWrite(GroupState written) {
     state = written;
   }
 
-  /** Stops following the group, whose monitor the caller holds. */
-  void pin() {
+  @Override
+  public void pin() {
     if (rest == null) {
       group.removeFollower(this);
       rest = new SnapshotSender(folder, permanent, state, inventory, unread);

@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
@@ -25,6 +26,17 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // States are compared to see whether a change came between.
 final class StoredGroup implements Rows {
+  /** A snapshot that hears of the group's writes. Each call comes under the group's monitor. */
+  interface Follower {
+    /** The group is about to make these changes. */
+    void beforeWrite(List<Change> changes);
+
+    void afterWrite(GroupState written);
+
+    /** The snapshot must stop following the group. */
+    void pin();
+  }
+
   private final int number;
   private final BlockFolder folder;
   private final PermanentRows permanent;
@@ -33,7 +45,7 @@ final class StoredGroup implements Rows {
   private final BlockSearch cachedSearch;
 
   /** The snapshots that keep up with writes. One may leave while it is told of a write. */
-  private final List<FollowingSnapshot> followers = new CopyOnWriteArrayList<>();
+  private final List<Follower> followers = new CopyOnWriteArrayList<>();
 
   /** What reads go by. Null if the store does not have the group. */
   private volatile @Nullable GroupState state;
@@ -93,7 +105,7 @@ final class StoredGroup implements Rows {
   /** Takes over the caller's hold on the new state's files. Null drops the group. */
   synchronized void replace(@Nullable GroupState next) {
     GroupState before = state;
-    followers.forEach(FollowingSnapshot::pin);
+    followers.forEach(Follower::pin);
     keys.reset();
     commit(next, permanent.newBatch());
     if (before != null) {
@@ -101,11 +113,11 @@ final class StoredGroup implements Rows {
     }
   }
 
-  void addFollower(FollowingSnapshot follower) {
+  void addFollower(Follower follower) {
     followers.add(follower);
   }
 
-  void removeFollower(FollowingSnapshot follower) {
+  void removeFollower(Follower follower) {
     followers.remove(follower);
   }
 
