@@ -11,7 +11,6 @@ the runs.
 handler that reads such a name is told that it is absent; if the disk says otherwise, the run counts for nothing. After sixteen wasted fetches a
 request gets 429, and an outcome is postponed.
 
-**Cost.** Such a handler runs four times, and holds its loop for up to 256 reads. One that draws more names than that cannot commit in such a group. A
-handler that reads a long chain of records from disk still starts again at each; that ends, but slowly.
+**Cost.** Such a handler runs four times, and holds its loop for up to 256 reads. One that draws more names than that cannot commit in such a group.
 
 **Test.** `RestartedRunsTest`.

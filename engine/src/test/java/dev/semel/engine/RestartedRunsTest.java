@@ -8,7 +8,12 @@ import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.api.Transaction;
 import dev.semel.engine.request.GroupReply.Problem;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** No row is in memory, so a run starts afresh at each record that it has not named before. */
@@ -22,6 +27,7 @@ class RestartedRunsTest {
   private final TestGroup group = new TestGroup(1);
   private final Scripted app = new Scripted(group);
   private int runs;
+  private boolean walking;
 
   RestartedRunsTest() {
     group.newView();
@@ -93,6 +99,43 @@ class RestartedRunsTest {
   }
 
   @Test
+  void aLongChainOfRecordsDoesNotCostARunEach() {
+    storeChain(3_000);
+
+    assertThat(body(group.ask(app.query((records, _) -> walkChain(records))))).isEqualTo("3000");
+    assertThat(runs).isLessThan(50);
+  }
+
+  @Test
+  void aChainOnASlowDiskHoldsTheLoopForOneReadBetweenTicks() {
+    storeChain(100);
+    List<Integer> readsInRuns = new ArrayList<>();
+    group.rows.beforeRead =
+        () -> {
+          if (walking) {
+            readsInRuns.add(runs);
+            group.freeze(Duration.ofMillis(30));
+          }
+        };
+
+    assertThat(body(group.ask(app.query((records, _) -> walkChain(records))))).isEqualTo("100");
+    assertThat(readsInRuns).hasSize(1);
+  }
+
+  @Test
+  void aReadThatFailsBecauseItsHandlerWasInterruptedDoesNotFailTheNode() {
+    storeChain(100);
+    group.rows.beforeRead =
+        () -> {
+          if (walking) {
+            throw new UncheckedIOException(new ClosedByInterruptException());
+          }
+        };
+
+    assertThat(body(group.ask(app.query((records, _) -> walkChain(records))))).isEqualTo("100");
+  }
+
+  @Test
   void aStaticInitialiserIsNotUnwound() {
     var query =
         app.query(
@@ -101,6 +144,36 @@ class RestartedRunsTest {
               return Lazy.BALANCE;
             });
     assertThat(body(group.ask(query))).isEqualTo("100");
+  }
+
+  /** Leaves records on disk, each of which names the next. */
+  private void storeChain(int length) {
+    group.ask(
+        app.command(
+            tx -> {
+              for (int link = 0; link < length; link++) {
+                tx.put("link/" + link, link + 1);
+              }
+              return 0;
+            }));
+    group.checkpoint();
+    group.newView();
+  }
+
+  private int walkChain(Records records) {
+    runs++;
+    walking = true;
+    try {
+      int link = 0;
+      for (Optional<Integer> next = Optional.of(0);
+          next.isPresent();
+          next = records.get("link/" + link, Integer.class)) {
+        link = next.get();
+      }
+      return link;
+    } finally {
+      walking = false;
+    }
   }
 
   private int book(Transaction tx) {

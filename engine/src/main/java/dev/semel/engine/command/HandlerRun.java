@@ -16,6 +16,8 @@ import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.RowRef;
 import dev.semel.rows.Row;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -80,6 +82,7 @@ final class HandlerRun extends WriteSet<RowRef> {
    */
   private final Set<RowRef> guessedAbsent = new LinkedHashSet<>();
 
+  private int rowsReadAtOnce;
   private boolean wasAbandoned;
   private @Nullable RuntimeException storeFailure;
   private @Nullable String whyNotReady;
@@ -271,6 +274,10 @@ final class HandlerRun extends WriteSet<RowRef> {
       return primary.pending.read(ref);
     } else if (HandlerStack.isInInitialiser()) {
       return fromStore(() -> primary.pending.readFromStore(ref));
+    } else if (restarts.mayReadAtOnce(rowsReadAtOnce + 1) && fromStore(() -> tryLoad(ref))) {
+      rowsReadAtOnce++;
+      loadedBytes += ref.valueBytes();
+      return primary.pending.read(ref);
     } else if (restarts.mayReadInPlace(guessedAbsent.size() + 1)) {
       // The disk is read once the handler has ended, so that a slow one does not count as its hang.
       guessedAbsent.add(ref);
@@ -285,6 +292,18 @@ final class HandlerRun extends WriteSet<RowRef> {
     RowRef ref = fromStore(() -> primary.pending.find(appKey.record(name)));
     loadedBytes += ref.valueBytes();
     return ref;
+  }
+
+  /** Stopping a handler interrupts its thread, which fails a read although the disk is sound. */
+  private boolean tryLoad(RowRef ref) {
+    try {
+      return primary.pending.hasTimeToWaitForDisk() && primary.pending.tryLoadNow(ref);
+    } catch (UncheckedIOException failure) {
+      if (failure.getCause() instanceof ClosedChannelException) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   /** A damaged store must fail the node, not the handler. So must a look-up that was cut short. */

@@ -17,7 +17,11 @@ final class Restarts {
   /** Reads in place hold up the loop, for some tens of milliseconds at this number. */
   private static final int MOST_ROWS_IN_PLACE = 256;
 
+  /** Few handlers need more fetches than this, unless they go through a long chain of records. */
+  private static final int FETCHES_BEFORE_READING_AT_ONCE = 16;
+
   private @Nullable RowRef awaited;
+  private int fetches;
 
   /** How many runs did not use the row that was fetched for them. */
   private int wasted;
@@ -27,12 +31,21 @@ final class Restarts {
     return wasted >= WASTED_BEFORE_READING_IN_PLACE && rows <= MOST_ROWS_IN_PLACE;
   }
 
+  /**
+   * Whether a run may read this many rows from the disk as its handler asks for them. Otherwise a
+   * chain of n records takes n runs, and n * n / 2 reads.
+   */
+  boolean mayReadAtOnce(int rows) {
+    return fetches - wasted >= FETCHES_BEFORE_READING_AT_ONCE && rows <= MOST_ROWS_IN_PLACE;
+  }
+
   /** Notes a run that used these rows and lacked one. Returns whether another may follow. */
   boolean tryAnother(RowRef missing, List<RowRef> used) {
     if (awaited != null && !used.contains(awaited)) {
       wasted++;
     }
     awaited = missing;
+    fetches++;
     return wasted < MOST_WASTED;
   }
 }

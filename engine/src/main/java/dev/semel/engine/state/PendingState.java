@@ -11,6 +11,7 @@ import dev.semel.rows.KeyHash;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class PendingState {
 
   /** The loop itself loads this much between two ticks. Reader threads load the rest. */
   private static final int MOST_PEEKED_BYTES = 2 << 20;
+
+  /** Running handlers wait this long for the disk between two ticks, and for one read more. */
+  private static final long MOST_WAITED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** However small the node's memory is, a run may use a few of the largest records. */
   private static final long LEAST_RUN_BYTES = 8L * Limits.DECISION_BYTES;
@@ -54,6 +58,7 @@ public final class PendingState {
 
   private final MemoryAccount inheritedMemory;
   private long peekedBytes;
+  private long waitedNanos;
 
   private boolean version1Rows = true;
 
@@ -130,10 +135,17 @@ public final class PendingState {
   /** Loads a row, waiting for the disk, unless its fetch has begun or other work waits for it. */
   public boolean tryLoadNow(RowRef ref) {
     if (index.hasRoomForStored() && fetcher.tryCancel(ref)) {
+      long beganNanos = ports.nanos();
       index.putStored(ref, source().get(ref.key));
       ref.loaded = true;
+      waitedNanos += ports.nanos() - beganNanos;
     }
     return ref.loaded;
+  }
+
+  /** False once {@link #tryLoadNow} has held the loop up for long enough in this tick. */
+  public boolean hasTimeToWaitForDisk() {
+    return waitedNanos < MOST_WAITED_NANOS;
   }
 
   /** Decides a row's next value; null deletes it. */
@@ -192,6 +204,7 @@ public final class PendingState {
 
   public void tick() {
     peekedBytes = 0;
+    waitedNanos = 0;
     evict();
     if (fetcher.isBlocked()) {
       fetcher.shed();
