@@ -8,8 +8,8 @@ provider charged too.
 **Cause.** An effect of the copy was marked as in doubt at the present address. The log did not hold the earlier one.
 
 **Fix.** From feature level 4 the destination's record holds its address, and a restore keeps that of the copy. An effect in doubt goes to
-no other, so it becomes unknown.
+no other, so it becomes unknown. A copy from an earlier release holds no address, so there the effect is unknown whatever the `url` is.
 
-**Cost.** A copy from an earlier release holds no address, so it must still be restored with the `url` that it had.
+**Cost.** After such an earlier copy is restored, an operator must settle each keyed effect that it held as unsent, even if the `url` is the same.
 
-**Test.** `RestoreTest.aKeyedEffectOfTheCopyDoesNotGoToAnotherAddress`.
+**Test.** `RestoreTest.aKeyedEffectOfTheCopyDoesNotGoToAnotherAddress` and `aKeyedEffectOfACopyThatNamesNoAddressIsUnknown`.

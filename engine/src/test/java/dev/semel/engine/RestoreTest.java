@@ -255,6 +255,29 @@ class RestoreTest {
     assertThat(group.report("pay").unknown()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyedEffectOfACopyThatNamesNoAddressIsUnknown(boolean upgraded) {
+    group.featureLevel = FeatureLevel.THIRD;
+    start(Kind.IDEMPOTENCY_KEY);
+    pay.down = true;
+    group.order("o");
+    int copy = group.commit;
+    pay.down = false;
+    group.runSeconds(1);
+    assertThat(pay.actions).containsExactly("o");
+    pay.calls.clear();
+
+    Destination moved = group.destinations.getFirst().withAddresses(List.of("elsewhere"));
+    group.destinations = List.of(moved, Destination.fenced("ship"));
+    group.featureLevel = upgraded ? FeatureLevel.FOURTH : FeatureLevel.THIRD;
+    group.restore(copy);
+    group.newView().runSeconds(5);
+
+    assertThat(pay.calls).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
   @Test
   void aRepeatAfterARestoreOutlastsAFailOver() {
     start(Kind.AT_MOST_ONCE);

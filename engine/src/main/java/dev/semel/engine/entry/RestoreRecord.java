@@ -24,10 +24,15 @@ public record RestoreRecord(long through, String address, boolean jumped, List<R
     return through != NOT_RESTORED;
   }
 
+  /** Where the copy's effects may have gone. If the copy did not say, it matches no address. */
+  public String origin() {
+    return address.isEmpty() ? "an address that the restored copy does not name" : address;
+  }
+
   /** Another restore. If the last is pending, its effects may have gone to either address. */
   RestoreRecord begun(long sequence, String calledAt) {
-    boolean same = address.isEmpty() || address.equals(calledAt);
-    return new RestoreRecord(sequence, same ? calledAt : address + " or " + calledAt, false, gaps);
+    boolean same = !isPending() || address.equals(calledAt);
+    return new RestoreRecord(sequence, same ? calledAt : origin() + " or " + calledAt, false, gaps);
   }
 
   public RestoreRecord ended() {

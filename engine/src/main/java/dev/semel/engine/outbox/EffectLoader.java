@@ -341,11 +341,13 @@ final class EffectLoader {
     }
     if (effect.row.progress() instanceof EffectProgress.Plain) {
       long emittedMillis = Nonce.wallMillis(effect.row.nonce());
-      String address =
-          restore.address().isEmpty() ? destinationState.channel().address() : restore.address();
-      progress.amend(effect, new EffectProgress.Marked(emittedMillis, clock.millis(), address));
+      progress.amend(
+          effect, new EffectProgress.Marked(emittedMillis, clock.millis(), restore.origin()));
     } else if (effect.row.progress() instanceof EffectProgress.Marked mark && mark.rejected()) {
       progress.amend(effect, mark.reopened());
+    } else if (effect.row.progress() instanceof EffectProgress.Marked mark
+        && mark.address().isEmpty()) {
+      progress.amend(effect, mark.withKey(restore.origin(), mark.keyLifetimeMillis()));
     }
     effect.addDoubt(Doubt.UNANSWERED);
   }
