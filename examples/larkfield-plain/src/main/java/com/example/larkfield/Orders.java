@@ -29,12 +29,13 @@ final class Orders {
   }
 
   Customer.Receipt place(Transaction tx, Order order) {
-    // Progress is written later than its order, so it can outlive it.
+    // Either record may outlive the other.
     if (tx.get("order/" + order.id(), Order.class).isPresent()
         || tx.get("progress/" + order.id(), Progress.class).isPresent()) {
       throw Refusal.conflict("this customer already has an order " + order.id());
     }
     tx.put("order/" + order.id(), order, retention);
+    tx.put("progress/" + order.id(), Progress.START, retention);
     calls.askForApproval(tx, order);
     return Customer.countCommand(tx, 1);
   }
@@ -49,7 +50,7 @@ final class Orders {
 
   void answered(Transaction tx, Step step, Outcome outcome) {
     String id = outcome.context();
-    Progress before = progress(tx, id);
+    Progress before = tx.get("progress/" + id, Progress.class).orElse(Progress.START);
     if (before.status().abandoned()) {
       // The order ended while this call was in flight.
       if (outcome.succeeded()) {
@@ -86,12 +87,15 @@ final class Orders {
   }
 
   private static Order order(Records records, String id) {
-    return records
-        .get("order/" + id, Order.class)
-        .orElseThrow(() -> Refusal.notFound("this customer has no order " + id));
+    return records.get("order/" + id, Order.class).orElseThrow(() -> noOrder(id));
   }
 
+  /** An order whose progress has expired is gone, since nothing says what a cancel must undo. */
   private static Progress progress(Records records, String id) {
-    return records.get("progress/" + id, Progress.class).orElse(Progress.START);
+    return records.get("progress/" + id, Progress.class).orElseThrow(() -> noOrder(id));
+  }
+
+  private static Refusal noOrder(String id) {
+    return Refusal.notFound("this customer has no order " + id);
   }
 }

@@ -10,7 +10,7 @@ import java.util.Set;
  * @param held the steps that have succeeded and not been undone
  */
 record Progress(Status status, Set<Step> held) {
-  /** The state of an order that has no progress record yet. */
+  /** The state of an order that has just been placed. */
   static final Progress START = new Progress(Status.PLACED, Set.of());
 
   Progress with(Step step) {

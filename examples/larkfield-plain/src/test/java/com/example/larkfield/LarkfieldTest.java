@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Application;
 import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
 import dev.semel.testkit.Call;
 import dev.semel.testkit.Reply;
 import dev.semel.testkit.Sandbox;
@@ -12,10 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LarkfieldTest {
   private static final String ORDER =
@@ -44,6 +48,42 @@ class LarkfieldTest {
     assertThatThrownBy(() -> semel.command("ada", "place", ORDER.replace(good, bad)))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(field);
+  }
+
+  /** A cluster may expire records in any order, and the sandbox does not, so a command does it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderWhoseProgressExpiresFirstIsNotCancelledWithoutARefund(boolean tuned) {
+    Application larkfield = tuned ? new dev.semel.larkfield.Larkfield() : new Larkfield();
+    Sandbox semel =
+        sandbox(
+            new Application() {
+              @Override
+              public String name() {
+                return larkfield.name();
+              }
+
+              @Override
+              public void register(Registry registry, Settings settings) {
+                larkfield.register(registry, settings);
+                registry.command(
+                    "expire",
+                    Integer.class,
+                    Set.of(),
+                    (tx, input) -> {
+                      tx.delete(tuned ? "po1" : "progress/o1");
+                      return 0;
+                    });
+              }
+            });
+    semel.command("ada", "place", ORDER);
+    semel.settle(Call::succeed);
+    semel.command("ada", "expire", "0");
+
+    assertThatThrownBy(() -> semel.command("ada", "cancel", "{\"id\":\"o1\"}"))
+        .hasMessageContaining("no order o1");
+    assertThatThrownBy(() -> semel.query("ada", "order", Map.of("id", "o1")))
+        .hasMessageContaining("no order o1");
   }
 
   /** Answers calls in any order, with refusals and cancels among them. Returns all that it saw. */

@@ -9,6 +9,7 @@ import dev.semel.api.Transaction;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /** An order's life, in two records: the {@link StoredOrder} and its {@link Progress}. */
 final class Orders {
@@ -26,13 +27,14 @@ final class Orders {
   }
 
   byte[] place(Transaction tx, Order order) {
-    // Progress is written later than its order, so it can outlive it.
+    // Either record may outlive the other.
     if (tx.get(orderRecord(order.id()), byte[].class).isPresent()
         || tx.get(progressRecord(order.id()), byte[].class).isPresent()) {
       throw Refusal.conflict("this customer already has an order " + order.id());
     }
     OrderSummary summary = OrderSummary.of(order);
     tx.put(orderRecord(order.id()), StoredOrder.of(summary, tx.rawInput()).bytes(), retention);
+    tx.put(progressRecord(order.id()), Progress.START.encode(), retention);
     new Calls(tx, summary).askForApproval(order);
     return Customer.advance(tx, 1);
   }
@@ -102,14 +104,20 @@ final class Orders {
     return records
         .get(orderRecord(id), byte[].class)
         .map(StoredOrder::new)
-        .orElseThrow(() -> Refusal.notFound("this customer has no order " + id));
+        .orElseThrow(() -> noOrder(id));
   }
 
+  /** An order whose progress has expired is gone, since nothing says what a cancel must undo. */
   private static Progress progress(Records records, String id) {
-    return records
-        .get(progressRecord(id), byte[].class)
-        .map(Progress::decode)
-        .orElse(Progress.START);
+    Optional<byte[]> stored = records.get(progressRecord(id), byte[].class);
+    if (stored.isEmpty() && order(records, id).wasPlacedWithProgress()) {
+      throw noOrder(id);
+    }
+    return stored.map(Progress::decode).orElse(Progress.START);
+  }
+
+  private static Refusal noOrder(String id) {
+    return Refusal.notFound("this customer has no order " + id);
   }
 
   private static String orderRecord(String id) {

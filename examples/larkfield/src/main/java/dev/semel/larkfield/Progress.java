@@ -1,13 +1,13 @@
 package dev.semel.larkfield;
 
 /**
- * The part of an order that changes. It is written up to four times an order, so it is kept as two
+ * The part of an order that changes. It is written up to five times an order, so it is kept as two
  * bytes apart from the order itself.
  *
  * @param held the bits of the steps that have succeeded and not been undone
  */
 record Progress(Status status, int held) {
-  /** The state of an order that has no progress record yet. It is never stored. */
+  /** The state of an order that has just been placed. */
   static final Progress START = new Progress(Status.PLACED, 0);
 
   private static final Status[] STATUSES = Status.values();

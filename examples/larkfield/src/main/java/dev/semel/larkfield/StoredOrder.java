@@ -19,6 +19,9 @@ record StoredOrder(byte[] bytes) {
   private static final int ORDER_AT = 16;
   private static final int HEADER_BYTES = 18;
 
+  /** A bit beside the channels. Before 2.0.0 an order had no progress until its first outcome. */
+  private static final int PLACED_WITH_PROGRESS = 0x40;
+
   StoredOrder {
     if (bytes[0] != FORMAT) {
       throw new IllegalStateException("an order is stored in the unknown format " + bytes[0]);
@@ -32,7 +35,7 @@ record StoredOrder(byte[] bytes) {
     return new StoredOrder(
         ByteBuffer.allocate(HEADER_BYTES + copied + submitted.length)
             .put(FORMAT)
-            .put((byte) summary.channels())
+            .put((byte) (summary.channels() | PLACED_WITH_PROGRESS))
             .putLong(summary.cents())
             .putInt(HEADER_BYTES + Math.max(found, 0))
             .putChar((char) address.length)
@@ -46,7 +49,12 @@ record StoredOrder(byte[] bytes) {
     ByteBuffer header = ByteBuffer.wrap(bytes);
     int at = header.getInt(ADDRESS_AT);
     byte[] address = Arrays.copyOfRange(bytes, at, at + header.getChar(ADDRESS_LENGTH));
-    return new OrderSummary(id, header.getLong(CENTS), address, header.get(CHANNELS));
+    int channels = bytes[CHANNELS] & ~PLACED_WITH_PROGRESS;
+    return new OrderSummary(id, header.getLong(CENTS), address, channels);
+  }
+
+  boolean wasPlacedWithProgress() {
+    return (bytes[CHANNELS] & PLACED_WITH_PROGRESS) != 0;
   }
 
   ByteBuffer submitted() {

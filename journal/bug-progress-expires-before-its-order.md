@@ -1,0 +1,17 @@
+# Larkfield could cancel an order without a refund
+
+**Found by** a model, reading the code.
+
+**How it showed.** In a test that removes a settled order's progress, the order read as `placed`, and a cancel succeeded and refunded nothing. It was
+not shown on real processes.
+
+**Cause.** Both Larkfields took a missing progress record for an order that had just been placed. But records need not expire in the order of their
+writes: one that is written while expiry is held back goes into a wider bucket, and may outlast a later one.
+
+**Fix.** `place` writes the progress too, and an order with none counts as expired. The tuned Larkfield marks such orders with a spare bit, so those of
+an earlier release are read as before.
+
+**Cost.** One more write of two bytes for each order, which the published figures do not include. In the plain Larkfield, an order that the earlier jar
+placed gets 404 until its first outcome.
+
+**Test.** `LarkfieldTest.anOrderWhoseProgressExpiresFirstIsNotCancelledWithoutARefund` in `examples/larkfield-plain`, for both.
