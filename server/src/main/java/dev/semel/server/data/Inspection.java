@@ -72,7 +72,8 @@ public record Inspection(
   }
 
   private static Replay replay(DataFolder folder) throws DamagedDisk, IOException {
-    if (!Files.exists(folder.log()) && !Files.exists(folder.store())) {
+    // A node makes its log only once its store is whole.
+    if (!Files.exists(folder.log()) && StoreFolder.isUnfinished(folder.store())) {
       return new Replay(Map.of());
     }
     Replay replay = new Replay(StoreFolder.checkpointsIn(folder.store()));

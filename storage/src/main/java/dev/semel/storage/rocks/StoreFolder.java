@@ -101,6 +101,12 @@ public final class StoreFolder implements Closeable {
     return checkpoints;
   }
 
+  /** Whether a folder has no list of checkpoints, as until a store has first been opened there. */
+  public static boolean isUnfinished(Path folder) {
+    return !Files.exists(flushRecord(folder))
+        && OldStore.FOLDERS.stream().map(folder::resolve).noneMatch(Files::exists);
+  }
+
   public BlockStore store() {
     return store;
   }
