@@ -16,4 +16,5 @@ serve both, which is 1 TB for a million open effects. A failed write may be half
 on in the same process was tried. Neither case loses data. Refusals with 2.3 GB free were not reproduced. They fit the reserve, which is 512 MiB, 1 KiB for each
 open effect, and a compaction of up to 2 GB.
 
-**Test.** `BlockStoreTest.aWriteThatFailedForWantOfRoomCanBeMadeAgainWithNoRestart`, which is expected to fail.
+**Test.** `BlockStoreTest.aWriteThatFailedForWantOfRoomCanBeMadeAgainWithNoRestart` and
+`FullDiskScriptsTest.noNodeHaltsWhenAnotherProgramTakesTheLastOfItsDisk`, which are expected to fail. Random seeds allow that halt.

@@ -1,6 +1,8 @@
 package dev.semel.storage.wal;
 
+import dev.semel.storage.CorruptStore;
 import dev.semel.storage.Disk;
+import dev.semel.storage.SyncedReads;
 import dev.semel.storage.wal.SegmentIndex.Slot;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -135,8 +137,13 @@ final class Segments {
   String rewriteFrom(long from) throws IOException {
     String name = current().name;
     if (from < offset) {
-      byte[] bytes = disk.read(name, from, Math.toIntExact(offset - from));
-      disk.write(name, from, bytes, bytes.length);
+      int length = Math.toIntExact(offset - from);
+      try {
+        byte[] bytes = SyncedReads.read("the log's ", name, _ -> disk.read(name, from, length));
+        disk.write(name, from, bytes, length);
+      } catch (CorruptStore unreadable) {
+        throw new IOException(unreadable.getMessage(), unreadable); // The next start finds it.
+      }
     }
     return name;
   }

@@ -12,13 +12,16 @@ import dev.semel.host.port.HostSettings;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;
+import dev.semel.simulator.world.Drive;
 import dev.semel.simulator.world.Prng;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What whole hosts do on disks that fill. */
 class FullDiskScriptsTest {
@@ -115,6 +118,43 @@ class FullDiskScriptsTest {
 
     full.drive().makeRoom();
     semel.await("the group is whole", () -> semel.isWhole(0));
+  }
+
+  /** Random seeds allow this halt. */
+  @Test
+  @ExpectedToFail("Known issue: full-disk-needs-an-operator")
+  void noNodeHaltsWhenAnotherProgramTakesTheLastOfItsDisk() {
+    assertNoHaltWhile(drive -> drive.fill(0));
+  }
+
+  @Test
+  void noNodeHaltsAtReadsThatFailOnce() {
+    assertNoHaltWhile(drive -> drive.setFlaky(true));
+  }
+
+  @Test
+  void norDoesOneThatIsStarting() {
+    Machine victim = all.getLast();
+    victim.drive().setFlaky(true);
+    for (int boot = 0; boot < 20; boot++) {
+      semel.store(0, 100);
+      victim.kill();
+      victim.start();
+      NodeProcess process = victim.process();
+      semel.run(SECOND);
+      assertThat(victim.process()).isSameAs(process);
+    }
+  }
+
+  private void assertNoHaltWhile(Consumer<Drive> fault) {
+    storeTwiceTheReserve();
+    Machine victim =
+        all.stream().filter(it -> !it.equals(semel.primary(0))).findAny().orElseThrow();
+    NodeProcess process = victim.process();
+    fault.accept(victim.drive());
+    storeTwiceTheReserve();
+    semel.run(10 * SECOND);
+    assertThat(victim.process()).isSameAs(process);
   }
 
   private void storeTwiceTheReserve() {

@@ -128,7 +128,7 @@ record MachineFaults(FaultContext context) {
     context.after(context.span(), victim.drive()::makeRoom);
   }
 
-  /** A node may halt at a read that fails, but it must keep its identity. */
+  /** A node must neither halt at a read that fails once, nor give up its identity. */
   private void failReads(Machine victim) {
     victim.drive().setFlaky(true);
     context.after(context.span(), () -> victim.drive().setFlaky(false));

@@ -65,7 +65,7 @@ public final class Drive {
     return failing || filled;
   }
 
-  /** Whether an error comes from the drive. The store may report one long afterwards. */
+  /** Whether an error comes from a failed write or a bad sector, perhaps long afterwards. */
   public static boolean caused(Throwable error) {
     return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
         .anyMatch(Failure.class::isInstance);
@@ -98,7 +98,7 @@ public final class Drive {
     lastReadFailed = flaky && !lastReadFailed && world.prng().chance(0.3);
     if (ofBadSector || lastReadFailed) {
       world.reached(ofBadSector ? Rare.BAD_SECTOR_READ : Rare.READ_FAILED_ONCE);
-      throw new Failure("input/output error");
+      throw ofBadSector ? new Failure("input/output error") : new IOException("a read failed once");
     }
   }
 
