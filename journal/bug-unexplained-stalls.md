@@ -15,4 +15,4 @@ shows that it was that.
 **Tried and failed.** No attempt was made to repeat them, since that takes the peak load and several machines. Neither wait can simply be cut: the
 first is the failure detector, and the second keeps an old view's effects out.
 
-**Test.** None shows these stalls. `LeaseTest.aLeaseGrowsUntilSlowRenewalsFitInItAndTheNextViewWaitsThatLong` shows the wait for a long lease.
+**Test.** None shows these stalls, and no deterministic one can until a cause is known. `LeaseTest.aLeaseGrowsUntilSlowRenewalsFitInItAndTheNextViewWaitsThatLong` shows the wait for a long lease.

@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog on disk hides nothing, and keeps nothing waiting but its own effects. */
 class BehindABacklogTest {
@@ -161,6 +162,34 @@ class BehindABacklogTest {
     }
 
     assertThat(pay.actions).hasSize(20);
+  }
+
+  @Test
+  void aBacklogDrainsAfterAFailOver() {
+    failOverBehindEffectsThat(null);
+    assertThat(pay.actions).contains("behind");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: failing-head-delays-a-backlog")
+  void soItDoesBehindEffectsThatAlwaysFail() {
+    failOverBehindEffectsThat(new Result.Failed("503", false, 0));
+    assertThat(pay.actions).contains("behind");
+  }
+
+  private void failOverBehindEffectsThat(Result.OfSend get) {
+    start(Destination.fenced("pay"));
+    pause("pay", true);
+    IntStream.range(0, 600).forEach(i -> order("ann", "head" + i));
+    order("bob", "behind");
+    pay.instead = body -> body.startsWith("head") ? get : null;
+    group.checkpoint();
+    group.newView();
+    pause("pay", false);
+    for (int round = 0; round < 15; round++) {
+      group.runSeconds(4);
+      group.checkpoint();
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.semel.simulator.ScriptedLoad.Tally;
 import dev.semel.simulator.cluster.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Admission, balance and health on whole hosts whose tasks cost time, in simulated time. */
 class LoadScriptsTest {
@@ -113,6 +114,19 @@ class LoadScriptsTest {
   }
 
   @Test
+  @ExpectedToFail("Known issue: hot-group-goes-round")
+  void aGroupThatNoNodeCanServeStopsMoving() {
+    load.sendOnlyTo(0);
+    semel.cluster.machines().stream()
+        .map(machine -> requireNonNull(machine.process()))
+        .forEach(process -> process.slowDown(1_200 * MICRO, 60 * SECOND));
+    load.run(25 * SECOND);
+    long handOvers = handOvers();
+    load.run(25 * SECOND);
+    assertThat(handOvers()).isEqualTo(handOvers);
+  }
+
+  @Test
   void aSlowDiskCostsNoClientALongWait() {
     victim.drive().slowBy(500 * MILLI);
     Tally tally = load.run(4 * SECOND);
@@ -150,6 +164,10 @@ class LoadScriptsTest {
     for (long passed = 0; passed < nanos; passed += periodNanos) {
       semel.world.after(passed, () -> requireNonNull(machine.process()).pause(periodNanos / 4 * 3));
     }
+  }
+
+  private long handOvers() {
+    return semel.cluster.machines().stream().mapToLong(it -> status(it).handOvers()).sum();
   }
 
   private long viewChanges() {

@@ -3,9 +3,11 @@ package dev.semel.simulator;
 import static dev.semel.simulator.ScriptedCluster.status;
 import static dev.semel.simulator.world.World.MILLI;
 import static dev.semel.simulator.world.World.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.GroupStatus.State;
 import dev.semel.simulator.cluster.ClusterShape;
@@ -15,11 +17,14 @@ import dev.semel.simulator.world.FakeNetwork.Hazard;
 import dev.semel.simulator.world.Prng;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.port.ReplicaSettings;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How whole hosts tell a disk that has gone back in time from one that has not. */
 class OldDiskScriptsTest {
@@ -71,6 +76,45 @@ class OldDiskScriptsTest {
 
     nodes(1, 2).forEach(Machine::start);
     assertThat(semel.count(0, "a key that neither run has used")).isEqualTo(21);
+  }
+
+  @Test
+  void aPrimaryThatIsPutBackWithItsMemoryIsFoundOut() {
+    assertThat(isPrimaryFoundOutAfterTaking(0)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: put-back-machine-outruns-its-loss")
+  void soIsOneThatThenLogsMoreThanItLost() {
+    assertThat(isPrimaryFoundOutAfterTaking(20)).isTrue();
+  }
+
+  /** Puts the primary back as above, and gives it commands before it meets any other node. */
+  private boolean isPrimaryFoundOutAfterTaking(int commands) {
+    ScriptedCluster snapshot = semel;
+    int primary = snapshot.primary(0).node();
+    int[] others = IntStream.rangeClosed(1, 5).filter(id -> id != primary).toArray();
+    semel = new ScriptedCluster(5, 1, SETTINGS);
+    count(10);
+    semel.run(SECOND);
+    semel.cluster.machines().forEach(Machine::cutPower);
+
+    List<Machine> later = nodes(others);
+    semel = snapshot;
+    later.forEach(it -> node(it.node()).putOriginalBack(it.data().copyFor(node(it.node()))));
+    node(primary).noteRolledBack();
+    Member putBack = node(primary).member();
+    Random noise = new Random(1);
+    for (int i = 0; i < commands; i++) {
+      String key = new BigInteger(4_000, noise).toString(36);
+      GroupRequest command =
+          new GroupRequest.Command("ballast", key, "count", "" + i, "1".getBytes(UTF_8), 0);
+      node(primary).withHandler(handler -> handler.submit(0, command, _ -> {}));
+    }
+    semel.run(SECOND);
+    nodes(others[0], others[1]).forEach(Machine::start);
+    semel.run(10 * SECOND);
+    return !node(primary).member().equals(putBack);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.semel.engine.request.GroupRequest;
 import dev.semel.simulator.cluster.Machine;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /** Sends commands to every group in turn at a steady rate, and follows redirects. */
 final class ScriptedLoad {
@@ -24,6 +25,7 @@ final class ScriptedLoad {
   private final ScriptedCluster semel;
   private final int[] primaries;
   private Tally tally = new Tally();
+  private IntUnaryOperator groupOf;
   private int perSecond;
   private int sent;
 
@@ -31,12 +33,17 @@ final class ScriptedLoad {
     this.semel = semel;
     this.perSecond = perSecond;
     primaries = new int[semel.cluster.assignment().groups().size()];
+    groupOf = command -> command % primaries.length;
     Arrays.setAll(primaries, group -> semel.primary(group).node());
     sendNext();
   }
 
   void setRate(int newPerSecond) {
     perSecond = newPerSecond;
+  }
+
+  void sendOnlyTo(int group) {
+    groupOf = _ -> group;
   }
 
   Tally run(long nanos) {
@@ -48,7 +55,7 @@ final class ScriptedLoad {
   private void sendNext() {
     GroupRequest command =
         new GroupRequest.Command("ballast", "key", "count", "load " + sent, BODY, 0);
-    send(sent++ % primaries.length, command, semel.world.now());
+    send(groupOf.applyAsInt(sent++), command, semel.world.now());
     semel.world.after(SECOND / perSecond, this::sendNext);
   }
 
