@@ -197,8 +197,17 @@ public final class EntryWriter {
     return steps.size() > Math.max(LEAST_COMPRESSED_STEPS, blocks.plainBytes() / 4);
   }
 
+  int destinations() {
+    return issued.size();
+  }
+
+  /** The destination's last sequence. */
+  long issued(int destination) {
+    return issued.getLong(destination - 1);
+  }
+
   private long distanceTo(int destination, long sequence) {
-    long distance = issued.getLong(destination - 1) - sequence;
+    long distance = issued(destination) - sequence;
     Invariant.check(distance >= 0 && sequence > 0, "an effect is emitted before it changes");
     return distance;
   }

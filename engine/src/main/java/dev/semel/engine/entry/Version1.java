@@ -70,7 +70,7 @@ final class Version1 {
         case DELETE -> out.delete(key(prefix, in.bytes()), in.varint() - 1);
         case COMMAND_ID -> commandId += EntryFormat.unzigzag(in.varint());
         case EMIT, EMIT_SAME_BODY -> {
-          int destination = in.varint32();
+          int destination = destination(in, out.destinations());
           String handler = in.text();
           String context = in.text();
           String path = in.text();
@@ -80,12 +80,31 @@ final class Version1 {
               destination,
               new EffectRow(commandId, AppKey.parse(prefix), intent, EffectProgress.PLAIN));
         }
-        case CLOSE -> out.close(in.varint32(), in.varint());
-        case AMEND -> out.amend(in.varint32(), in.varint(), EffectRow.decode(in.bytes()));
-        case DESTINATION -> out.destination(in.varint32(), DestinationRecord.readFrom(in, 1));
+        case CLOSE, AMEND -> {
+          int destination = destination(in, out.destinations());
+          long sequence = in.varint();
+          if (sequence < 1 || sequence > out.issued(destination)) {
+            throw new ByteReader.Malformed("an entry changes the unknown effect " + sequence);
+          } else if (mutation == Mutation.CLOSE) {
+            out.close(destination, sequence);
+          } else {
+            out.amend(destination, sequence, EffectRow.decode(in.bytes()));
+          }
+        }
+        case DESTINATION ->
+            out.destination(
+                destination(in, out.destinations() + 1), DestinationRecord.readFrom(in, 1));
         case DICTIONARY -> out.compressWith(new BlockCompressor(in.bytes()));
       }
     }
+  }
+
+  private static int destination(ByteReader in, int highest) {
+    int number = in.varint32();
+    if (number < 1 || number > highest) {
+      throw new ByteReader.Malformed("an entry names the unknown destination " + number);
+    }
+    return number;
   }
 
   private static byte[] key(byte[] prefix, byte[] rest) {
