@@ -10,7 +10,7 @@
 larger and finds memory spent is dropped and asked for again. A take-over counts its answers, keeps those that fit, and asks later for the
 rest.
 
-**Cost.** Fewer calls run at once when answers are large. A third party whose answers grow suddenly can pass the budget by its `concurrency`
-times 64 KiB, since they cannot be asked for again.
+**Cost.** Fewer calls run at once when answers are large. A third party's answers cannot be asked for again, so they
+[need a margin too](bug-answers-suddenly-grow.md).
 
 **Test.** `AnswerMemoryTest`.

@@ -78,6 +78,33 @@ class AnswerMemoryTest {
   }
 
   @Test
+  void aThirdPartyWhoseAnswersSuddenlyGrowFindsRoomForThemAll() {
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
+    group.destinations =
+        List.of(
+            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+                .withConcurrency(EFFECTS),
+            Destination.fenced("ship"));
+    group.newView();
+    IntStream.range(0, 500).forEach(i -> group.order("small" + i));
+    group.runSeconds(1);
+    group.checkpoint();
+    pay.calls.clear();
+
+    pay.instead = _ -> new Result.Response(200, _ -> null, LARGE.body(), false, 0);
+    pay.delayMillis = _ -> 2000;
+    IntStream.range(0, EFFECTS).forEach(i -> group.order("o" + i));
+    group.diskRoom = new DiskRoom(0, 0, 1L << 40);
+    group.runSeconds(10);
+    assertThat(pay.calls.size()).isBetween(1, MOST_HELD);
+
+    group.diskRoom = DiskRoom.AMPLE;
+    pay.delayMillis = _ -> 0;
+    group.runSeconds(60);
+    assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aTakeOverKeepsOnlyTheAnswersThatFit() {
     pay.answer = LARGE;
     pay.withholdsAnswers = true;

@@ -2,7 +2,9 @@ package dev.semel.engine;
 
 import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
@@ -59,6 +61,11 @@ class EffectFateTest {
     return ((GroupReply.Effects) group.ask(new GroupRequest.ShowEffect(CHARGE)))
         .effects()
         .getFirst();
+  }
+
+  private List<EffectReport> list() {
+    return ((GroupReply.Effects) group.ask(new GroupRequest.ListEffects(null, false, null, 10)))
+        .effects();
   }
 
   private boolean givesUp() {
@@ -238,6 +245,56 @@ class EffectFateTest {
     assertThat(show().mayHaveActed()).isTrue();
     group.newView();
     assertThat(show().mayHaveActed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, true", "503, true", "422, false"})
+  void aFencedReceiversServerErrorIsNoProofThatNothingWasDone(int status, boolean mayHaveActed) {
+    Scripted app = new Scripted(group);
+    app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("broken");
+        };
+    pay.answer = new ServiceAnswer(false, status, new byte[0]);
+    start(Destination.fenced("pay"));
+    group.ask(
+        app.command(
+            tx -> {
+              tx.emit(Effect.call("pay", "", "heard").then(Scripted.OUTCOME, ""));
+              tx.emit(Effect.call("pay", "", "unheard"));
+              return 0;
+            }));
+    group.runSeconds(1);
+    assertThat(list())
+        .extracting(EffectReport::state, EffectReport::mayHaveActed)
+        .containsExactly(
+            tuple(State.OUTCOME_PENDING, mayHaveActed), tuple(State.REFUSED, mayHaveActed));
+
+    group.checkpoint();
+    group.newView();
+    assertThat(list().getLast().mayHaveActed()).isEqualTo(mayHaveActed);
+  }
+
+  @Test
+  void aHandlersLongErrorIsCutShortInItsEffectsDetail() {
+    Scripted app = new Scripted(group);
+    app.onOutcome =
+        (_, _) -> {
+          throw new IllegalStateException("cannot read " + "\uD83D\uDE00".repeat(30_000));
+        };
+    start(Destination.fenced("pay"));
+    group.ask(
+        app.command(
+            tx -> {
+              tx.emit(Effect.call("pay", "", "o").then(Scripted.OUTCOME, ""));
+              return 0;
+            }));
+    group.runSeconds(1);
+
+    assertThat(show().detail())
+        .contains("IllegalStateException: cannot read")
+        .endsWith("\uD83D\uDE00...")
+        .hasSizeLessThan(1_100);
   }
 
   @Test

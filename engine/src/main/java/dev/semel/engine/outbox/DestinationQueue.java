@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * failure here does not slow another destination.
  */
 public final class DestinationQueue extends QueueParts {
+  /** A handler's exception may quote a whole answer. Each effect keeps this many characters. */
+  private static final int LONGEST_DETAIL = 500;
+
   /**
    * A take-over counts as finished when fewer inherited effects than this remain to be checked,
    * since some may be in progress for good. The receiver has had to keep all their outcomes, so the
@@ -145,7 +148,10 @@ public final class DestinationQueue extends QueueParts {
   /** Logs an effect's answer after its handler has failed, and schedules another run. */
   public void postpone(OpenEffect effect, String why) {
     acknowledgements.postpone(effect);
-    effect.detail = why;
+    effect.detail =
+        why.codePointCount(0, why.length()) > LONGEST_DETAIL
+            ? why.substring(0, why.offsetByCodePoints(0, LONGEST_DETAIL)) + "..."
+            : why;
     scheduler.backOff(effect, RetryPolicy.HANDLER.nanos(++effect.attempts, ports.random()));
   }
 

@@ -12,6 +12,7 @@ public final class MemoryShare {
   private long bytes;
   private long reportedBytes;
   private long activeBytes;
+  private long marginBytes;
   private boolean closed;
 
   /** The primary's own part of the budget is divided evenly among its {@code queues}. */
@@ -40,6 +41,14 @@ public final class MemoryShare {
     addActive(changeBytes);
   }
 
+  /** Counts by how much an answer that cannot be dropped may exceed the room held for it. */
+  public void addMargin(long changeBytes) {
+    if (changeBytes != 0 && !closed) {
+      marginBytes += changeBytes;
+      budget.addMargin(changeBytes);
+    }
+  }
+
   /** Whether an answer may be kept that needs this much more than was reserved for it. */
   public boolean hasRoomForAnswer(long unreservedBytes) {
     return unreservedBytes <= 0 || !budget.isSpent() || activeBytes < ownBytes();
@@ -56,7 +65,8 @@ public final class MemoryShare {
 
   /** Whether another call may start. It always may when none is active. */
   public boolean hasRoomForCall() {
-    return !budget.isTight() || activeBytes < ownBytes();
+    return (!budget.isTight() && (marginBytes == 0 || budget.coversMargins()))
+        || activeBytes + marginBytes < ownBytes();
   }
 
   /**
@@ -78,6 +88,7 @@ public final class MemoryShare {
   public void close() {
     closed = true;
     budget.use(-reportedBytes);
+    budget.addMargin(-marginBytes);
   }
 
   private long ownBytes() {

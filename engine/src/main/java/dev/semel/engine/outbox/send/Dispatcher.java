@@ -255,7 +255,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     effect.reservedBytes = expectedBytes;
     memory.addActive(effect.bytes);
     memory.addAnswer(effect.reservedBytes);
+    memory.addMargin(marginBytes(effect));
     ports.sender().send(destinationState.channel(), protocol.call(effect), this);
+  }
+
+  /** An answer that cannot be asked for again is kept even if it is far larger than expected. */
+  private int marginBytes(OpenEffect effect) {
+    return protocol.keepsAnswers() ? 0 : ServiceAnswer.MAX_BODY_BYTES - effect.reservedBytes;
   }
 
   @Override
@@ -277,6 +283,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     concurrency.onCallEnded(effect);
     memory.addActive(-effect.bytes);
     memory.addAnswer(-effect.reservedBytes);
+    memory.addMargin(-marginBytes(effect));
     if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
       counters.count(Event.CALL_DUPLICATE);
     }
