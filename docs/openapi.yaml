@@ -599,7 +599,7 @@ components:
         path: { type: string }
         state: { type: string, enum: [waiting, in-flight, backing-off, in-doubt, unknown, outcome-pending, refused, closed] }
         ageSeconds: { type: integer }
-        attempts: { type: integer, description: Those made by the present primary. }
+        attempts: { type: integer, description: "Those made by the present primary, and an estimate of earlier ones that the log shows." }
         repeats: { type: integer, description: How often an operator has had it sent again while it was unknown. }
         mayHaveActed: { type: boolean, description: False only if the service has certainly not done what it asks. }
         detail: { type: string, description: The last error or the reason for the wait. }

@@ -8,6 +8,9 @@ import dev.semel.engine.port.ServiceAnswer;
 public sealed interface EffectProgress {
   EffectProgress PLAIN = new Plain(0);
 
+  /** The due time of an effect that keeps failing, and whose service has asked for no wait. */
+  long DUE_AT_ONCE = 1;
+
   /**
    * No attempt is logged. A third party has certainly not acted, and a fenced receiver can be
    * asked.
@@ -71,7 +74,10 @@ public sealed interface EffectProgress {
   /** Acknowledged, with an outcome that its handler has yet to take. */
   record Answered(ServiceAnswer answer) implements EffectProgress {}
 
-  /** The group time before which the service has asked not to be called again, or 0. */
+  /**
+   * The group time before which the service has asked not to be called again, {@link #DUE_AT_ONCE}
+   * or 0. Any but 0 shows that a call has failed.
+   */
   static long dueMillisOf(EffectProgress progress) {
     return switch (progress) {
       case Plain plain -> plain.dueMillis();

@@ -274,8 +274,7 @@ final class EffectLoader {
     scheduler.stuck().remove(stored.sequence());
     OpenEffect effect = add(stored, 0);
     effect.addDoubt(Doubt.ofStored(kind, stored.row()));
-    effect.attempts = Scheduler.ATTEMPTS_WHEN_STUCK;
-    effect.detail = Scheduler.WHY_SPILLED;
+    effect.onFailedBefore(Scheduler.WHY_SPILLED);
     effect.reloaded = true;
     if (stored.row().progress() instanceof EffectProgress.Unknown) {
       scheduler.park(effect);
@@ -296,6 +295,11 @@ final class EffectLoader {
       OpenEffect effect = add(stored, inherited.opOf(stored.sequence()));
       progress.onInherited(effect.row);
       effect.addDoubt(Doubt.ofStored(kind, stored.row()));
+      if (EffectProgress.dueMillisOf(stored.row().progress()) != 0) {
+        effect.onFailedBefore("its calls failed under an earlier primary");
+      } else if (stored.row().progress() instanceof EffectProgress.Marked) {
+        effect.attempts = 1; // Its next call is a retry, whose failure shows no outage.
+      }
       markIfRestored(effect);
       updateKey(effect);
       switch (effect.row.progress()) {

@@ -8,7 +8,7 @@ import java.util.Locale;
  * An open effect, a pending outcome or a kept refusal. It leaves out the body, which may be
  * personal. Its components are the fields of the HTTP API's JSON.
  *
- * @param attempts those made in this view
+ * @param attempts those made in this view, and an estimate of earlier ones that the log shows
  * @param repeats how often an operator has had it sent again while it was unknown
  * @param mayHaveActed false only if the service has certainly not done what it asks
  * @param detail the last error, or why it waits; may be empty

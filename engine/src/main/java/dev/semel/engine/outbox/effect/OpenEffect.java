@@ -85,6 +85,9 @@ public final class OpenEffect {
   /** About what the objects of one effect take, apart from its texts and bodies. */
   private static final int OVERHEAD_BYTES = 384;
 
+  /** An effect with this many attempts will probably fail again. */
+  private static final int ATTEMPTS_WHEN_STUCK = 4;
+
   private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final int[] NO_HASHES = {};
@@ -160,6 +163,16 @@ public final class OpenEffect {
 
   public boolean isRecent(long nowNanos) {
     return recent && attempts == 0 && nowNanos - dueNanos < 0;
+  }
+
+  public boolean keepsFailing() {
+    return attempts >= ATTEMPTS_WHEN_STUCK;
+  }
+
+  /** Notes that it failed before it was loaded, so its next call is no first attempt. */
+  public void onFailedBefore(String why) {
+    attempts = ATTEMPTS_WHEN_STUCK;
+    detail = why;
   }
 
   /** About how much memory an effect with this row takes. */

@@ -69,16 +69,32 @@ public final class ProgressLog {
    * later primary loses none of it. The mark is lifted if every attempt certainly did nothing.
    */
   public void betweenAttempts(OpenEffect effect, long retryAfterMillis) {
+    long noWaitMillis = effect.keepsFailing() ? EffectProgress.DUE_AT_ONCE : 0;
+    EffectProgress logged = effect.row.progress();
+    EffectProgress next =
+        afterAttempts(
+            effect, retryAfterMillis > 0 ? clock.millis() + retryAfterMillis : noWaitMillis);
+    if (next.equals(logged)) {
+      return;
+    }
+    if (retryAfterMillis > 0 || !afterAttempts(effect, 0).equals(logged)) {
+      amend(effect, next);
+    } else if (log.hasRoom()) {
+      // All that is new is that it keeps failing. Its next failure would say so again, so neither a
+      // call nor a spill waits for this entry.
+      long op = effect.op;
+      amend(effect, next);
+      effect.op = op;
+    }
+  }
+
+  private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
     boolean extended = log.featureLevel() >= FeatureLevel.FOURTH;
-    long dueMillis = extended && retryAfterMillis > 0 ? clock.millis() + retryAfterMillis : 0;
-    EffectProgress next = new EffectProgress.Plain(dueMillis);
     if (effect.isInDoubt() && effect.row.progress() instanceof EffectProgress.Marked mark) {
       boolean rejected = effect.doubt == OpenEffect.Doubt.REJECTED;
-      next = extended ? mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis) : mark;
+      return extended ? mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis) : mark;
     }
-    if (!next.equals(effect.row.progress())) {
-      amend(effect, next);
-    }
+    return new EffectProgress.Plain(extended ? dueMillis : 0);
   }
 
   /** What is left of the wait that the effect's service has asked for. */

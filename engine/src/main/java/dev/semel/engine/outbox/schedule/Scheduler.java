@@ -35,12 +35,7 @@ public final class Scheduler {
   /** An unknown effect is looked at this often, so that the age of the oldest stays current. */
   private static final long PARKED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /**
-   * An effect with this many attempts will probably fail again. A spilled one comes back with it.
-   */
-  public static final int ATTEMPTS_WHEN_STUCK = 4;
-
-  /** Such an effect loses its count when it is spilled, so it rests for the longest back-off. */
+  /** A stuck effect loses its count when it is spilled, so it rests for the longest back-off. */
   private static final long LEAST_STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long TRIM_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -140,6 +135,9 @@ public final class Scheduler {
   public void queueInherited(OpenEffect effect) {
     if (progress.waitNanos(effect) > 0) {
       awaitRetry(effect);
+    } else if (effect.keepsFailing()) {
+      // The backlog is read on past it. While it rests, it is spilled if memory is short.
+      backOff(effect, SECOND_NANOS);
     } else {
       ready.addOld(effect);
     }
@@ -209,7 +207,7 @@ public final class Scheduler {
       return false;
     }
     return stuck.anyOverdue(nowNanos)
-        ? effect.attempts >= ATTEMPTS_WHEN_STUCK || ready.retryCount() > limits.window() / 4
+        ? effect.keepsFailing() || ready.retryCount() > limits.window() / 4
         : ready.retryCount() >= limits.window() && isCheckpointed(effect.op);
   }
 
@@ -241,7 +239,7 @@ public final class Scheduler {
             && (byDueTime.size() > limits.window() / 2 || table.memory().isFull()); ) {
       OpenEffect effect = effects.next();
       long nowNanos = ports.nanos();
-      long leastNanos = effect.attempts < ATTEMPTS_WHEN_STUCK ? 0 : LEAST_STUCK_NANOS;
+      long leastNanos = effect.keepsFailing() ? LEAST_STUCK_NANOS : 0;
       // The added second makes up for the rounding, so that a Retry-After is never cut short.
       long waitNanos = Math.max(effect.dueNanos - nowNanos + SECOND_NANOS, leastNanos);
       if (spill(effect, stuck, nowNanos + waitNanos)) {

@@ -1,0 +1,160 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.DiskRoom;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.Result;
+import dev.semel.engine.report.Counters.Event;
+import dev.semel.engine.request.GroupRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Effects that always fail lie at the head of a backlog, and good ones wait behind them. */
+class FailingBacklogTest {
+  private static final int BAD = 600;
+  private static final int GOOD = 200;
+
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+  private final Service pay = group.services.get("pay");
+
+  private void start(Kind kind, int status, long retryAfterMillis) {
+    Result.OfSend failure =
+        kind == Kind.FENCED
+            ? new Result.Failed("HTTP " + status, true, retryAfterMillis)
+            : new Result.Response(status, _ -> null, new byte[0], false, retryAfterMillis);
+    pay.instead = body -> body.startsWith("\"bad") ? failure : null;
+    Duration keyLifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
+    group.destinations = List.of(Destination.of("pay", kind, keyLifetime));
+    group.newView();
+  }
+
+  private void emit(int count, String body) {
+    for (int i = 0; i < count; i++) {
+      group.ask(
+          app.command(
+              tx -> {
+                tx.emit(Effect.call("pay", "", body));
+                return 0;
+              }));
+    }
+  }
+
+  /** The bad effects are few among the calls, so the address stays healthy while they gather. */
+  private void gatherBadOnes(String body) {
+    for (int i = 1; i <= BAD; i++) {
+      emit(1, body);
+      emit(6, "early");
+      group.run(Duration.ofMillis(10));
+      if (i % 20 == 0) {
+        group.checkpoint();
+      }
+    }
+    for (int seconds = 0; seconds < 30; seconds++) {
+      group.runSeconds(1);
+      group.checkpoint();
+    }
+    assertThat(pay.actions).hasSize(6 * BAD);
+    pay.actions.clear();
+  }
+
+  private void pause(boolean paused) {
+    group.ask(new GroupRequest.SetPaused("pay", paused));
+  }
+
+  private void failOverWithGoodOnesBehind() {
+    pause(true);
+    emit(GOOD, "good");
+    group.checkpoint();
+    group.newView();
+    pause(false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FENCED, 503, 0",
+    "FENCED, 503, 1000",
+    "IDEMPOTENCY_KEY, 429, 0",
+    "IDEMPOTENCY_KEY, 429, 1000",
+    "IDEMPOTENCY_KEY, 500, 0",
+    "AT_MOST_ONCE, 429, 0"
+  })
+  void aNewPrimaryDoesNotTakeEffectsThatKeptFailingForAnOutage(
+      Kind kind, int status, long retryAfterMillis) {
+    start(kind, status, retryAfterMillis);
+    gatherBadOnes("bad");
+    failOverWithGoodOnesBehind();
+    group.runSeconds(5);
+    assertThat(pay.actions).hasSize(GOOD);
+
+    pay.instead = _ -> null;
+    group.runSeconds(15);
+    assertThat(pay.actions).hasSize(GOOD + BAD);
+  }
+
+  @Test
+  void theRepeatsOfKeyedEffectsInDoubtAreNoFirstAttempts() {
+    start(Kind.IDEMPOTENCY_KEY, 500, 0);
+    for (int i = 0; i < BAD; i++) {
+      emit(1, "bad"); // No time passes, so each has a single attempt.
+      emit(6, "early");
+    }
+    pay.actions.clear();
+    failOverWithGoodOnesBehind();
+    group.runSeconds(5);
+
+    assertThat(pay.actions).hasSize(GOOD);
+  }
+
+  @Test
+  void largeOnesThatKeptFailingPassThroughANewPrimarysMemory() {
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, 2 << 20, 0);
+    start(Kind.FENCED, 503, 0);
+    gatherBadOnes("bad" + "x".repeat(10_000));
+    failOverWithGoodOnesBehind();
+    assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(BAD * 2 / 3);
+    group.runSeconds(5);
+
+    assertThat(pay.actions).hasSize(GOOD);
+  }
+
+  @Test
+  void aFencedEffectThatKeepsFailingIsLoggedOnceAndOnlyWithRoom() {
+    start(Kind.FENCED, 503, 0);
+    String body = "bad" + group.random.longs(2_000).boxed().toList();
+    emit(1, body);
+    long emittedBytes = loggedBytes();
+    group.diskRoom = new DiskRoom(0, 0, 1L << 40);
+    group.runSeconds(30);
+    assertThat(loggedBytes()).isLessThan(emittedBytes * 3 / 2);
+
+    group.diskRoom = DiskRoom.AMPLE;
+    group.runSeconds(60);
+    assertThat(loggedBytes()).isBetween(emittedBytes * 3 / 2, emittedBytes * 5 / 2);
+  }
+
+  private long loggedBytes() {
+    return group.log.stream().mapToLong(entry -> entry.body().length).sum();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: untried-failures-hold-up-a-backlog")
+  void goodEffectsPassARunOfBadOnesThatHaveHadNoCall() {
+    start(Kind.FENCED, 503, 0);
+    pause(true);
+    emit(BAD, "bad");
+    failOverWithGoodOnesBehind();
+    group.runSeconds(60);
+
+    assertThat(pay.actions).hasSize(GOOD);
+  }
+}
