@@ -17,7 +17,6 @@ import dev.semel.engine.state.PendingState;
 import dev.semel.engine.state.RowRef;
 import dev.semel.rows.Row;
 import java.io.UncheckedIOException;
-import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -294,15 +293,15 @@ final class HandlerRun extends WriteSet<RowRef> {
     return ref;
   }
 
-  /** Stopping a handler interrupts its thread, which fails a read although the disk is sound. */
+  /**
+   * Stopping a handler interrupts its thread, which fails a read although the disk is sound. So a
+   * failed read is left to the row's fetch, which fails the node if the disk is at fault.
+   */
   private boolean tryLoad(RowRef ref) {
     try {
       return primary.pending.hasTimeToWaitForDisk() && primary.pending.tryLoadNow(ref);
-    } catch (UncheckedIOException failure) {
-      if (failure.getCause() instanceof ClosedChannelException) {
-        return false;
-      }
-      throw failure;
+    } catch (UncheckedIOException _) {
+      return false;
     }
   }
 
