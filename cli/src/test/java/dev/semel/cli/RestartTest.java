@@ -51,6 +51,25 @@ class RestartTest extends ProcessTest {
     }
   }
 
+  @Test
+  void membersThatStopCleanlyLeaveTheOneThatKeepsRunningAbleToVouch() throws Exception {
+    cluster.configure(SMALL + "\nrestart-wait = 'forever'", 3).startAll();
+    for (int id : List.of(2, 3)) {
+      ProcessHandle node = cluster.node(id).process().toHandle();
+      node.destroy();
+      awaitLog(id, "primaries not handed over");
+      // This makes the JVM's exit slow. It fails if the process has ended, which does no harm.
+      new ProcessBuilder("sh", "-c", "kill -STOP " + node.pid()).start().waitFor();
+    }
+    Thread.sleep(2000); // Longer than any silence that a node is allowed.
+    cluster.node(2).kill();
+    cluster.node(3).kill();
+
+    cluster.start(2);
+
+    assertThat(cluster.await(ClusterStatus::serving).groups()).allMatch(it -> it.primary() != null);
+  }
+
   private HttpResponse<String> probe(int node, String path) throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
       HttpRequest request =

@@ -47,8 +47,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node, for the life of its process. It listens at once, and opens its host when it has a map:
- * from its own disk, from {@code semel init}, or from another node. Its files and sockets are never
- * closed, because it must survive a crash anyway.
+ * from its own disk, from {@code semel init}, or from another node. Its files are never closed,
+ * because it must survive a crash anyway.
  */
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -164,6 +164,9 @@ public final class Node {
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
     }
     LockSupport.parkNanos(LINGER.toNanos());
+    // The JVM takes some 300 ms to exit, for which peers would take this node to be cut off.
+    network.close();
+    threads.channels().control().submit(() -> {}).awaitUninterruptibly(LINGER.toMillis());
     LOG.info("stopped, with {} primaries not handed over", primaries(host));
   }
 
