@@ -6,8 +6,8 @@
 
 **Cause.** Only effect calls read that header.
 
-**Fix.** After such a reply, a primary makes no `fence`, `taken` or `closed` call to that destination for as long as it asks.
+**Fix.** After such a reply, a primary makes no control call of that kind to that destination for as long as it asks.
 
-**Cost.** Effects wait too, once the lease has ended. A new primary still fences at once, since its view waits for that.
+**Cost.** After such a reply to a `fence`, effects wait too, once the lease has ended. A new primary still fences at once, since its view waits for that.
 
 **Test.** `EffectFateTest.controlCallsWaitAsLongAsTheReceiverAsked`.

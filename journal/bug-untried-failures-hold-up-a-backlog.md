@@ -12,7 +12,9 @@ as they would in an outage, in which two a second is right.
 
 **Tried and failed.** The log now [notes effects that keep failing](bug-failing-effects-throttle-a-new-primary.md), which cures the run that time
 leaves at the head of a backlog. It cannot help effects that have had no call, or whose calls an earlier release made.
-Two more cures were considered and not built. Counting no inherited effect's failure would send a whole backlog to a service that is overloaded.
+Nor does it help those that had failed under four times with no `Retry-After`: a restart in the middle of draining 3,600 such documents still stalled.
+Noting each first failure would cover those, but would log every call in flight again at the start of each outage.
+That and two more cures were considered and not built. Counting no inherited effect's failure would send a whole backlog to a service that is overloaded.
 Calls spread over the backlog could tell the two cases apart, so a fix is possible, but the inherited effects are known only by one cursor.
 
 **Test.** `FailingBacklogTest.goodEffectsPassARunOfBadOnesThatHaveHadNoCall`, expected to fail.

@@ -190,6 +190,43 @@ class EffectFateTest {
   }
 
   @Test
+  void aWaitThatAReportGotHoldsBackOnlyReports() {
+    pay.insteadOfClosing = new Result.Failed("HTTP 429", true, 60_000);
+    start(Destination.fenced("pay"));
+    group.order("first");
+    group.runSeconds(5);
+    pay.insteadOfClosing = null;
+    group.order("second");
+    group.runSeconds(1);
+    assertThat(pay.actions).containsExactly("first", "second");
+    group.runSeconds(50);
+    assertThat(pay.closedReports).isOne();
+
+    group.runSeconds(10);
+    assertThat(pay.closed).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOperatorSeesAndEndsTheWaitThatAFenceGot(boolean byResuming) {
+    start(Destination.fenced("pay"));
+    group.runSeconds(3);
+    pay.down = true;
+    pay.whileDown = new Result.Failed("HTTP 503", true, 3_600_000);
+    group.order("o");
+    pay.down = false;
+    group.runSeconds(5);
+    assertThat(show().detail()).contains("Retry-After");
+
+    group.ask(
+        byResuming
+            ? new GroupRequest.SetPaused("pay", false)
+            : new GroupRequest.RetryEffect(CHARGE));
+    group.runSeconds(1);
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
   void eachKeyHasTheLifetimeThatWasSetWhenItWasFirstUsed() {
     start(Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(10)));
     pay.instead = _ -> response(503, "{}");

@@ -51,6 +51,9 @@ final class FakeServices implements Sender {
     boolean down;
     Result.Failed whileDown = REFUSED;
 
+    /** If not null, what a report of closed effects gets. */
+    Result.Failed insteadOfClosing;
+
     /** What a fenced receiver answers. */
     ServiceAnswer answer = OK;
 
@@ -216,7 +219,10 @@ final class FakeServices implements Sender {
         then::accept,
         service -> {
           service.closedReports++;
-          if (!service.outdated && lacksAny(service, ranges, acceptedAbove)) {
+          Result.Failed failed = service.insteadOfClosing;
+          if (failed != null) {
+            return () -> then.accept(failed);
+          } else if (!service.outdated && lacksAny(service, ranges, acceptedAbove)) {
             return () -> then.accept(RESTORED);
           }
           for (Range range : ranges) {

@@ -43,6 +43,8 @@ public final class OperatorControls {
   public void setPaused(boolean paused) {
     if (paused) {
       dispatcher.liftUnusedMarks();
+    } else {
+      destinationState.endControlWaits();
     }
     destinationState.update(destinationState.record().withPaused(paused));
   }
@@ -57,6 +59,7 @@ public final class OperatorControls {
 
   /** Ends the back-off of a call or of a handler. */
   public void retryNow(OpenEffect effect) {
+    destinationState.endControlWaits();
     if (effect.stage() == Stage.BACKING_OFF) {
       scheduler.release(effect);
       scheduler.resume(effect);

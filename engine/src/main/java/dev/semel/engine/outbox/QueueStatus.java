@@ -4,6 +4,7 @@ import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.close.KeptRefusals;
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.DestinationState.ControlCall;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.schedule.Scheduler;
@@ -70,6 +71,9 @@ public final class QueueStatus {
       return "the destination is halted: " + record.alarm();
     } else if (record.paused()) {
       return "the destination is paused";
+    } else if (!destinationState.allows(ControlCall.FENCE, ports.nanos())
+        || !destinationState.allows(ControlCall.TAKEN, ports.nanos())) {
+      return "the receiver has asked for a wait with Retry-After: " + destinationState.lastError();
     } else if (fence != null && !fence.isConfirmed()) {
       return "the destination has not confirmed the fence: " + destinationState.lastError();
     } else if (destinationState.address().whyOpen() != null) {

@@ -7,11 +7,19 @@ import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Result;
 import dev.semel.engine.state.DecisionLog;
-import java.util.OptionalLong;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** One destination's latest record, which may not have committed, and its last error. */
 public final class DestinationState {
+  /** The calls to a fenced receiver that carry no effect. */
+  public enum ControlCall {
+    FENCE,
+    TAKEN,
+    CLOSED
+  }
+
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final AddressState address;
@@ -21,8 +29,8 @@ public final class DestinationState {
 
   private String lastError = "";
 
-  /** The end of the wait that the reply to a control call has asked for, if any has. */
-  private OptionalLong controlDueNanos = OptionalLong.empty();
+  /** The end of the wait that the reply to each kind of control call has asked for, if any has. */
+  private final Map<ControlCall, Long> controlDueNanos = new EnumMap<>(ControlCall.class);
 
   public DestinationState(
       PrimaryPorts ports,
@@ -134,17 +142,23 @@ public final class DestinationState {
     return lastError;
   }
 
-  /** Records a failed control call. No other is made for as long as its reply asks. */
-  public void onControlFailure(Result.Failure failure) {
+  /** Records a failed control call. None of its kind is made for as long as its reply asks. */
+  public void onControlFailure(ControlCall call, Result.Failure failure) {
     onFailure(failure);
     if (failure instanceof Result.Failed failed && failed.retryAfterMillis() > 0) {
       long waitNanos = TimeUnit.MILLISECONDS.toNanos(failed.retryAfterMillis());
-      controlDueNanos = OptionalLong.of(ports.nanos() + waitNanos);
+      controlDueNanos.put(call, ports.nanos() + waitNanos);
     }
   }
 
-  public boolean allowsControlCalls(long nowNanos) {
-    return nowNanos - controlDueNanos.orElse(nowNanos) >= 0;
+  public boolean allows(ControlCall call, long nowNanos) {
+    Long dueNanos = controlDueNanos.get(call);
+    return dueNanos == null || nowNanos - dueNanos >= 0;
+  }
+
+  /** Ends those waits, because an operator wants calls made now. */
+  public void endControlWaits() {
+    controlDueNanos.clear();
   }
 
   public String lastError() {

@@ -6,6 +6,7 @@ import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.outbox.close.ClosedReports;
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.DestinationState.ControlCall;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.RetryPolicy;
@@ -161,19 +162,17 @@ public final class FencedProtocol implements CallProtocol {
       // in the log even while it is unreachable, so that the next view waits and tries to fence it.
       lease.advance(!unreachable || outdated, nowNanos);
     }
-    if (!destinationState.allowsControlCalls(nowNanos)) {
-      return;
-    }
     boolean needsReply =
         suspect
             || (restoreCheck.needsReply() && nowNanos - repliedNanos >= PATIENCE_NANOS)
             || (busy && !outdated && lease.needsReading(nowNanos));
     if ((!confirmed || (needsReply && !destinationState.record().halted()))
         && nowNanos - fenceDueNanos >= 0
+        && destinationState.allows(ControlCall.FENCE, nowNanos)
         && fencesInFlight < FENCES_IN_FLIGHT) {
       fenceDueNanos = nowNanos + PATIENCE_NANOS;
       fencesInFlight++;
-      Consumer<Result.OfFence> then = expectReply();
+      Consumer<Result.OfFence> then = expectReply(ControlCall.FENCE);
       ports
           .sender()
           .fence(destinationState.channel(), lease.until(), then.andThen(_ -> fencesInFlight--));
@@ -182,8 +181,10 @@ public final class FencedProtocol implements CallProtocol {
       reports
           .repeat(); // Only a reply to a control call can show that such a receiver was restored.
     }
-    if (confirmed && destinationState.allowsCalls()) {
-      reports.advance(this::expectReply, nowNanos);
+    if (confirmed
+        && destinationState.allowsCalls()
+        && destinationState.allows(ControlCall.CLOSED, nowNanos)) {
+      reports.advance(() -> expectReply(ControlCall.CLOSED), nowNanos);
     }
   }
 
@@ -297,7 +298,7 @@ public final class FencedProtocol implements CallProtocol {
     }
   }
 
-  private Consumer<Result.OfFence> expectReply() {
+  private Consumer<Result.OfFence> expectReply(ControlCall call) {
     RestoreCheck.Known known = restoreCheck.known();
     long askedNanos = ports.nanos();
     return result -> {
@@ -307,7 +308,7 @@ public final class FencedProtocol implements CallProtocol {
       switch (result) {
         case Result.Fenced reply -> onFenced(reply, known, askedNanos);
         case Result.Failure failure -> {
-          destinationState.onControlFailure(failure);
+          destinationState.onControlFailure(call, failure);
           suspectRestart();
           // Any other failure comes from a receiver that works, and will not soon be over.
           long failingNanos =

@@ -3,6 +3,7 @@ package dev.semel.engine.outbox.send;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.DestinationState.ControlCall;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.RetryPolicy;
@@ -135,6 +136,9 @@ public final class TakeOver {
 
   /** Sends the questions that are due. The fence must have been confirmed. */
   public void ask(long nowNanos) {
+    if (!destinationState.allows(ControlCall.TAKEN, nowNanos)) {
+      return;
+    }
     if (!returned.isEmpty()) {
       addQuestions(
           returned.stream().sorted(Comparator.comparingLong(each -> each.sequence)).toList(), true);
@@ -180,7 +184,7 @@ public final class TakeOver {
         log.requestFlush();
       }
       case Result.Failure failure -> {
-        destinationState.onControlFailure(failure);
+        destinationState.onControlFailure(ControlCall.TAKEN, failure);
         pageLimit = Math.ceilDiv(pageLimit, PAGE_SHRINKS_BY);
         askLater(question.effects(), question);
       }
