@@ -14,7 +14,7 @@ closed. When it passes stuck effects by extending their keys' records, it includ
 **Cost.** Records stay for up to two more lengths of an ordinary effect, which is a few seconds.
 
 **Tried and failed.** Holding the watermark wherever it stood at each command never lets it move while effects overlap. Doing that for each key keeps every
-record of a busy key for ever. So the chain ends after two links: a third effect, whose command ran after the first had closed, keeps the record only if that
+record of a busy key for ever. So the chain ends after two links: [a third effect](bug-third-effect-misses-a-record.md), whose command ran after the first had closed, keeps the record only if that
 command read it.
 
 **Test.** `ExpiryTest`: `aRecordThatOneEffectKeptIsKeptForAnEffectThatBeganMeanwhile`, and `aKeyThatAlwaysHasAnEffectOpenStillLosesItsOldRecords` for the other

@@ -9,7 +9,7 @@
 **Fix.** A node that is not where the map has it dials, forwards and polls by its own cluster file. A caller says where it listens, and is
 refused if that is not where the callee knows that node to be.
 
-**Cost.** A node whose own file spells its address otherwise than both the map and its peers' files is refused until `nodes add`. Two
-processes that claim one address still cannot be told apart.
+**Cost.** A node whose own file spells its address otherwise than both the map and its peers' files is refused until `nodes add`.
+[Two processes that claim one address](bug-two-processes-claim-one-address.md) still cannot be told apart.
 
 **Test.** `PeerNetworkTest.aCopyOfANodeAtAnotherAddressIsRefused` and `nodesThatHaveAllMovedFindEachOtherByTheClusterFile`.

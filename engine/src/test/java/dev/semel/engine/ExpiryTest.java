@@ -185,6 +185,22 @@ class ExpiryTest {
   }
 
   @Test
+  @ExpectedToFail("Known issue: third-effect-misses-a-record")
+  void soItIsForAThirdThatBeganWhileTheSecondWasOpen() {
+    Scripted app = new Scripted(group);
+    List<Boolean> found = new ArrayList<>();
+    app.onOutcome = (tx, _) -> found.add(tx.get("paper", Integer.class).isPresent());
+    group.services.get("pay").delayMillis = _ -> 8_000;
+    group.newView().ask(app.command(tx -> put(tx, Duration.ofSeconds(1))));
+    for (String name : List.of("first", "second", "third")) {
+      group.ask(app.command(tx -> review(tx, name)));
+      group.runSeconds(6);
+    }
+    group.runSeconds(10);
+    assertThat(found).containsExactly(true, true, true);
+  }
+
+  @Test
   void aKeyThatAlwaysHasAnEffectOpenStillLosesItsOldRecords() {
     Scripted app = new Scripted(group);
     group.services.get("pay").delayMillis = _ -> 1_500;
