@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
+import dev.semel.processes.JavaProcess;
 import dev.semel.processes.LocalCluster;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
@@ -197,6 +198,71 @@ class RecoverTest extends ProcessTest {
     ClusterMap map = cluster.await(ClusterStatus::healthy).map();
     assertThat(map.version()).isGreaterThan(lostVersion);
     assertThat(map.nodes()).isEqualTo(cluster.file().nodes());
+  }
+
+  @Test
+  void aRestoreGoesOnFromANodeThatALaterMapHasForgotten() throws Exception {
+    cluster.configure(ONE_GROUP, 3).startAll();
+    add();
+    cluster.close();
+    for (int node : List.of(1, 2)) {
+      copy(cluster.data(node), backup(node));
+    }
+    cluster.startAll();
+    add();
+    backUp(3);
+    cluster.await(ClusterStatus::healthy);
+    cluster.declare(4, "");
+    start(4);
+    awaitLog(4, "is blank");
+    Run.on(cluster, "nodes", "replace", "3", "4").succeeded();
+    cluster.await(it -> it.isServing(4) && it.answers().get(4).nodeCount() == 3);
+    putBack(1, 2, 3);
+    // Node 4 has the later map and no log, like a node that holds only other groups.
+    Folders.delete(cluster.data(4).resolve("current"));
+
+    start(1, 2, 4);
+    cluster.await(it -> Stream.of(1, 2, 4).allMatch(it::isServing));
+    assertThat(Run.on(cluster, "recover", "copies").exitedWith(2).err())
+        .contains("node 3 is not up");
+    start(3);
+    cluster.await(it -> it.isServing(3));
+    Run.on(cluster, "recover", "copies").succeeded();
+
+    assertThat(add().text()).isEqualTo("3");
+    Run.on(cluster, "nodes", "remove", "3").succeeded();
+    assertThat(cluster.await(ClusterStatus::healthy).map().node(3)).isEmpty();
+  }
+
+  @Test
+  void aTrialOfABackupIsRefusedIfItReachesALiveNode() throws Exception {
+    cluster.configure(ONE_GROUP, 3).startAll();
+    add();
+    cluster.close();
+    try (LocalCluster trial =
+        new LocalCluster(folder.resolve("trial"), Semel.class, JavaProcess.LIGHT_OPTIONS)) {
+      trial.configure(ONE_GROUP, 2);
+      for (int node : List.of(1, 2)) {
+        copy(cluster.data(node), trial.data(node));
+      }
+      ClusterMap before = cluster.startAll().map();
+      trial.start(1);
+      trial.start(2);
+      trial.await(it -> Stream.of(1, 2, 3).allMatch(it::isServing));
+
+      for (Run run :
+          List.of(
+              Run.on(trial, "recover", "copies"),
+              Run.on(trial, "recover", "copies", "--without", "3"),
+              Run.on(trial, "recover", "keep", "1"))) {
+        assertThat(run.exitedWith(2).err()).contains("node 1 runs twice", "node 3 answers");
+      }
+      trial.declare(3, "");
+      Run.on(trial, "recover", "copies", "--without", "3").succeeded();
+
+      assertThat(cluster.await(ClusterStatus::healthy).map()).isEqualTo(before);
+      assertThat(add().text()).isEqualTo("2");
+    }
   }
 
   @Test

@@ -197,13 +197,13 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /**
-   * Gives the newest map to the nodes that lack it. After a restore, only a node that the others
-   * have never heard of may have it.
+   * Gives a map to the nodes that have an older one. After a restore, only a node that the others
+   * have never heard of may have the newest.
    */
-  void spreadMap(ClusterStatus status) {
+  void spreadMap(ClusterMap map, ClusterStatus status) {
     NodeStatus holder =
         Collections.max(status.answers().values(), comparingLong(NodeStatus::mapVersion));
-    spread(status.map(), holder.node(), status);
+    spread(map, holder.node(), status);
   }
 
   /** Failures do not matter, since nodes also pass maps on by themselves. */
@@ -223,6 +223,24 @@ public final class ClusterAdmin implements AutoCloseable {
         .flatMap(node -> Stream.ofNullable(node.listens()))
         .filter(node -> file.nodes().stream().anyMatch(node::hasAddressesOf))
         .toList();
+  }
+
+  /** A node that answers at a new address, while another process answers for it at the map's. */
+  Optional<Integer> runningTwice(ClusterStatus status) {
+    Map<Integer, NodeEntry> moved = new TreeMap<>();
+    for (NodeEntry node : runningAsListed(status)) {
+      if (status.map().node(node.id()).filter(it -> !it.hasAddressesOf(node)).isPresent()) {
+        moved.put(node.id(), node);
+      }
+    }
+    List<NodeEntry> oldPlaces =
+        status.map().nodes().stream().filter(node -> moved.containsKey(node.id())).toList();
+    return askStatus(oldPlaces).answers().values().stream()
+        .filter(it -> status.map().cluster().equals(it.cluster()))
+        // Two spellings of an address lead to one process.
+        .filter(it -> !Objects.equals(it.listens(), moved.get(it.node())))
+        .map(NodeStatus::node)
+        .findFirst();
   }
 
   /** Sends a recovery decision to each of these nodes, in this order. */

@@ -55,16 +55,25 @@ public final class GroupRecovery {
     long start = System.nanoTime();
     long busyNanos = start;
     Set<Integer> accepted = new TreeSet<>();
-    ClusterStatus now = requireEveryNode(admin.settledStatus());
+    ClusterStatus now = admin.settledStatus();
+    TrialGuard guard = new TrialGuard(admin, now);
+    requireEveryNode(guard.check(now));
     boolean mapRenewed = false;
     while (true) {
-      admin.spreadMap(now);
-      mapRenewed = mapRenewed || renewMap(now);
+      List<NodeEntry> forgotten = forgottenMembers(now);
+      if (forgotten.isEmpty()) {
+        admin.spreadMap(now.map(), now);
+        mapRenewed = mapRenewed || renewMap(now);
+      } else {
+        // The map's own group may need these nodes, so this version cannot be committed first.
+        // That group accepts a skipped version, so the next change builds on this one.
+        admin.spreadMap(MapChanges.recallLeavers(now.map(), forgotten), now);
+      }
       if (now.serving()) {
         return List.copyOf(accepted);
       }
       // With a node away, the newest copy that answers need not be the newest.
-      if (absentNode(now).isEmpty() && acceptNewest(now, accepted)) {
+      if (forgotten.isEmpty() && absentNode(now).isEmpty() && acceptNewest(now, accepted)) {
         busyNanos = System.nanoTime();
       }
       boolean onlyStopped =
@@ -73,7 +82,7 @@ public final class GroupRecovery {
         throw new TimeoutException(whyDown(now));
       }
       Thread.sleep(POLL);
-      now = admin.clusterStatus();
+      now = guard.check(admin.clusterStatus());
     }
   }
 
@@ -82,7 +91,8 @@ public final class GroupRecovery {
    * if some cannot. It goes on from the longest log of that history, since the node itself may lag.
    */
   public List<Integer> keep(int node) throws IOException, InterruptedException, TimeoutException {
-    ClusterStatus status = requireEveryNode(admin.settledStatus());
+    ClusterStatus status = admin.settledStatus();
+    requireEveryNode(new TrialGuard(admin, status).check(status));
     Set<Integer> groups = new TreeSet<>();
     Map<Integer, Map<Integer, RestorePoint>> byKeeper = new TreeMap<>();
     List<String> refusals = new ArrayList<>();
@@ -190,7 +200,7 @@ public final class GroupRecovery {
    * Requires every node to answer unless the operator has given it up, since a node that is down
    * may hold the newest data.
    */
-  private ClusterStatus requireEveryNode(ClusterStatus status) {
+  private void requireEveryNode(ClusterStatus status) {
     Integer absent = absentNode(status).orElse(null);
     if (absent != null) {
       throw new IllegalArgumentException(
@@ -204,14 +214,42 @@ public final class GroupRecovery {
                 .formatted(node.node()));
       }
     }
-    return status;
   }
 
   private Optional<Integer> absentNode(ClusterStatus status) {
-    return status.map().nodes().stream()
-        .map(NodeEntry::id)
+    return Stream.concat(status.map().nodes().stream().map(NodeEntry::id), restoredMembers(status))
         .filter(node -> !givenUp.contains(node) && !status.isServing(node))
         .findFirst();
+  }
+
+  /** The nodes that are up and take part in the restore, but whose calls the map shuts out. */
+  private static List<NodeEntry> forgottenMembers(ClusterStatus status) {
+    return restoredMembers(status)
+        .filter(node -> status.map().node(node).isEmpty() && status.isServing(node))
+        .flatMap(node -> Stream.ofNullable(status.answers().get(node)))
+        .flatMap(answer -> Stream.ofNullable(answer.listens()))
+        .toList();
+  }
+
+  /**
+   * The holder and the members of each newest log that waits for a restore. The newest map may be
+   * later than that log, and lack some of them.
+   */
+  private static Stream<Integer> restoredMembers(ClusterStatus status) {
+    Set<Integer> nodes = new TreeSet<>();
+    for (ClusterStatus.Group group : down(status)) {
+      Map<Integer, NodeStatus.Group> replicas = status.replicasOf(group.group());
+      GroupLogs logs = logsOf(replicas).orElse(null);
+      if (logs == null || group.stall() == StalledGroup.LOST_COMMIT) {
+        continue;
+      }
+      List<Integer> members = Objects.requireNonNull(replicas.get(logs.mostCommitted())).members();
+      if (logs.needsRestore(members)) {
+        nodes.add(logs.mostCommitted());
+        nodes.addAll(members);
+      }
+    }
+    return nodes.stream();
   }
 
   private static boolean hidesItsLog(NodeStatus.Group replica) {

@@ -83,6 +83,13 @@ public final class MapChanges {
     return new ClusterMap(map.format(), map.cluster(), version, nodes, map.placement(), Map.of());
   }
 
+  /** Takes forgotten nodes back as leaving, since a restore has made them members again. */
+  public static ClusterMap recallLeavers(ClusterMap map, List<NodeEntry> forgotten) {
+    List<NodeEntry> nodes = new ArrayList<>(map.nodes());
+    forgotten.forEach(node -> nodes.add(node.in(State.LEAVING)));
+    return map.next(nodes, map.placement());
+  }
+
   /** Drops the leaving nodes. Only for when no group has one as a member any more. */
   public static ClusterMap forgetLeavers(ClusterMap map) {
     List<NodeEntry> staying =

@@ -85,6 +85,11 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
             new ReadTimeoutHandler(Hello.HANDSHAKE_SECONDS), frames, new Reader(channel, frames));
   }
 
+  /** Whether the node has an admitted connection open. */
+  boolean isConnected(int node) {
+    return admitted.keySet().stream().anyMatch(caller -> caller.from() == node);
+  }
+
   /** Closes the connections of the callers that match. */
   void close(Predicate<Hello> callers) {
     admitted.forEach(

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node is known at one address at a time, and a caller that listens elsewhere is refused: it
  * is a stray copy, or a machine that the node has moved from. That address is the map's. The
- * cluster file's stands in until the node has called from the map's, because the map can change
- * only through a group that serves.
+ * cluster file's stands in while the node has no connection from the map's, because the map can
+ * change only through a group that serves.
  */
 public final class PeerNetwork implements Network, AutoCloseable {
   private final NodeEntry self;
@@ -48,11 +48,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
    *
    * @param mapped its address in the map
    * @param address the address at which it is known
-   * @param confirmed whether it has called from the map's address
    * @param links by channel ID
    */
-  private record Peer(
-      Address mapped, Address address, boolean confirmed, Map<Integer, PeerLink> links) {}
+  private record Peer(Address mapped, Address address, Map<Integer, PeerLink> links) {}
 
   /** {@code listed} are the nodes of the cluster file. */
   public PeerNetwork(
@@ -98,7 +96,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
           node.id(),
           known != null && known.mapped().equals(node.peer())
               ? known
-              : new Peer(node.peer(), address, false, linksTo(address, known)));
+              : new Peer(node.peer(), address, linksTo(address, known)));
     }
     cluster = map.cluster();
     replacePeers(next);
@@ -154,13 +152,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
     if (address != null) {
       boolean mapped = address.equals(peer.mapped());
       boolean inFile = listed.stream().anyMatch(it -> it.id() == node && it.peer().equals(address));
-      if (!mapped && (peer.confirmed() || !inFile)) {
+      boolean stillThere = peer.address().equals(peer.mapped()) && acceptor.isConnected(node);
+      if (!mapped && (stillThere || !inFile)) {
         return Optional.of(
             "node %d is at %s, and the caller at %s; if it has moved, run `semel nodes add %d`"
                 .formatted(node, peer.mapped(), address, node));
       }
       Map<Integer, Peer> next = new HashMap<>(peers);
-      next.put(node, new Peer(peer.mapped(), address, mapped, linksTo(address, peer)));
+      next.put(node, new Peer(peer.mapped(), address, linksTo(address, peer)));
       replacePeers(next);
     }
     peer.links().values().forEach(PeerLink::onPeerSeen);

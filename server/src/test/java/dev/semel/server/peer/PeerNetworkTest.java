@@ -205,6 +205,21 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aNodeThatStayedFollowsOneThatMovesAfterItWasHeard() throws Exception {
+    List<NodeEntry> file = List.of(node(1), nodes.get(1));
+    End stayed = new End(file.get(1), file, null);
+    End before = new End(1, null);
+    sendUntilHeard(before, 2, stayed);
+    before.network.close();
+    assertThat(stayed.disconnections.take()).isEqualTo(1);
+
+    End moved = new End(file.get(0), file, null);
+    stayed.arrivals.clear();
+    sendUntilHeard(moved, 2, stayed);
+    sendUntilHeard(stayed, 1, moved);
+  }
+
+  @Test
   void aCopyOfANodeAtAnotherAddressIsRefused() throws Exception {
     NodeEntry stale = node(1);
     End two = new End(nodes.get(1), List.of(stale, nodes.get(1)), null);
