@@ -19,10 +19,15 @@ final class ReplyBodies {
    * object or list shows its own end.
    */
   static HttpResponse decode(HttpResponse response, int maxBytes) {
-    HttpResponse decoded = ContentCoding.decode(response, maxBytes);
-    return decoded.truncated() && decoded.body().length < maxBytes && isWholeJson(decoded.body())
-        ? new HttpResponse(decoded.status(), decoded.headers(), decoded.body())
-        : decoded;
+    if (!response.truncated() || response.body().length >= maxBytes) {
+      return ContentCoding.decode(response, maxBytes);
+    }
+    HttpResponse decoded = ContentCoding.decode(flagged(response, false), maxBytes);
+    return flagged(decoded, decoded.truncated() || !isWholeJson(decoded.body()));
+  }
+
+  private static HttpResponse flagged(HttpResponse response, boolean truncated) {
+    return new HttpResponse(response.status(), response.headers(), response.body(), truncated);
   }
 
   private static boolean isWholeJson(byte[] body) {
