@@ -17,4 +17,4 @@ Noting each first failure would cover those, but would log every call in flight 
 That and two more cures were considered and not built. Counting no inherited effect's failure would send a whole backlog to a service that is overloaded.
 Calls spread over the backlog could tell the two cases apart, so a fix is possible, but the inherited effects are known only by one cursor.
 
-**Test.** `FailingBacklogTest.goodEffectsPassARunOfBadOnesThatHaveHadNoCall`, expected to fail.
+**Test.** `FailingBacklogTest.goodEffectsPassARunOfBadOnesThatHaveHadNoCall` and `BehindABacklogTest.soItDoesBehindEffectsThatAlwaysFail`, both expected to fail.

@@ -171,7 +171,7 @@ class BehindABacklogTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: failing-head-delays-a-backlog")
+  @ExpectedToFail("Known issue: untried-failures-hold-up-a-backlog")
   void soItDoesBehindEffectsThatAlwaysFail() {
     failOverBehindEffectsThat(new Result.Failed("503", false, 0));
     assertThat(pay.actions).contains("behind");
