@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -194,6 +195,61 @@ class RollingJarsTest {
         .isEqualTo(
             """
             {"open":[],"sent":[{"item":"tea","count":1,"gift":true}],"method":{"@type":"Voucher"}}""");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Depot(List<Line> open, Map<String, List<Line>> byState, List<Van> vans, Line current) {}
+
+  record Van(List<Line> load) {}
+
+  @Test
+  void aFieldFollowsItsObjectBetweenAnyTwoPlacesOfARecord() {
+    Line tea = new Line("tea", 1);
+    String whole = "{\"item\":\"tea\",\"count\":1,\"gift\":true}";
+    Map<String, Depot> places =
+        Map.of(
+            "{\"open\":[%s]}", new Depot(List.of(tea), null, null, null),
+            "{\"byState\":{\"a\":[%s]}}", new Depot(null, Map.of("a", List.of(tea)), null, null),
+            "{\"byState\":{\"b\":[%s]}}", new Depot(null, Map.of("b", List.of(tea)), null, null),
+            "{\"vans\":[{\"load\":[%s]}]}",
+                new Depot(null, null, List.of(new Van(List.of(tea))), null),
+            "{\"current\":%s}", new Depot(null, null, null, tea));
+    for (String from : places.keySet()) {
+      places.forEach(
+          (to, moved) -> {
+            store(from.replace("%s", whole));
+            rewrite(Depot.class, _ -> moved);
+            assertThat(stored()).as(from).isEqualTo(to.replace("%s", whole));
+          });
+    }
+  }
+
+  @Test
+  void anElementThatTradesPlacesWithAFieldsObjectKeepsItsOwnFields() {
+    store(
+        """
+        {"open":[{"item":"a","count":1,"id":1}],"current":{"item":"b","count":1,"id":2}}""");
+    rewrite(
+        Depot.class,
+        old ->
+            new Depot(null, Map.of("done", List.of(old.current())), null, old.open().getFirst()));
+    assertThat(stored())
+        .isEqualTo(
+            """
+            {"byState":{"done":[{"item":"b","count":1,"id":2}]},\
+            "current":{"item":"a","count":1,"id":1}}""");
+  }
+
+  @Test
+  void aWriteFailsIfAnElementChangesOnItsWayToAField() {
+    store("{\"open\":" + LINES + "}");
+    GroupReply changed =
+        run(
+            tx -> {
+              Line tea = tx.get("it", Depot.class).orElseThrow().open().getFirst();
+              tx.put("it", new Depot(null, null, null, new Line(tea.item(), 9)));
+            });
+    assertThat(problem(changed)).isEqualTo(Problem.HANDLER_FAILED);
   }
 
   @Test

@@ -31,7 +31,8 @@ final class Binder {
         new ClassValue<>() {
           @Override
           protected ObjectWriter computeValue(Class<?> type) {
-            return rules.copy().writerFor(type);
+            // A writer for the type would write an array's elements as their declared class.
+            return rules.copy().writer();
           }
         };
   }

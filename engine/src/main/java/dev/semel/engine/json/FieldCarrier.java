@@ -5,11 +5,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -22,15 +20,10 @@ import org.jspecify.annotations.Nullable;
  * by its name. A list's element has none, so it is recognised by its known fields.
  */
 final class FieldCarrier {
-  private record Place(ArrayNode list, int index) {}
-
   private final Set<String> names;
   private final Set<String> typeIdNames;
 
-  /** The elements with unknown fields that have left their lists, by their known fields. */
-  private final Map<JsonNode, Queue<JsonNode>> gone = new HashMap<>();
-
-  private final List<Place> newcomers = new ArrayList<>();
+  private final Moves moves = new Moves();
 
   /** For each array that had to be searched, its elements by their known fields. */
   private final IdentityHashMap<JsonNode, Map<JsonNode, JsonNode>> indexes =
@@ -50,20 +43,8 @@ final class FieldCarrier {
    */
   void carry(JsonNode stored, JsonNode known, JsonNode next) throws IOException {
     walk(stored, known, next);
-    Set<String> fieldsOfNew = new HashSet<>();
-    for (Place place : newcomers) {
-      JsonNode element = place.list.get(place.index);
-      Queue<JsonNode> moved = gone.get(element);
-      if (moved == null || moved.isEmpty()) {
-        fieldsOfNew.add(firstField(element));
-      } else {
-        place.list.set(place.index, moved.remove());
-      }
-    }
-    for (Map.Entry<JsonNode, Queue<JsonNode>> left : gone.entrySet()) {
-      if (!left.getValue().isEmpty() && fieldsOfNew.contains(firstField(left.getKey()))) {
-        throw hasNoPlace();
-      }
+    if (!moves.follow()) {
+      throw hasNoPlace();
     }
   }
 
@@ -71,12 +52,14 @@ final class FieldCarrier {
     if (next instanceof ArrayNode list) {
       walkElements(stored.isArray() ? stored : list.arrayNode(), known, list);
     } else if (next instanceof ObjectNode object && !changesKind(known, next)) {
-      for (Map.Entry<String, JsonNode> field : List.copyOf(object.properties())) {
-        String name = field.getKey();
-        walk(
-            known.has(name) ? stored.path(name) : known.path(name),
-            known.path(name),
-            field.getValue());
+      for (String name : known.propertyStream().map(Map.Entry::getKey).toList()) {
+        if (!object.has(name)) {
+          leave(stored.path(name), known.get(name));
+        }
+      }
+      for (String name : object.propertyStream().map(Map.Entry::getKey).toList()) {
+        walkField(
+            known.has(name) ? stored.path(name) : known.path(name), known.path(name), object, name);
       }
       for (Map.Entry<String, JsonNode> field : stored.properties()) {
         String name = field.getKey();
@@ -85,6 +68,31 @@ final class FieldCarrier {
         }
       }
     }
+  }
+
+  private void walkField(JsonNode stored, JsonNode known, ObjectNode parent, String name)
+      throws IOException {
+    JsonNode next = parent.get(name);
+    if (next.getNodeType() != known.getNodeType() || changesKind(known, next)) {
+      leave(stored, known);
+      moves.arrived(parent, name);
+      return;
+    }
+    if (next.isObject() && !next.equals(known)) {
+      moves.changed(known, whole(stored, known), parent, name);
+    }
+    walk(stored, known, next);
+  }
+
+  private void leave(JsonNode stored, JsonNode known) throws IOException {
+    moves.left(known, whole(stored, known));
+  }
+
+  /** A value as it was bound, with its unknown fields. */
+  private JsonNode whole(JsonNode stored, JsonNode known) throws IOException {
+    JsonNode whole = known.deepCopy();
+    new FieldCarrier(names, typeIdNames).walk(stored, known, whole);
+    return whole;
   }
 
   private boolean changesKind(JsonNode known, JsonNode next) {
@@ -100,9 +108,7 @@ final class FieldCarrier {
       // A constructor may have changed an element, as by giving a field a default.
       bound = bound == null && known.size() == stored.size() ? known.get(i) : bound;
       if (bound != null) {
-        JsonNode whole = bound.deepCopy();
-        walk(element, bound, whole);
-        left.computeIfAbsent(bound, _ -> new ArrayDeque<>()).add(whole);
+        left.computeIfAbsent(bound, _ -> new ArrayDeque<>()).add(whole(element, bound));
       } else if (names.stream().anyMatch(name -> element.findValue(name) != null)) {
         throw hasNoPlace();
       }
@@ -113,7 +119,7 @@ final class FieldCarrier {
       Queue<JsonNode> alike = left.get(next.get(i));
       if (alike == null || alike.isEmpty()) {
         hasNew = true;
-        newcomers.add(new Place(next, i));
+        moves.arrived(next, i);
       } else {
         kept.add(next.set(i, alike.remove()));
       }
@@ -123,14 +129,9 @@ final class FieldCarrier {
         if (hasNew || kept.contains(each.getKey())) {
           throw hasNoPlace();
         }
-        gone.computeIfAbsent(each.getKey(), _ -> new ArrayDeque<>()).addAll(each.getValue());
+        each.getValue().forEach(whole -> moves.elementLeft(each.getKey(), whole));
       }
     }
-  }
-
-  /** Elements of one class start with the same field. */
-  private static String firstField(JsonNode element) {
-    return element.propertyStream().map(Map.Entry::getKey).findFirst().orElse("");
   }
 
   /**

@@ -13,15 +13,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedCollection;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ final class Likeness {
       case SortedMap<?, ?> map -> map.comparator();
       case SortedSet<?> set -> set.comparator();
       case PriorityQueue<?> queue -> queue.comparator();
+      case PriorityBlockingQueue<?> queue -> queue.comparator();
       default -> null;
     };
   }
@@ -49,7 +54,7 @@ final class Likeness {
       return copy == null && (value == null || isEmpty(value));
     } else if (value == copy || open.get(value) == copy) {
       return true;
-    } else if ((comparatorOf(value) == null) != (comparatorOf(copy) == null) && isSorted(copy)) {
+    } else if (losesItsOrdering(value, copy)) {
       return false;
     }
     boolean sameClass = value.getClass() == copy.getClass();
@@ -60,16 +65,22 @@ final class Likeness {
       return !HiddenFields.addsStateToACollection(value) && alike(all, other, format);
     } else if (value instanceof Object[] all && copy instanceof Object[] other) {
       return alike(Arrays.asList(all), Arrays.asList(other), format);
-    } else if (sameClass
+    } else if (copy.getClass().isInstance(value)
         && !(value instanceof Enum)
-        && !ApplicationTypes.of(value.getClass()).isEmpty()) {
-      return fieldsAlike(value, copy);
+        && !ApplicationTypes.of(copy.getClass()).isEmpty()) {
+      return (sameClass || addsNothingTo(value, copy)) && fieldsAlike(value, copy);
     } else if (value instanceof Map.Entry<?, ?> entry && copy instanceof Map.Entry<?, ?> other) {
       return holds(entry.getKey(), other.getKey(), null)
           && holds(entry.getValue(), other.getValue(), format);
     }
     return Objects.deepEquals(value, copy)
         || (sameClass ? isNear(value, copy, format) : isPlainFormOf(value, copy));
+  }
+
+  /** Whether an object of a subclass has no fields of its own, and is equal to its parent's. */
+  private static boolean addsNothingTo(Object value, Object copy) {
+    return HiddenFields.ownState(value.getClass()).equals(HiddenFields.ownState(copy.getClass()))
+        && copy.equals(value);
   }
 
   private boolean fieldsAlike(Object value, Object copy) {
@@ -88,7 +99,6 @@ final class Likeness {
     }
   }
 
-  @SuppressWarnings("UndefinedEquals") // It is only a short cut, for sets.
   private boolean alike(Collection<?> all, Collection<?> copies, @Nullable JsonFormat format) {
     if (all.size() != copies.size()) {
       return false;
@@ -98,7 +108,7 @@ final class Likeness {
       return true;
     } else if (all instanceof SequencedCollection && copies instanceof SequencedCollection) {
       return false;
-    } else if (all.equals(copies)) {
+    } else if (all instanceof Set && eachHoldsInItsEqual(all, copies, format)) {
       return true;
     }
     List<?> left = new ArrayList<>(copies);
@@ -115,6 +125,15 @@ final class Likeness {
     return true;
   }
 
+  /** A short cut for sets. An {@code equals} method finds each copy, but may look only at an ID. */
+  private boolean eachHoldsInItsEqual(
+      Collection<?> all, Collection<?> copies, @Nullable JsonFormat format) {
+    Map<Object, Object> equal = new HashMap<>();
+    copies.forEach(copy -> equal.put(copy, copy));
+    return all.stream()
+        .allMatch(each -> equal.containsKey(each) && holds(each, equal.remove(each), format));
+  }
+
   /** For two unequal values of one of the JDK's classes. A format may round a time. */
   private static boolean isNear(Object value, Object copy, @Nullable JsonFormat format) {
     if (format == null) {
@@ -122,10 +141,11 @@ final class Likeness {
       return value.getClass() == Object.class || value.toString().equals(copy.toString());
     } else if (value instanceof Duration length) {
       return ((Duration) copy).abs().compareTo(length.abs()) <= 0;
-    } else if (format.pattern().isEmpty()
-        && (value instanceof Instant
-            || value instanceof OffsetDateTime
-            || value instanceof ZonedDateTime)) {
+    } else if (!format.pattern().isEmpty()) {
+      return TimePatterns.onlyRounds(JsonFormat.Value.from(format), value, copy);
+    } else if (value instanceof Instant
+        || value instanceof OffsetDateTime
+        || value instanceof ZonedDateTime) {
       return Duration.between((Temporal) value, (Temporal) copy).abs().toSeconds() == 0;
     }
     return true;
@@ -143,10 +163,25 @@ final class Likeness {
         || copy.equals(value);
   }
 
-  private static boolean isSorted(Object value) {
-    return value instanceof SortedMap
-        || value instanceof SortedSet
-        || value instanceof PriorityQueue;
+  /**
+   * A plain set or map keeps the order of a sorted one, but not a comparator's idea of which keys
+   * are the same. A plain queue does not even keep the order of a priority queue.
+   */
+  private static boolean losesItsOrdering(Object value, Object copy) {
+    Comparator<?> comparator = comparatorOf(value);
+    if (copy instanceof SortedMap || copy instanceof SortedSet || isPriorityQueue(copy)) {
+      return (comparator == null) != (comparatorOf(copy) == null);
+    } else if (isPriorityQueue(value)) {
+      return copy instanceof Queue;
+    }
+    return comparator != null
+        && (copy instanceof Map || copy instanceof Set)
+        && !comparator.equals(Comparator.naturalOrder())
+        && !comparator.equals(Comparator.reverseOrder());
+  }
+
+  private static boolean isPriorityQueue(Object value) {
+    return value instanceof PriorityQueue || value instanceof PriorityBlockingQueue;
   }
 
   private static boolean isEmpty(Object value) {

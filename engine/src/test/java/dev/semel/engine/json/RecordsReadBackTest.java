@@ -16,10 +16,15 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Date;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -278,6 +283,86 @@ class RecordsReadBackTest {
             BitSet.valueOf(new long[] {1}))) {
       assertNotWritten(value, "could not be read back");
     }
+  }
+
+  @Test
+  void anArraysElementsAreWrittenAsTheirOwnClasses() {
+    assertThat(ValueJson.write(new Move[] {new In(1), new Out(2)}))
+        .asString(UTF_8)
+        .isEqualTo("[{\"cents\":1},{\"cents\":2}]");
+    assertThat(read(ValueJson.writeRecord(new Move[] {new In(1)}), In[].class))
+        .containsExactly(new In(1));
+    assertThat(read(ValueJson.writeRecord(new Entry[] {new Debit(1)}), Entry[].class))
+        .containsExactly(new Debit(1));
+  }
+
+  static class Entity {
+    public int id;
+    private long cents;
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Entity entity && entity.id == id;
+    }
+
+    @Override
+    public int hashCode() {
+      return id;
+    }
+  }
+
+  static class Named extends Entity {
+    public String name = "Ada";
+  }
+
+  @Test
+  void anEqualsMethodDoesNotHideALostField() {
+    record Holder(Map<String, Entity> byName, HashSet<Entity> all, Entity one) {}
+    Entity rich = new Entity();
+    rich.cents = 1999;
+    assertNotWritten(new Holder(Map.of("a", rich), null, null), "as another");
+    assertNotWritten(new Holder(null, new HashSet<>(Set.of(rich)), null), "as another");
+    assertNotWritten(new Holder(null, null, new Named()), "as another");
+
+    // The copy has a smaller table, and so another order.
+    HashSet<Entity> sparse = new HashSet<>(1024);
+    for (int id : List.of(2, 17)) {
+      Entity entity = new Entity();
+      entity.id = id;
+      sparse.add(entity);
+    }
+    assertReadsBack(new Holder(Map.of("a", new Entity()), sparse, new Entity() {}));
+  }
+
+  @Test
+  void aPlainFieldDoesNotHideALostOrdering() {
+    record Holder(Queue<Long> jobs, Map<String, Long> codes) {}
+    assertNotWritten(new Holder(new PriorityQueue<>(List.of(3L, 2L, 1L)), null), "as another");
+    assertNotWritten(new Holder(null, new TreeMap<>(String.CASE_INSENSITIVE_ORDER)), "as another");
+
+    TreeMap<String, Long> sorted = new TreeMap<>(Map.of("a", 1L, "b", 2L));
+    assertReadsBack(new Holder(null, sorted));
+    assertReadsBack(new Holder(null, sorted.descendingMap()));
+  }
+
+  @Test
+  void aPatternMayRoundATimeButNotMoveIt() {
+    record Born(@JsonFormat(pattern = "dd/MM/yy") LocalDate day) {}
+    record Slot(@JsonFormat(pattern = "yyyy-MM-dd hh:mm") Date at) {}
+    record Day(@JsonFormat(pattern = "'same' yyyy-MM-dd", timezone = "Europe/Berlin") Date at) {}
+    assertNotWritten(new Born(LocalDate.of(1985, 3, 4)), "as another");
+    assertNotWritten(new Slot(date("2027-01-08T15:00:00Z")), "as another");
+    assertNotWritten(new Slot(date("2027-01-08T12:00:00Z")), "as another");
+
+    assertThat(read(ValueJson.writeRecord(new Slot(date("2027-01-08T03:00:59Z"))), Slot.class))
+        .isEqualTo(new Slot(date("2027-01-08T03:00:00Z")));
+    // This day has 25 hours.
+    assertThat(read(ValueJson.writeRecord(new Day(date("2027-10-31T22:30:00Z"))), Day.class))
+        .isEqualTo(new Day(date("2027-10-30T22:00:00Z")));
+  }
+
+  private static Date date(String instant) {
+    return Date.from(Instant.parse(instant));
   }
 
   @Test

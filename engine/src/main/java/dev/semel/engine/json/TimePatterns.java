@@ -1,0 +1,58 @@
+package dev.semel.engine.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.List;
+
+/** Tells a time that its pattern has rounded from one that it has moved, as {@code yy} can. */
+final class TimePatterns {
+  private record Letters(String any, ChronoUnit unit) {}
+
+  private static final List<Letters> FINEST_FIRST =
+      List.of(
+          new Letters("sSnNA", ChronoUnit.SECONDS),
+          new Letters("m", ChronoUnit.MINUTES),
+          new Letters("HhKk", ChronoUnit.HOURS),
+          new Letters("dDEecFg", ChronoUnit.DAYS),
+          new Letters("wW", ChronoUnit.WEEKS),
+          new Letters("ML", ChronoUnit.MONTHS));
+
+  private TimePatterns() {}
+
+  /** Whether two values of one class differ by less than the finest unit that the pattern has. */
+  static boolean onlyRounds(JsonFormat.Value format, Object value, Object copy) {
+    ZoneId zone = format.hasTimeZone() ? format.getTimeZone().toZoneId() : ZoneOffset.UTC;
+    if (inZone(value, zone) instanceof Temporal time
+        && inZone(copy, zone) instanceof Temporal read) {
+      ChronoUnit unit = finestUnit(format.getPattern());
+      return time.isSupported(unit) && unit.between(read, time) == 0;
+    }
+    return true;
+  }
+
+  private static ChronoUnit finestUnit(String pattern) {
+    String unquoted = pattern.replaceAll("'[^']*'", "");
+    return FINEST_FIRST.stream()
+        .filter(letters -> letters.any.chars().anyMatch(it -> unquoted.indexOf(it) >= 0))
+        .map(Letters::unit)
+        .findFirst()
+        .orElse(ChronoUnit.YEARS);
+  }
+
+  /** The length of a day or a month depends on the zone. */
+  @SuppressWarnings("JavaUtilDate") // The subclasses in java.sql refuse toInstant.
+  private static Object inZone(Object value, ZoneId zone) {
+    return switch (value) {
+      case Date date -> Instant.ofEpochMilli(date.getTime()).atZone(zone);
+      case Calendar calendar -> calendar.toInstant().atZone(zone);
+      case Instant instant -> instant.atZone(zone);
+      default -> value;
+    };
+  }
+}
