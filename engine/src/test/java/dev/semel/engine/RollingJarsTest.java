@@ -268,6 +268,20 @@ class RollingJarsTest {
     assertThat(stored()).contains("gift");
   }
 
+  @Test
+  @ExpectedToFail("Known issue: swapped-object-takes-anothers-fields")
+  void anObjectThatReplacesAnotherInAFieldTakesNoneOfItsFields() {
+    record Recent(Line previous, Line current) {}
+    store(
+        """
+        {"previous":{"item":"jam","count":1},"current":{"item":"tea","count":1,"gift":true}}""");
+    rewrite(Recent.class, old -> new Recent(old.current(), new Line("oat", 1)));
+    assertThat(stored())
+        .isEqualTo(
+            """
+            {"previous":{"item":"tea","count":1,"gift":true},"current":{"item":"oat","count":1}}""");
+  }
+
   private void store(String json) {
     run(tx -> tx.put("it", json.getBytes(UTF_8)));
   }

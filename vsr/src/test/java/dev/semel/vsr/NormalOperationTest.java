@@ -52,6 +52,26 @@ class NormalOperationTest extends Script {
   }
 
   @Test
+  void aBackupWithNoRoomStillGivesUpAnEarlierViewsEntriesAndTakesNoOthers() {
+    cutOff(a, e);
+    a.append("lost");
+    runMillis(100);
+    assertThat(e.log()).containsExactly("lost");
+    crash(a);
+    runMillis(2000);
+    primary().append("later");
+    e.hasRoom = false;
+
+    heal();
+    runMillis(2000);
+
+    assertThat(e.log()).isEmpty();
+    e.hasRoom = true;
+    runMillis(2000);
+    assertThat(e.committed()).containsExactly("later");
+  }
+
+  @Test
   void aBackupThatMissedEntriesIsSentThemAgain() {
     lose(post -> post.to() == e);
     a.append("x");

@@ -35,6 +35,7 @@ public final class ScriptedNode implements ReplicaHost {
   public PrimaryLog primaryLog;
   boolean up = true;
   public boolean diskStalled;
+  boolean hasRoom = true;
   boolean retired;
   Member snapshotSource;
 
@@ -183,7 +184,7 @@ public final class ScriptedNode implements ReplicaHost {
 
   @Override
   public boolean hasRoomFor(Members members, List<Entry> entries) {
-    return true;
+    return hasRoom;
   }
 
   @Override

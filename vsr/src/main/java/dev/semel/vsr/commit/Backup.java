@@ -1,6 +1,7 @@
 package dev.semel.vsr.commit;
 
 import dev.semel.base.Interval;
+import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.Prepare;
@@ -13,6 +14,7 @@ import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.ReplicaTimeouts;
 import dev.semel.vsr.state.Role;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Normal operation at a backup: take the primary's entries, and acknowledge them once durable. */
@@ -61,10 +63,12 @@ public final class Backup implements Role {
     round = Math.max(round, prepare.round());
     boolean hasRoom = state.host.hasRoomFor(log.members(), prepare.entries());
     if (log.holds(prepare.previousOp(), prepare.previousView())) {
-      boolean taken = hasRoom && log.adopt(prepare.entries());
-      matchedOp =
-          Math.max(matchedOp, prepare.previousOp() + (taken ? prepare.entries().size() : 0));
-    } else if (prepare.round() > nackRound && state.isViewDurable() && hasRoom) {
+      List<Entry> entries = hasRoom ? prepare.entries() : thoseThatSettleTheTail(prepare.entries());
+      boolean taken = log.adopt(entries);
+      matchedOp = Math.max(matchedOp, prepare.previousOp() + (taken ? entries.size() : 0));
+    } else if (prepare.round() > nackRound
+        && state.isViewDurable()
+        && (hasRoom || log.lastOp() > Math.max(matchedOp, log.commit()))) {
       // Send one nack a round, because every prepare in flight behind a lost one shows the same
       // gap.
       nackRound = prepare.round();
@@ -82,6 +86,22 @@ public final class Backup implements Role {
       }
     }
     proceed();
+  }
+
+  /**
+   * Entries of an earlier view hold their memory until they commit or are replaced, and may be the
+   * very reason why there is no room. So a backup still takes those that confirm them, and the
+   * first that replaces one.
+   */
+  private List<Entry> thoseThatSettleTheTail(List<Entry> entries) {
+    int count = 0;
+    while (count < entries.size() && entries.get(count).op() <= state.log.lastOp()) {
+      Entry entry = entries.get(count++);
+      if (!state.log.holds(entry.op(), entry.view())) {
+        break;
+      }
+    }
+    return entries.subList(0, count);
   }
 
   public void onRecoveryResponse(Member from, RecoveryResponse response) {
