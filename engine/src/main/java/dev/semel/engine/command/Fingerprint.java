@@ -2,9 +2,9 @@ package dev.semel.engine.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.base.Digests;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.OptionalLong;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -19,14 +19,10 @@ import java.util.zip.Checksum;
  */
 record Fingerprint(long first, OptionalLong second) {
   static Fingerprint of(String name, byte[] body) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(head(name));
-      ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
-      return new Fingerprint(hash.getLong(), OptionalLong.of(hash.getLong()));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
+    MessageDigest digest = Digests.sha256();
+    digest.update(head(name));
+    ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
+    return new Fingerprint(hash.getLong(), OptionalLong.of(hash.getLong()));
   }
 
   /** A client can give a body any CRC, so one is tried only where the record may hold one. */

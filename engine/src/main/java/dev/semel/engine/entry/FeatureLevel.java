@@ -17,7 +17,7 @@ public final class FeatureLevel {
    */
   public static final int THIRD = 3;
 
-  /** All that decides an effect's fate is in the log, and a fingerprint is a true hash. */
+  /** All that decides an effect's fate is in the log. */
   public static final int FOURTH = 4;
 
   /** The highest that this release supports. */

@@ -1,5 +1,6 @@
 package dev.semel.storage.blocks;
 
+import dev.semel.base.Digests;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.BlockWriter;
@@ -10,7 +11,6 @@ import dev.semel.storage.blockfile.OpenIndex;
 import dev.semel.storage.blockfile.ShortHash;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -74,7 +74,7 @@ final class Repacker {
   void copyTo(Consumer<Block> target) {
     // Keys that compress well can unpack to any size, so each is known by its digest.
     Set<ByteBuffer> copied = new HashSet<>();
-    MessageDigest digest = sha256();
+    MessageDigest digest = Digests.sha256();
     BlockWriter block = new BlockWriter(full.file().rowHash());
     BlockCompressor compressor = BlockCompressor.PLAIN;
     for (int i = offsets.length - 1; i >= 0; i--) {
@@ -93,13 +93,5 @@ final class Repacker {
     List<Version> versions = new ArrayList<>();
     search.open(full, offset).forEach((key, value) -> versions.add(new Version(key, value)));
     return versions;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
   }
 }

@@ -2,11 +2,11 @@ package dev.semel.lab.services;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.base.Digests;
 import dev.semel.receiver.Journal;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -76,11 +76,7 @@ final class SeenKeys {
   SeenKeys(Journal journal, int keysATable) {
     this.journal = journal;
     this.keysATable = keysATable;
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException everyJdkHasIt) {
-      throw new AssertionError(everyJdkHasIt);
-    }
+    sha256 = Digests.sha256();
     tables.add(new Table(keysATable));
     journal.replay(this::replay);
     if (identity == 0) {
