@@ -4,11 +4,8 @@ import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.Result;
-import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -16,12 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class AmbiguousServiceTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
-
-  private void start(Kind kind) {
-    group.destinations =
-        List.of(Destination.of("pay", kind, Duration.ZERO), Destination.fenced("ship"));
-    group.newView();
-  }
 
   /** The first call acts, and its sender gets this result. Later calls are served as usual. */
   private void actAndGive(Result.OfSend result) {
@@ -36,7 +27,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: gateway-passes-for-the-provider")
   void aGatewaysOwnJsonIsNoVerdict() {
-    start(Kind.AT_MOST_ONCE);
+    group.startWithPay(Kind.AT_MOST_ONCE);
     pay.instead = _ -> response(400, "{\"gateway\":\"maintenance\"}");
     group.order("o");
     group.runSeconds(1);
@@ -46,7 +37,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: turned-away-after-forwarding")
   void aCallThatIsTurnedAwayAfterItActedIsNotRepeated() {
-    start(Kind.AT_MOST_ONCE);
+    group.startWithPay(Kind.AT_MOST_ONCE);
     actAndGive(response(429, "{}"));
     group.order("o");
     group.runSeconds(6);
@@ -56,7 +47,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: restore-hides-an-unreported-action")
   void aReceiverThatActedAndWasRestoredBeforeAnyReplyIsNotCalledAgain() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     actAndGive(FakeServices.TIMED_OUT);
     group.order("o");
     group.runSeconds(6);
@@ -67,7 +58,7 @@ class AmbiguousServiceTest {
   @ExpectedToFail("Known issue: receiver-without-leases")
   void aReceiverWithoutLeasesIsFencedBeforeANewViewShows() {
     pay.outdated = true;
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     group.order("o");
     long oldFence = pay.fence;
     pay.down = true;
@@ -78,7 +69,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: trials-become-unknown")
   void anOutageBehindAGatewayLeavesNoMoreUnknownOnceTheBreakerIsOpen() {
-    start(Kind.AT_MOST_ONCE);
+    group.startWithPay(Kind.AT_MOST_ONCE);
     pay.instead = _ -> response(503, "<html>");
     for (int order = 0; order < 40; order++) {
       group.order("o" + order);

@@ -3,26 +3,14 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
-import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of a log has gone back, and only a third party knows what followed. */
 class LostHistoryTest {
-  private final TestGroup group = new TestGroup(1);
+  private final TestGroup group = new TestGroup(1).startWithPay(Kind.AT_MOST_ONCE);
   private final Service pay = group.services.get("pay");
-
-  @BeforeEach
-  void start() {
-    group.destinations =
-        List.of(
-            Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO), Destination.fenced("ship"));
-    group.newView();
-  }
 
   @Test
   @ExpectedToFail("Known issue: lost-command-runs-again")

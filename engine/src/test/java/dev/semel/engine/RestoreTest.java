@@ -28,12 +28,6 @@ class RestoreTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
 
-  private void start(Kind kind) {
-    Duration lifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofSeconds(100) : Duration.ZERO;
-    group.destinations = List.of(Destination.of("pay", kind, lifetime), Destination.fenced("ship"));
-    group.newView();
-  }
-
   /** Copies the log while an effect is open and unsent, then sends it, and restores the copy. */
   private void sendAfterACopyAndRestore(Duration later) {
     pay.down = true;
@@ -53,7 +47,7 @@ class RestoreTest {
 
   @Test
   void anEffectThatGetsALostEffectsIdDoesNotGetItsKey() {
-    start(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
     int copy = group.commit;
     group.order("lost");
     group.commit = copy; // Nothing tells the group that it has gone back.
@@ -64,7 +58,7 @@ class RestoreTest {
 
   @Test
   void anOpenAtMostOnceEffectBecomesUnknown() {
-    start(Kind.AT_MOST_ONCE);
+    group.startWithPay(Kind.AT_MOST_ONCE);
     sendAfterACopyAndRestore(Duration.ZERO);
     group.checkpoint();
     group.newView().runSeconds(5);
@@ -74,7 +68,7 @@ class RestoreTest {
 
   @Test
   void anOpenKeyedEffectIsRepeatedWithItsKeyWhileThatIsRemembered() {
-    start(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
     sendAfterACopyAndRestore(Duration.ofSeconds(10));
     assertThat(keys()).hasSizeGreaterThan(2).containsOnly(keys().getFirst());
     assertThat(group.read("o")).isEqualTo("\"paid\"");
@@ -97,7 +91,7 @@ class RestoreTest {
 
   @Test
   void anOpenKeyedEffectBecomesUnknownOnceItsKeyMayBeForgotten() {
-    start(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
     sendAfterACopyAndRestore(Duration.ofSeconds(95));
     assertThat(pay.calls).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(1);
@@ -105,7 +99,7 @@ class RestoreTest {
 
   /** Copies the log while "open" is open. The receiver takes only the three orders after it. */
   private void restoreBehindTheReceiver() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead = body -> body.equals("open") ? FakeServices.REFUSED : null;
     group.order("open");
     int copy = group.commit;
@@ -169,7 +163,7 @@ class RestoreTest {
   @ParameterizedTest
   @CsvSource({"FENCED, 60", "FENCED, -60", "AT_MOST_ONCE, 60", "IDEMPOTENCY_KEY, -60"})
   void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(Kind kind, int clockStepSeconds) {
-    start(kind);
+    group.startWithPay(kind);
     group.ask(new GroupRequest.SetPaused("pay", true));
     int copy = group.commit;
     List<EffectId> issued = new ArrayList<>();
@@ -188,7 +182,7 @@ class RestoreTest {
   @ValueSource(ints = {FeatureLevel.THIRD, FeatureLevel.FOURTH})
   void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce(int level) {
     group.featureLevel = level;
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     int copy = group.commit;
     pay.down = true;
     group.order("waiting");
@@ -207,18 +201,35 @@ class RestoreTest {
     assertThat(group.read("waiting")).isEqualTo("\"paid\"");
   }
 
-  @Test
-  void aSequenceThatTheLostLogGaveUpHaltsNothing() {
-    start(Kind.FENCED);
-    int copy = group.commit;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEffectThatTheCopyGaveUpRaisesAnAlarmOnlyIfTheReceiverForgotThat(boolean forgets) {
+    giveUpAnEffect();
+    if (forgets) {
+      pay.closed.clear();
+    }
+    group.restore(group.commit);
+    group.runSeconds(3);
+
+    assertThat(group.report("pay").alarm() != null).isEqualTo(forgets);
+  }
+
+  /** Returns the commit point from before the effect. */
+  private int giveUpAnEffect() {
+    group.startWithPay(Kind.FENCED);
+    int before = group.commit;
     pay.instead = _ -> FakeServices.REFUSED;
     ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
     group.ask(new GroupRequest.ResolveEffect(idOfOrder("poison"), no, null, 0));
     group.runSeconds(3);
     assertThat(pay.closed).containsExactly(1L);
     pay.instead = _ -> null;
+    return before;
+  }
 
-    group.restore(copy);
+  @Test
+  void aSequenceThatTheLostLogGaveUpHaltsNothing() {
+    group.restore(giveUpAnEffect());
     group.order("new");
     group.runSeconds(3);
 
@@ -232,7 +243,7 @@ class RestoreTest {
     group.featureLevel = level;
     group.destinations = List.of();
     int copy = group.newView().commit;
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     group.order("lost");
 
     group.restore(copy);
@@ -245,7 +256,7 @@ class RestoreTest {
 
   @Test
   void aKeyedEffectOfTheCopyDoesNotGoToAnotherAddress() {
-    start(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
     Destination moved = group.destinations.getFirst().withAddresses(List.of("elsewhere"));
     group.destinations = List.of(moved, Destination.fenced("ship"));
     sendAfterACopyAndRestore(Duration.ZERO);
@@ -259,7 +270,7 @@ class RestoreTest {
   @ValueSource(booleans = {false, true})
   void aKeyedEffectOfACopyThatNamesNoAddressIsUnknown(boolean upgraded) {
     group.featureLevel = FeatureLevel.THIRD;
-    start(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
     pay.down = true;
     group.order("o");
     int copy = group.commit;
@@ -280,7 +291,7 @@ class RestoreTest {
 
   @Test
   void aRepeatAfterARestoreOutlastsAFailOver() {
-    start(Kind.AT_MOST_ONCE);
+    group.startWithPay(Kind.AT_MOST_ONCE);
     group.ask(new GroupRequest.SetPaused("pay", true));
     EffectId id = idOfOrder("o");
     group.restore(group.commit);
@@ -305,7 +316,7 @@ class RestoreTest {
 
   @Test
   void anOpenEffectThatTheLostLogClosedBecomesUnknownAndHoldsUpNoOther() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead = _ -> FakeServices.REFUSED;
     group.order("o");
     int copy = group.commit;
@@ -322,7 +333,7 @@ class RestoreTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void givingUpAnEffectExcusesNoOther(boolean loses, boolean stored) {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead = body -> body.equals("poison") ? FakeServices.REFUSED : null;
     List.of("a", "poison", "c").forEach(group::order);
     pay.down = true;
@@ -345,7 +356,7 @@ class RestoreTest {
 
   @Test
   void clearingAnAlarmDoesNotHideASecondLoss() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead = body -> body.equals("late") ? FakeServices.REFUSED : null;
     List.of("late", "b", "c").forEach(group::order);
     pay.taken.remove(2L);
@@ -363,7 +374,7 @@ class RestoreTest {
 
   /** The receiver reserves the first effect after it has accepted the second, and says so. */
   private void reserveBelowTheHighest() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead = body -> body.equals("slow") ? FakeServices.REFUSED : null;
     List.of("slow", "b").forEach(group::order);
     pay.reservations = 1;
@@ -384,7 +395,7 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatOnlyARenewalHasShownIsMissedInALaterViewToo(boolean countsReservations) {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.withholdsAnswers = true;
     group.order("slow");
     pay.highest = countsReservations ? 0 : 1;
@@ -410,7 +421,7 @@ class RestoreTest {
 
   @Test
   void aReceiverThatCountsNoReservationsIsHeldToItsHighestSequence() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead =
         _ -> {
           pay.highest = 1;
@@ -427,7 +438,7 @@ class RestoreTest {
 
   @Test
   void aTransactionThatWasInProgressMayRollBack() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead = _ -> new Result.InProgress();
     group.order("slow");
     group.runSeconds(1);
@@ -439,7 +450,7 @@ class RestoreTest {
 
   @Test
   void aRestoredReceiverTakesNothingMore() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     group.order("a");
     pay.taken.clear();
     pay.highest = 0;
@@ -450,7 +461,7 @@ class RestoreTest {
 
   @Test
   void anEffectThatALaterViewClosedDuringItsCallRaisesNoAlarm() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     pay.instead =
         _ -> {
           pay.fence = Long.MAX_VALUE;
@@ -464,7 +475,7 @@ class RestoreTest {
 
   @Test
   void aLossBelowTheHighestSequenceIsFoundToo() {
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     group.order("a");
     group.order("b");
     pay.taken.remove(1L);
@@ -475,7 +486,7 @@ class RestoreTest {
   @Test
   void anOutdatedReceiverIsCheckedAfterAnyFailureBeforeItIsSentMore() {
     pay.outdated = true;
-    start(Kind.FENCED);
+    group.startWithPay(Kind.FENCED);
     group.order("a");
     assertThat(group.report("pay").outdatedReceiver()).isTrue();
     pay.down = true;

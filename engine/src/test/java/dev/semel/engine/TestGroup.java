@@ -90,6 +90,13 @@ final class TestGroup {
     return this;
   }
 
+  /** Starts a view in which "pay" is of this kind, and "ship" is fenced. */
+  TestGroup startWithPay(Destination.Kind kind) {
+    Duration keyLifetime = Duration.ofSeconds(kind == Destination.Kind.IDEMPOTENCY_KEY ? 100 : 0);
+    destinations = List.of(Destination.of("pay", kind, keyLifetime), Destination.fenced("ship"));
+    return newView();
+  }
+
   /** Starts a view on a copy of the log, as an operator's command would. */
   void restore(int throughOp) {
     commit = throughOp;

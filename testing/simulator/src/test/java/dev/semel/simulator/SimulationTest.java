@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int THREADS = 2;
@@ -28,13 +27,6 @@ class SimulationTest {
         .filteredOn(branch -> campaign.coverage().count(branch) == 0)
         .as("branches that no seed reached")
         .isEmpty();
-  }
-
-  /** A change that shifts the seed's run hides the bug without fixing it. */
-  @Test
-  @ExpectedToFail("Known issue: false-alarm-after-a-restore")
-  void aRestoredClusterRaisesNoAlarmOverASoundReceiver() {
-    assertThat(Simulation.run(7_007_802, null).violation()).isNull();
   }
 
   /** Another JVM has other identity hashes, and iterates over {@code Set.of} in another order. */

@@ -6,17 +6,21 @@ import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What still holds after a restore that loses commits. No effect happens twice, and no destination
- * halts. Every fenced effect happens that is in the copy, or that a later command emits.
+ * halts over what the cluster has lost. Every fenced effect happens that is in the copy, or that a
+ * later command emits.
  */
 public final class RestoredCluster implements Checker {
   private enum Phase {
@@ -25,12 +29,26 @@ public final class RestoredCluster implements Checker {
     RESTORED
   }
 
+  private record Source(Provider provider, int group) {}
+
   private final World world;
   private final ExactlyOnce atMostOnce = new ExactlyOnce();
   private final Set<Integer> owed = new LinkedHashSet<>();
 
   /** The intents that have acted, or that an operator resolved before the restore. */
   private final Set<Integer> ended = new HashSet<>();
+
+  private final Map<Integer, Provider> providers = new HashMap<>();
+
+  /** The sources of which an operator has given up an effect. */
+  private final Set<Source> gaveUp = new HashSet<>();
+
+  /**
+   * Those whose receiver was restored afterwards, and which had raised no alarm by the backup. The
+   * receiver may have forgotten that the effect is closed. No action was lost, so the run does not
+   * wait for that alarm, and an idle group's next report may follow the cluster's restore.
+   */
+  private final Set<Source> mayAlarm = new HashSet<>();
 
   private Phase phase = Phase.BEFORE_BACKUP;
 
@@ -58,9 +76,21 @@ public final class RestoredCluster implements Checker {
           world.reached(Rare.RESTORE_LOST_FENCED_EFFECTS);
         }
       }
-      case Event.Deciding(int intent, GroupRequest.ResolveEffect _) when phase != Phase.RESTORED ->
-          ended.add(intent);
-      case Event.Alarmed _ when phase == Phase.RESTORED ->
+      case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
+          when phase != Phase.RESTORED -> {
+        ended.add(intent);
+        Provider provider = providers.get(intent);
+        if (provider != null) {
+          gaveUp.add(new Source(provider, resolve.id().group()));
+        }
+      }
+      case Event.Restored(Provider provider, var _) ->
+          gaveUp.stream().filter(source -> source.provider() == provider).forEach(mayAlarm::add);
+      case Event.Alarmed(Provider provider, int group, String _)
+          when phase == Phase.BEFORE_BACKUP ->
+          mayAlarm.remove(new Source(provider, group));
+      case Event.Alarmed(Provider provider, int group, String _)
+          when phase == Phase.RESTORED && !mayAlarm.contains(new Source(provider, group)) ->
           throw new Violation("a restored cluster halts no destination", event.toString());
       default -> {}
     }
@@ -76,9 +106,11 @@ public final class RestoredCluster implements Checker {
   }
 
   private void owe(Decision decision) {
-    decision.intents().stream()
-        .filter(intent -> intent.provider().isFenced())
-        .map(EmittedEffect::number)
-        .forEach(owed::add);
+    for (EmittedEffect intent : decision.intents()) {
+      if (intent.provider().isFenced()) {
+        owed.add(intent.number());
+        providers.put(intent.number(), intent.provider());
+      }
+    }
   }
 }

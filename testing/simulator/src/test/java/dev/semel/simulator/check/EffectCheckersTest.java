@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
 import dev.semel.engine.request.GroupReply;
@@ -136,6 +137,32 @@ class EffectCheckersTest {
     checker.observe(new Event.Alarmed(Provider.PAYMENT, 0, "restored"));
     assertThat(checker.unfinished()).isNull();
     rejects(checker, "without a restore", new Event.Alarmed(Provider.COURIER, 0, "restored"));
+  }
+
+  /** An operator gives up a fenced effect, these things happen, and the cluster is restored. */
+  private Checker restoredClusterAfter(Event... events) {
+    Checker checker = new RestoredCluster(world);
+    checker.observe(
+        committed(new Decision.Read(), List.of(new EmittedEffect(1, 1, Provider.PAYMENT, true))));
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    checker.observe(new Event.Deciding(1, new GroupRequest.ResolveEffect(ID, no, null, 0)));
+    List.of(events).forEach(checker::observe);
+    checker.observe(new Event.ClusterBackedUp());
+    checker.observe(new Event.ClusterRestored());
+    return checker;
+  }
+
+  @Test
+  void aRestoredClusterMayRaiseOnlyTheAlarmThatARestoredReceiverStillOwes() {
+    Event restored = new Event.Restored(Provider.PAYMENT, List.of());
+    Event alarm = new Event.Alarmed(Provider.PAYMENT, 0, "restored");
+    restoredClusterAfter(restored).observe(alarm);
+
+    String rule = "halts no destination";
+    rejects(restoredClusterAfter(), rule, alarm);
+    rejects(restoredClusterAfter(restored, alarm), rule, alarm);
+    rejects(restoredClusterAfter(new Event.Restored(Provider.COURIER, List.of())), rule, alarm);
+    rejects(restoredClusterAfter(restored), rule, new Event.Alarmed(Provider.PAYMENT, 1, ""));
   }
 
   @Test
