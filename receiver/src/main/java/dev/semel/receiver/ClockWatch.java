@@ -1,40 +1,41 @@
 package dev.semel.receiver;
 
-import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 /**
- * Notices that a database's wall clock has been set back, by comparing its readings with this
- * process's monotonic clock. Thread-safe.
+ * Follows a database's wall clock on this process's monotonic clock, from a first reading on, and
+ * notices if the two part in either direction. Thread-safe.
  */
 final class ClockWatch {
-  /** The protocol allows a receiver's clock to run a tenth slow. */
-  private static final double SLOWEST_MILLIS_A_NANO = 0.9e-6;
+  /**
+   * How far the clocks may part. The process that gives a reading and the one that checks its lease
+   * may each be off by this, and a sender allows 111 ms for the shortest lease.
+   */
+  private static final long TOLERANCE_MILLIS = 40;
 
-  /** Readings are rounded down to this. */
-  private static final long PRECISION_MILLIS = 1;
+  /** The database read its clock between the two times, which are {@link System#nanoTime}'s. */
+  record Reading(ClockTime time, long askedNanos, long answeredNanos) {}
 
-  /** The reading that says most about how far the clock must be by now, and when it had come. */
-  private @Nullable ClockTime known;
+  // The bounds that the readings put on the database's time less this process's.
+  private long leastOffsetMillis = Long.MIN_VALUE;
+  private long greatestOffsetMillis = Long.MAX_VALUE;
 
-  private long knownNanos;
-
-  /** The reading was made between the two times, which are {@link System#nanoTime}'s. */
-  synchronized boolean wasSetBack(ClockTime reading, long askedNanos, long answeredNanos) {
-    if (known != null && known.clock().equals(reading.clock())) {
-      // A reading that was asked for before the known one came may have been made before it.
-      if (askedNanos - knownNanos >= 0
-          && reading.millis() + PRECISION_MILLIS < leastMillisAt(known, askedNanos)) {
-        return true;
-      } else if (reading.millis() <= leastMillisAt(known, answeredNanos)) {
-        return false;
-      }
-    }
-    known = reading;
-    knownNanos = answeredNanos;
-    return false;
+  ClockWatch(Reading first) {
+    keepsPace(first);
   }
 
-  private long leastMillisAt(ClockTime since, long nanos) {
-    return since.millis() + (long) ((nanos - knownNanos) * SLOWEST_MILLIS_A_NANO);
+  /** Takes a reading, and says whether one offset between the clocks explains all so far. */
+  synchronized boolean keepsPace(Reading reading) {
+    long millis = reading.time().millis();
+    leastOffsetMillis =
+        Math.max(leastOffsetMillis, millis - NANOSECONDS.toMillis(reading.answeredNanos()));
+    greatestOffsetMillis =
+        Math.min(greatestOffsetMillis, millis - NANOSECONDS.toMillis(reading.askedNanos()));
+    return leastOffsetMillis - greatestOffsetMillis <= TOLERANCE_MILLIS;
+  }
+
+  /** The least that the database's clock shows now, unless it has been set back. */
+  synchronized long leastMillis() {
+    return NANOSECONDS.toMillis(System.nanoTime()) + leastOffsetMillis;
   }
 }

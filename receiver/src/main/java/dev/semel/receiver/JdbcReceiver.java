@@ -29,23 +29,33 @@ public final class JdbcReceiver {
 
   private static final String LOCK_NOT_AVAILABLE = "55P03";
 
+  /**
+   * An era of the clock in which this process has ended every lease. Any that runs in it now was
+   * therefore made while the watch was following the clock.
+   */
+  private record Era(String name, ClockWatch watch) {}
+
   private final DataSource database;
+  private final PrepareThreshold threshold;
   private final LockWait lockWait = new LockWait(System::nanoTime);
-  private final ClockWatch clockWatch = new ClockWatch();
+  private volatile @Nullable Era joined;
 
   /** Creates the {@code semel_*} tables and the store's identity, unless they exist. */
   public static JdbcReceiver open(DataSource database) throws SQLException {
-    try (Connection connection = database.getConnection();
-        JdbcTransaction transaction = new JdbcTransaction(connection)) {
-      transaction.begin();
-      new JdbcTables(connection, LOCK_WAIT_AT_START).createIfAbsent();
-      transaction.commit();
+    try (Connection connection = database.getConnection()) {
+      PrepareThreshold threshold = PrepareThreshold.of(connection);
+      try (JdbcTransaction transaction = new JdbcTransaction(connection, threshold)) {
+        transaction.begin();
+        new JdbcTables(new Statements(connection), LOCK_WAIT_AT_START).createIfAbsent();
+        transaction.commit();
+      }
+      return new JdbcReceiver(database, threshold);
     }
-    return new JdbcReceiver(database);
   }
 
-  private JdbcReceiver(DataSource database) {
+  private JdbcReceiver(DataSource database, PrepareThreshold threshold) {
     this.database = database;
+    this.threshold = threshold;
   }
 
   /**
@@ -54,10 +64,11 @@ public final class JdbcReceiver {
    */
   public Answer answer(Call call, Action action) throws SQLException {
     try (Connection connection = database.getConnection();
-        JdbcTransaction transaction = new JdbcTransaction(connection)) {
-      JdbcTables tables = new JdbcTables(connection, lockWait.limit());
+        JdbcTransaction transaction = new JdbcTransaction(connection, threshold)) {
+      Statements statements = new Statements(connection);
+      JdbcTables tables = new JdbcTables(statements, lockWait.limit());
       try {
-        Answer known = decideWithoutService(call, tables, transaction);
+        Answer known = decideWithoutService(call, tables, new JdbcLeases(statements), transaction);
         if (known != null) {
           if (reportsWhatIsStored(known)) {
             commitOnTheStandbyToo(call, tables, transaction);
@@ -94,38 +105,54 @@ public final class JdbcReceiver {
    * the fence waits to have it alone.
    */
   private @Nullable Answer decideWithoutService(
-      Call call, JdbcTables tables, JdbcTransaction transaction) throws SQLException {
+      Call call, JdbcTables tables, JdbcLeases leases, JdbcTransaction transaction)
+      throws SQLException {
     ClockTime lease = call.lease();
     while (true) {
       transaction.begin();
-      long askedNanos = System.nanoTime();
-      JdbcTables.Gate gate = tables.shareGate(call.source(), call.view());
+      // This is read first, or the gate could show leases from before another thread joined.
+      Era era = joined;
+      JdbcTables.Gate gate = tables.shareGate(call);
+      String clock = gate.reading().time().clock();
       if (!call.isFor(gate.identity())) {
         return Refusal.WRONG_STORE;
       }
       if (call.view() < gate.fence()) {
         return new Answer.StaleView(gate.fence());
       }
-      if (clockWatch.wasSetBack(gate.now(), askedNanos, System.nanoTime())) {
-        tables.renameClock();
+      if (era == null || !era.watch().keepsPace(gate.reading())) {
+        join(leases.renameClock(true), new ClockWatch(gate.reading()), transaction);
+      } else if (!era.name().equals(JdbcLeases.eraOf(clock))) {
+        join(leases.renameClock(false), era.watch(), transaction);
       } else if (call.view() > gate.fence()) {
         // Two callers that kept their shares while waiting for the whole lock would deadlock.
         transaction.rollback();
         transaction.begin();
         tables.raiseFence(call.source(), call.view());
-      } else if (lease != null && lease.millisOn(gate.now().clock()) > gate.leaseEndMillis()) {
+        transaction.commit();
+      } else if (lease != null && JdbcLeases.endOn(clock, lease) > gate.leaseEndMillis()) {
         // This commits by itself, so that the lease's row is not locked while an action runs.
-        tables.extendLease(call.source(), call.view(), lease);
+        leases.extend(call.source(), call.view(), lease);
+        transaction.commit();
       } else if (call instanceof Call.Effect effect) {
-        return effect.acknowledged() > gate.highest() ? Refusal.RESTORED : take(effect, tables);
+        return effect.acknowledged() > gate.highest()
+            ? Refusal.RESTORED
+            : take(effect, tables, era.watch());
       } else {
         return control(call, gate, tables);
       }
-      transaction.commit();
     }
   }
 
-  private @Nullable Answer take(Call.Effect call, JdbcTables tables) throws SQLException {
+  /** Commits the clock's new identity. Only then have the earlier leases ended. */
+  private void join(String clock, ClockWatch watch, JdbcTransaction transaction)
+      throws SQLException {
+    transaction.commit();
+    joined = new Era(JdbcLeases.eraOf(clock), watch);
+  }
+
+  private @Nullable Answer take(Call.Effect call, JdbcTables tables, ClockWatch watch)
+      throws SQLException {
     boolean inserted;
     try {
       inserted = tables.insert(call);
@@ -137,12 +164,15 @@ public final class JdbcReceiver {
       return earlier == null ? Refusal.CLOSED : earlier.answerRepeat(call);
     }
     // Both are asked after the insert, which may have waited. Meanwhile a close may have removed
-    // the earlier row, or the lease may have ended.
-    JdbcTables.EffectState effectState = tables.effectState(call.id(), call.view());
+    // the earlier row, the lease may have ended, or the clock may have been set back.
+    JdbcTables.EffectState effectState = tables.effectState(call);
     if (effectState.closed()) {
       return Refusal.CLOSED;
     }
-    return call.lease() == null || effectState.leased() ? null : Refusal.LEASE_EXPIRED;
+    long nowMillis = Math.max(effectState.nowMillis(), watch.leastMillis());
+    return call.lease() == null || nowMillis < effectState.leaseEndMillis()
+        ? null
+        : Refusal.LEASE_EXPIRED;
   }
 
   /** A refusal settles no effect, and its transaction is rolled back. */
@@ -161,7 +191,7 @@ public final class JdbcReceiver {
       }
       tables.close(closed.source(), closed.ranges());
     }
-    return new Answer.Position(gate.identity(), gate.highest(), gate.now());
+    return new Answer.Position(gate.identity(), gate.highest(), gate.reading().time());
   }
 
   /** Gives the answer if the failure is a wait for a lock that ran out, and else throws it. */

@@ -5,7 +5,6 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
 
 /**
  * Runs transactions on a connection of the service's, and leaves it as it was found. Many pools
@@ -18,22 +17,21 @@ import org.postgresql.PGConnection;
  */
 final class JdbcTransaction implements AutoCloseable {
   private final Connection connection;
-  private final PGConnection driver;
+  private final PrepareThreshold threshold;
   private final boolean foundAutoCommit;
   private final int foundPrepareThreshold;
   private boolean open;
 
-  JdbcTransaction(Connection connection) throws SQLException {
+  JdbcTransaction(Connection connection, PrepareThreshold threshold) throws SQLException {
     this.connection = connection;
-    this.driver = connection.unwrap(PGConnection.class);
+    this.threshold = threshold;
     this.foundAutoCommit = connection.getAutoCommit();
-    this.foundPrepareThreshold = driver.getPrepareThreshold();
     if (foundAutoCommit) {
       connection.setAutoCommit(false);
     } else {
       requireNoOpenTransaction(connection);
     }
-    driver.setPrepareThreshold(0);
+    this.foundPrepareThreshold = threshold.exchange(connection, 0);
   }
 
   /** Each statement must see what committed while the one before it waited for a lock. */
@@ -67,7 +65,7 @@ final class JdbcTransaction implements AutoCloseable {
       if (open) {
         rollback();
       }
-      driver.setPrepareThreshold(foundPrepareThreshold);
+      threshold.exchange(connection, foundPrepareThreshold);
       connection.setAutoCommit(foundAutoCommit);
     } catch (SQLException | RuntimeException e) {
       try {

@@ -1,5 +1,6 @@
 package dev.semel.receiver;
 
+import static dev.semel.receiver.Postgres.sql;
 import static dev.semel.receiver.ReceiverContract.DONE;
 import static dev.semel.receiver.ReceiverContract.SOURCE;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -10,12 +11,12 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -175,6 +176,23 @@ class JdbcPoolTest {
     assertThat(committedCharges()).isEqualTo("2");
   }
 
+  /** An application server keeps the driver in a module that the service need not see. */
+  @Test
+  void theLibraryNeedNotSeeTheDriversClasses() throws Exception {
+    DataSource pool = pool("");
+    URL[] library = {JdbcReceiver.class.getProtectionDomain().getCodeSource().getLocation()};
+    try (URLClassLoader service =
+        new URLClassLoader(library, ClassLoader.getPlatformClassLoader())) {
+      service
+          .loadClass(JdbcReceiver.class.getName())
+          .getMethod("open", DataSource.class)
+          .invoke(null, pool);
+    }
+
+    assertThat(sql(real, "SELECT count(*) FROM semel_store")).isEqualTo("1");
+    assertThat(state()).endsWith(" 5");
+  }
+
   private DataSource pool(String options) throws SQLException {
     url = postgres.newDatabase();
     real = DriverManager.getConnection(url + options);
@@ -240,17 +258,5 @@ class JdbcPoolTest {
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {
     ClassLoader loader = JdbcPoolTest.class.getClassLoader();
     return type.cast(Proxy.newProxyInstance(loader, new Class<?>[] {type}, handler));
-  }
-
-  /** Runs a statement, and gives the first value of any result. */
-  private static String sql(Connection connection, String text) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      if (!statement.execute(text)) {
-        return "";
-      }
-      ResultSet rows = statement.getResultSet();
-      rows.next();
-      return rows.getString(1);
-    }
   }
 }

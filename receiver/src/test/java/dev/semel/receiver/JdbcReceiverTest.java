@@ -150,6 +150,10 @@ class JdbcReceiverTest extends ReceiverContract {
 
   @Test
   void aRenewalPassesARunningActionAndReachesEveryProcess() throws Exception {
+    // A process's first call ends every lease, and so does each other process's next call.
+    now();
+    JdbcReceiver other = JdbcReceiver.open(database);
+    other.answer(new Call.Fence(SOURCE, 1), transaction -> DONE);
     ClockTime ended = now();
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     ClockTime soon = new ClockTime(ended.clock(), ended.millis() + 600_000);
@@ -159,7 +163,7 @@ class JdbcReceiverTest extends ReceiverContract {
     running.get();
 
     answer(new Call.Fence(SOURCE, 2, inAnHour()));
-    assertThat(JdbcReceiver.open(database).answer(leased(2, 2, ended), transaction -> DONE))
+    assertThat(other.answer(leased(2, 2, ended), transaction -> DONE))
         .isEqualTo(new Answer.Accepted(DONE));
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -66,6 +67,18 @@ final class Postgres implements BeforeAllCallback, AfterAllCallback {
       statement.execute("CREATE DATABASE " + name);
     }
     return url(name);
+  }
+
+  /** Runs a statement, and gives the first value of any result. */
+  static String sql(Connection connection, String text) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      if (!statement.execute(text)) {
+        return "";
+      }
+      ResultSet rows = statement.getResultSet();
+      rows.next();
+      return rows.getString(1);
+    }
   }
 
   private String url(String database) {

@@ -1,0 +1,119 @@
+package dev.semel.receiver;
+
+import java.sql.SQLException;
+
+/**
+ * The SQL for the leases of a {@link JdbcReceiver}, and for the identity of their clock.
+ *
+ * <p>That identity is {@code START-ERA-TURN}, and any change to it ends every lease. START is the
+ * database server's start time, so that no lease is valid at a replica that takes over. A process
+ * that has no earlier reading, or has seen the clock jump, begins a new era. Each other process
+ * then takes a turn, since it cannot tell what the clock showed when that era's leases were made.
+ *
+ * <p>Processes of build e92b62ad call the clock START alone, and keep a group's lease in the row of
+ * the group's number. So every lease is stored there for them, and those of the full identity also
+ * in a row that they leave alone.
+ */
+final class JdbcLeases {
+  /** A lease ends with its server's clock, so the table is unlogged and a renewal needs no sync. */
+  static final String SCHEMA =
+      """
+      CREATE UNLOGGED TABLE semel_lease (
+        cluster bigint, grp int, view bigint NOT NULL, clock text NOT NULL, end_millis bigint NOT NULL,
+        PRIMARY KEY (cluster, grp))
+      """;
+
+  private static final String START =
+      "to_hex((extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint)";
+
+  private static final String RANDOM_PART = "'-' || left(gen_random_uuid()::text, 8)";
+
+  /** The clock's identity, which is kept in a row of no group. */
+  static final String CLOCK =
+      """
+      coalesce((SELECT clock FROM semel_lease
+        WHERE cluster = -1 AND grp = -1 AND starts_with(clock, %1$s)), %1$s)
+      """
+          .formatted(START);
+
+  static final String NOW_MILLIS = "floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
+
+  /**
+   * The end of the latest lease that covers a call, or 0; its parameters are {@link #endArguments}.
+   * The row for older processes counts only for a lease that comes from one of their readings.
+   */
+  static final String END_MILLIS =
+      """
+      (SELECT coalesce(max(end_millis), 0) FROM semel_lease WHERE cluster = ? AND view = ?
+        AND (grp = ? AND clock = %s OR grp = ? AND clock = ? AND clock = %s))
+      """
+          .formatted(CLOCK, START);
+
+  private final Statements statements;
+
+  JdbcLeases(Statements statements) {
+    this.statements = statements;
+  }
+
+  static Object[] endArguments(Call call) {
+    Source source = call.source();
+    ClockTime lease = call.lease();
+    String clock = lease == null ? "" : lease.clock();
+    return new Object[] {source.cluster(), call.view(), ownRow(source), source.group(), clock};
+  }
+
+  /** The lease's end on the clock of that identity, or 0 if it is on another clock. */
+  static long endOn(String identity, ClockTime lease) {
+    return Math.max(lease.millisOn(identity), lease.millisOn(startOf(identity)));
+  }
+
+  /** The identity without its turn. */
+  static String eraOf(String identity) {
+    return identity.substring(0, identity.lastIndexOf('-') + 1);
+  }
+
+  /** Begins an era, or takes a turn in the current one, and returns the clock's new identity. */
+  String renameClock(boolean newEra) throws SQLException {
+    return statements.one(
+        """
+        INSERT INTO semel_lease AS old VALUES (-1, -1, 0, %1$s || %2$s || %2$s, 0)
+        ON CONFLICT (cluster, grp) DO UPDATE SET clock = CASE
+          WHEN ? OR NOT starts_with(old.clock, %1$s) THEN excluded.clock
+          ELSE left(old.clock, -9) || %2$s END
+        RETURNING clock
+        """
+            .formatted(START, RANDOM_PART),
+        row -> row.getString(1),
+        newEra);
+  }
+
+  /** The view must be the fence, and the lease must be on the server's clock. */
+  void extend(Source source, long view, ClockTime lease) throws SQLException {
+    statements.update(
+        """
+        INSERT INTO semel_lease AS old
+        SELECT ?, grp, ?, clock, ? FROM (VALUES (?, ?), (?, ?)) AS shown (grp, clock)
+        WHERE grp >= 0 OR clock <> %s
+        ON CONFLICT (cluster, grp) DO UPDATE
+        SET view = excluded.view, clock = excluded.clock, end_millis = excluded.end_millis
+        WHERE (old.view, old.clock) <> (excluded.view, excluded.clock)
+          OR old.end_millis < excluded.end_millis
+        """
+            .formatted(START),
+        source.cluster(),
+        view,
+        lease.millis(),
+        source.group(),
+        startOf(lease.clock()),
+        ownRow(source),
+        lease.clock());
+  }
+
+  private static String startOf(String identity) {
+    return identity.split("-", 2)[0];
+  }
+
+  private static int ownRow(Source source) {
+    return -1 - source.group();
+  }
+}
