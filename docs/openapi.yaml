@@ -393,7 +393,7 @@ paths:
       tags: [Node]
       summary: Give this node bars on handlers, and get all that it knows
       description: Used between nodes and by `semel handlers`. An empty list changes nothing, and a bar with a `lift` lifts the one with its `id`.
-      security: [{ operatorToken: [] }]
+      security: [{ operatorToken: [] }, { nodeToken: [] }]
       parameters:
         - { name: cluster, in: query, required: true, schema: { type: string } }
       requestBody:
@@ -411,6 +411,7 @@ components:
   securitySchemes:
     monitorToken: { type: http, scheme: bearer }
     clientToken: { type: http, scheme: bearer }
+    nodeToken: { type: http, scheme: bearer }
     operatorToken: { type: http, scheme: bearer }
   parameters:
     Key:

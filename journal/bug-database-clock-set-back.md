@@ -16,7 +16,8 @@ idle, and a step during a wait for a lock. After a rename, processes of e92b62ad
 Now each lease is also stored as e92b62ad reads it, and that build's leases count.
 
 **Cost.** A process's start ends the leases once for each running process, and each time some effects wait for a renewal, about half a second. Slewing
-the clock does the same every 40 ms of correction. A renewal writes two rows. Still unseen: a step shorter than the round trip of the query that read the
+the clock does the same every 40 ms of correction. A renewal writes two rows. An e92b62ad process learns of a new one's lease only after a
+new one has been shown it, so a proxy that sends it every effect and no control call delays effects until it is upgraded. Still unseen: a step shorter than the round trip of the query that read the
 clock, and a clock that jumps to and fro between the same two offsets while each of two processes sees only one.
 
 **Test.** `JdbcClockTest`.

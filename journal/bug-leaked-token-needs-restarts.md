@@ -1,14 +1,14 @@
-# A leaked token works until three rolling restarts end
-
-Open.
+# A leaked token worked until three rolling restarts ended
 
 **Found by** the project itself, as a limit in its manual.
 
-**How it showed.** A token that is taken out of its file is accepted until the node restarts. Replacing one with no outage takes three rolling restarts.
+**How it showed.** A token that was taken out of its file was accepted until the node restarted. Replacing one with no outage took three rolling restarts.
 
-**Cause.** A node reads its credentials once, at its start.
+**Cause.** A node read its credentials once, at its start.
 
-**Tried and failed.** No fix was built, for [the reasons given then](replacing-credentials.md): a node must also renew the headers that it shows its
-peers, and a half-written file would be a new way to lock everyone out.
+**Fix.** A node reads its token files every second, and shows its peers whichever token is first at each call. A file that is empty, malformed or
+unreadable keeps its earlier tokens, with a warning, so a half-written one locks nobody out.
 
-**Test.** `TokensTest.aTokenThatIsTakenOutOfItsFileIsRefusedWithNoRestart`, which is expected to fail.
+**Cost.** Four small reads a second. They wait while the maintenance thread opens the data folder. Keys and authorities still need restarts.
+
+**Test.** `TokensTest.aTokenThatIsTakenOutOfItsFileIsRefusedWithNoRestart`, and `SecurityTest.nodesNeedNoOperatorsTokenAndTakeNewTokensWhileTheyRun`.

@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "certs",
     description = {
-      "Makes a certificate authority, a certificate for each node, and the three tokens.",
+      "Makes a certificate authority, a certificate for each node, and the tokens.",
       "They go into the cluster file's security.directory. What exists is kept, so run it again"
           + " after listing new nodes, or after deleting a certificate in order to renew it."
     })

@@ -3,6 +3,7 @@ package dev.semel.cli;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.semel.cli.testing.Traffic;
 import dev.semel.client.SemelClient;
@@ -11,6 +12,7 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.Transport;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;
+import dev.semel.processes.LocalCluster;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.security.Authority;
 import dev.semel.server.security.Credentials;
@@ -36,7 +38,8 @@ class SecurityTest extends ProcessTest {
   @Test
   void aClusterRunsOnWhatCertsMakesAndKeepsItsTokensToItself() throws Exception {
     cluster.configure(SECURE, 3);
-    assertThat(Run.on(cluster, "status").exitedWith(1).err()).contains("ca.pem", "semel certs");
+    assertThat(Run.on(cluster, "status").exitedWith(1).err())
+        .contains("operator.token", "semel certs");
     Run.on(cluster, "certs").succeeded();
     cluster.startAll();
     Credentials files = cluster.file().credentials();
@@ -154,6 +157,33 @@ class SecurityTest extends ProcessTest {
     assertThat(status(next, "GET", "/v1/status", old.operatorToken())).isEqualTo(401);
     assertThatThrownBy(() -> status(old, "GET", "/livez", ""))
         .hasMessageContaining("valid certification path");
+  }
+
+  @Test
+  void nodesNeedNoOperatorsTokenAndTakeNewTokensWhileTheyRun() throws Exception {
+    cluster.configure(SECURE, 3);
+    Run.on(cluster, "certs").succeeded();
+    cluster.startAll();
+    Credentials files = cluster.file().credentials();
+    String leaked = files.operatorToken();
+    Credentials next = new Credentials(folder.resolve("next"));
+    Authority.complete(next, List.of());
+
+    Path nodeTokens = files.folder().resolve("node.token");
+    Files.copy(next.folder().resolve("node.token"), nodeTokens, REPLACE_EXISTING);
+    Files.delete(files.folder().resolve("operator.token"));
+    await()
+        .atMost(LocalCluster.PATIENCE)
+        .until(() -> status(files, "GET", "/v1/status", leaked) == 401);
+
+    // A blank node gets the map only by a call to a peer.
+    cluster.node(3).kill();
+    wipe(3);
+    cluster.start(3);
+    cluster.await(ClusterStatus::healthy);
+    assertThat(status(files, "POST", "/v1/bars", files.tokenToShow())).isEqualTo(409);
+    assertThat(status(files, "POST", "/v1/cluster", files.tokenToShow())).isEqualTo(403);
+    assertThat(status(files, "POST", "/v1/cluster", next.operatorToken())).isEqualTo(400);
   }
 
   /** Writes each shared file as those of the sources, one after the other. */

@@ -53,6 +53,7 @@ import org.slf4j.LoggerFactory;
 public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
+  private static final Duration TOKEN_RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   /**
    * The wait after the hand-overs, in which forwarded requests are answered and clients hear of the
@@ -65,6 +66,7 @@ public final class Node {
   private final List<NodeEntry> listed;
   private final DataFolder folder;
   private final boolean startedBlank;
+  private final Tokens tokens;
   private final Threads threads;
   private final List<EventLoop> loops;
   private final PeerNetwork network;
@@ -82,6 +84,7 @@ public final class Node {
     listed = options.file().nodes();
     Credentials credentials = options.file().credentials();
     PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
+    tokens = credentials == null ? Tokens.NONE : new Tokens(credentials);
     threads = Threads.start(options.file().loops());
     loops = threads.loops();
     bars = new Bars(self.id(), ports::wallMillis);
@@ -91,14 +94,14 @@ public final class Node {
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
     SecureRandom random = new SecureRandom();
-    OperatorClient calls = new OperatorClient(threads.bulk(), credentials);
+    OperatorClient calls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
     maps = new MapKeeper(self, listed, calls, threads.maintenance(), random, hostAccess);
     barKeeper =
         new BarKeeper(
             self.id(),
             bars,
             options.data(),
-            new OperatorClient(threads.bulk(), credentials),
+            new OperatorClient(threads.bulk(), credentials, tokens::forPeers),
             Threads.asLoop(threads.bulk()),
             threads.maintenance());
     HostFolder hostFolder =
@@ -147,6 +150,7 @@ public final class Node {
       LOG.info("{} is blank; waiting for `semel init`, or for another node's map", node.folder);
     }
     node.threads.maintenance().execute(() -> node.maps.start(stored));
+    node.threads.maintenance().execute(node::reloadTokens);
     return node;
   }
 
@@ -168,6 +172,11 @@ public final class Node {
     network.close();
     threads.channels().control().submit(() -> {}).awaitUninterruptibly(LINGER.toMillis());
     LOG.info("stopped, with {} primaries not handed over", primaries(host));
+  }
+
+  private void reloadTokens() {
+    tokens.reload();
+    threads.maintenance().schedule(TOKEN_RELOAD_INTERVAL.toNanos(), this::reloadTokens);
   }
 
   private void haltForStuckRun() {
@@ -199,7 +208,7 @@ public final class Node {
 
   private void serve(InetSocketAddress address, @Nullable Credentials credentials)
       throws IOException {
-    Router router = new Router(credentials == null ? Tokens.NONE : new Tokens(credentials));
+    Router router = new Router(tokens);
     new Api(hostAccess, credentials == null ? null : credentials.clientTls()).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
     new RecoveryRoutes(supervisor::host, maps::map, System::currentTimeMillis).addTo(router);

@@ -7,6 +7,7 @@ import dev.semel.server.config.ClusterFile;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.map.Placement;
+import dev.semel.server.security.Credentials;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,7 +65,9 @@ public final class ClusterAdmin implements AutoCloseable {
 
   public ClusterAdmin(ClusterFile file) throws IOException {
     this.file = file;
-    this.client = new OperatorClient(loops.next(), file.credentials());
+    Credentials credentials = file.credentials();
+    String token = credentials == null ? null : credentials.tokenToShow();
+    this.client = new OperatorClient(loops.next(), credentials, () -> token);
   }
 
   /**

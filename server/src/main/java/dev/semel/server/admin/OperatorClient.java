@@ -22,12 +22,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls nodes with the operator's token, for the command line and for a node that fetches the map
- * from its peers. It has a method for each of the {@link AdminRoutes}, and {@link #send} for the
- * rest of the operator's API. Thread-safe.
+ * Calls nodes, for the command line and for a node that fetches the map or exchanges bars with its
+ * peers. It has a method for each of the {@link AdminRoutes}, and {@link #send} for the rest of the
+ * operator's API. Thread-safe.
  */
 public final class OperatorClient {
   private static final long READ_MILLIS = 3_000;
@@ -35,20 +36,21 @@ public final class OperatorClient {
 
   private final ClientLoop loop;
   private final @Nullable Credentials credentials;
-  private final Headers authorization = new Headers();
-  private final Headers headers = Headers.of("content-type", "application/json");
+  private final Supplier<@Nullable String> token;
   private final Map<Address, Connection> clients = new ConcurrentHashMap<>();
 
   private record ProblemDocument(@Nullable String detail) {}
 
-  public OperatorClient(EventLoop loop, @Nullable Credentials credentials) throws IOException {
+  /** {@code token} is asked at each call, since a node's may be replaced while it runs. */
+  public OperatorClient(
+      EventLoop loop, @Nullable Credentials credentials, Supplier<@Nullable String> token)
+      throws IOException {
     ClientOptions options = new ClientOptions().maxBodyBytes(Integer.MAX_VALUE);
     this.loop = new NettyLoop(loop, options);
     this.credentials = credentials;
+    this.token = token;
     if (credentials != null) {
       options.tls(credentials.clientTls());
-      authorization.add("authorization", "Bearer " + credentials.operatorToken());
-      headers.addAll(authorization);
     }
   }
 
@@ -56,6 +58,7 @@ public final class OperatorClient {
   public OperatorClient(ClientLoop loop) {
     this.loop = loop;
     this.credentials = null;
+    this.token = () -> null;
   }
 
   /** Where a node's HTTP server is. */
@@ -70,13 +73,16 @@ public final class OperatorClient {
   }
 
   public CompletableFuture<NodeStatus> status(NodeEntry node) {
-    return call(node, HttpRequest.get(AdminRoutes.STATUS, headers), READ_MILLIS)
+    return call(node, HttpRequest.get(AdminRoutes.STATUS, jsonHeaders()), READ_MILLIS)
         .thenApply(response -> StatusJson.read(response.body(), NodeStatus.class));
   }
 
   /** The node's map, if it has one with a version above {@code version}. */
   public CompletableFuture<Optional<ClusterMap>> mapAfter(NodeEntry node, long version) {
-    return call(node, HttpRequest.get(AdminRoutes.MAP + "?after=" + version, headers), READ_MILLIS)
+    return call(
+            node,
+            HttpRequest.get(AdminRoutes.MAP + "?after=" + version, jsonHeaders()),
+            READ_MILLIS)
         .thenApply(
             response ->
                 response.status() == 204
@@ -89,32 +95,34 @@ public final class OperatorClient {
    */
   public CompletableFuture<?> propose(NodeEntry node, ClusterMap map) {
     return call(
-        node, HttpRequest.post(AdminRoutes.MAP, headers, StatusJson.write(map)), CHANGE_MILLIS);
+        node,
+        HttpRequest.post(AdminRoutes.MAP, jsonHeaders(), StatusJson.write(map)),
+        CHANGE_MILLIS);
   }
 
   /** Gives a node the map that another has. An earlier release fetches it from there instead. */
   CompletableFuture<?> refresh(NodeEntry node, int from, ClusterMap map) {
     String target = AdminRoutes.REFRESH + "?from=" + from;
-    return call(node, HttpRequest.post(target, headers, StatusJson.write(map)), READ_MILLIS);
+    return call(node, HttpRequest.post(target, jsonHeaders(), StatusJson.write(map)), READ_MILLIS);
   }
 
   CompletableFuture<?> recover(NodeEntry node, RecoveryRoutes.Decision decision) {
     return call(
         node,
-        HttpRequest.post(RecoveryRoutes.RECOVER, headers, StatusJson.write(decision)),
+        HttpRequest.post(RecoveryRoutes.RECOVER, jsonHeaders(), StatusJson.write(decision)),
         CHANGE_MILLIS);
   }
 
   /** Posts JSON to a route that answers at once, and completes with the body of a success. */
   public CompletableFuture<byte[]> post(NodeEntry node, String target, byte[] json) {
-    return call(node, HttpRequest.post(target, headers, json), READ_MILLIS)
+    return call(node, HttpRequest.post(target, jsonHeaders(), json), READ_MILLIS)
         .thenApply(HttpResponse::body);
   }
 
   /** Sends a request once, and completes with the response whatever its status. */
   public CompletableFuture<HttpResponse> send(
       NodeEntry node, String method, String target, byte[] body) {
-    return exchange(node, new HttpRequest(method, target, authorization, body), CHANGE_MILLIS);
+    return exchange(node, new HttpRequest(method, target, authorization(), body), CHANGE_MILLIS);
   }
 
   /** Closes every connection. A later call makes a new one. */
@@ -122,6 +130,17 @@ public final class OperatorClient {
     for (Address address : List.copyOf(clients.keySet())) {
       Optional.ofNullable(clients.remove(address)).ifPresent(Connection::close);
     }
+  }
+
+  private Headers authorization() {
+    String shown = token.get();
+    return shown == null ? new Headers() : Headers.of("authorization", "Bearer " + shown);
+  }
+
+  private Headers jsonHeaders() {
+    Headers headers = Headers.of("content-type", "application/json");
+    headers.addAll(authorization());
+    return headers;
   }
 
   private CompletableFuture<HttpResponse> call(NodeEntry node, HttpRequest request, long millis) {

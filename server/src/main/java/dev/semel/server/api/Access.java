@@ -10,5 +10,7 @@ public enum Access {
   MONITOR,
   /** Commands and queries. */
   CLIENT,
+  /** What nodes tell each other over HTTP, which is their bars on handlers. */
+  NODE,
   OPERATOR
 }

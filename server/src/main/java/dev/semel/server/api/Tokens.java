@@ -2,52 +2,118 @@ package dev.semel.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.base.LogLimiter;
 import dev.semel.server.security.Credentials;
+import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The bearer tokens that a node accepts. Not a record, so that it never prints them. */
+/** The bearer tokens that a node accepts and shows. Not a record, so that it never prints them. */
 public final class Tokens {
+  private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
   private static final String SCHEME = "Bearer ";
 
   /** For a node that trusts every caller. */
   public static final Tokens NONE = new Tokens();
 
-  private record Grant(byte[] token, Access access) {}
-
-  private final List<Grant> grants = new ArrayList<>();
-
-  private Tokens() {}
-
-  /** A kind has several tokens while one replaces another. */
-  public Tokens(Credentials files) throws IOException {
-    files.clientTokens().forEach(token -> accept(token, Access.CLIENT));
-    files.operatorTokens().forEach(token -> accept(token, Access.OPERATOR));
-    files.monitorTokens().forEach(token -> accept(token, Access.MONITOR));
+  private interface Source {
+    List<String> read() throws IOException;
   }
 
-  private void accept(String token, Access access) {
-    grants.add(new Grant(token.getBytes(UTF_8), access));
+  /** The tokens of one kind, which are several while one replaces another. */
+  private static final class Kind {
+    private final Source source;
+    private final LogLimiter logLimiter = LogLimiter.onChange();
+    private volatile List<String> tokens;
+
+    Kind(Source source) throws IOException {
+      this.source = source;
+      this.tokens = source.read();
+    }
+
+    /** A file that is being written must lock nobody out, so a bad one changes nothing. */
+    boolean reload() {
+      try {
+        List<String> before = tokens;
+        tokens = source.read();
+        logLimiter.reset();
+        return !tokens.equals(before);
+      } catch (IOException | BadSetting e) {
+        if (logLimiter.allows(String.valueOf(e.getMessage()), System.nanoTime())) {
+          LOG.warn("keeping the tokens that were read before: {}", e.getMessage());
+        }
+        return false;
+      }
+    }
+
+    boolean has(String shown) {
+      byte[] bytes = shown.getBytes(UTF_8);
+      for (String token : tokens) {
+        if (MessageDigest.isEqual(bytes, token.getBytes(UTF_8))) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private record Kinds(Kind client, Kind monitor, Kind node, Kind forPeers) {}
+
+  private final @Nullable Kinds kinds;
+
+  private Tokens() {
+    kinds = null;
+  }
+
+  public Tokens(Credentials files) throws IOException {
+    kinds =
+        new Kinds(
+            new Kind(files::clientTokens),
+            new Kind(files::monitorTokens),
+            new Kind(files::nodeTokens),
+            new Kind(() -> List.of(files.tokenToShow())));
+  }
+
+  /** Reads the files again. It waits for the disk, and only one thread may call it. */
+  public void reload() {
+    if (kinds == null) {
+      return;
+    }
+    boolean changed = false;
+    for (Kind kind : List.of(kinds.client, kinds.monitor, kinds.node, kinds.forPeers)) {
+      changed |= kind.reload();
+    }
+    if (changed) {
+      LOG.warn("an operator has changed the tokens");
+    }
+  }
+
+  /** What this node shows when it calls another, or null if nodes ask for no token. */
+  public @Nullable String forPeers() {
+    return kinds == null ? null : kinds.forPeers.tokens.getFirst();
   }
 
   /** The most that a caller with this Authorization header may do. */
   Access grant(@Nullable String authorization) {
-    if (grants.isEmpty()) {
+    if (kinds == null) {
       return Access.OPERATOR;
     }
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       return Access.OPEN;
     }
-    byte[] shown = authorization.substring(SCHEME.length()).strip().getBytes(UTF_8);
-    for (Grant grant : grants) {
-      if (MessageDigest.isEqual(shown, grant.token)) {
-        return grant.access;
-      }
+    String shown = authorization.substring(SCHEME.length()).strip();
+    if (kinds.client.has(shown)) {
+      return Access.CLIENT;
+    } else if (kinds.node.has(shown)) {
+      return Access.NODE;
+    } else if (kinds.node.has(Credentials.nodeTokenOf(shown))) {
+      return Access.OPERATOR;
     }
-    return Access.OPEN;
+    return kinds.monitor.has(shown) ? Access.MONITOR : Access.OPEN;
   }
 }

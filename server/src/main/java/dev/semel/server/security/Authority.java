@@ -47,7 +47,10 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** Makes a cluster's credentials. A certificate or token that exists is never replaced. */
+/**
+ * Makes a cluster's credentials. A certificate or token that exists is never replaced, except that
+ * the nodes' tokens follow the operator's.
+ */
 public final class Authority {
   private static final String SIGNATURE = "SHA256withECDSA";
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3650);
@@ -77,13 +80,28 @@ public final class Authority {
         authority.certify(node);
       }
     }
-    for (Path token :
-        List.of(files.clientTokenFile(), files.operatorTokenFile(), files.monitorTokenFile())) {
-      if (!Files.exists(token)) {
-        authority.write(token, authority.randomHex(32) + "\n", true);
-      }
+    authority.makeTokenIfMissing(files.clientTokenFile());
+    authority.makeTokenIfMissing(files.monitorTokenFile());
+    // In a node's own folder, a new operator's token would set that node apart from the others.
+    if (!files.hasOnlyNodeTokens() || Files.exists(files.authorityKey())) {
+      authority.makeTokenIfMissing(files.operatorTokenFile());
+      authority.deriveNodeTokens();
     }
     return List.copyOf(authority.made);
+  }
+
+  private void makeTokenIfMissing(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      write(file, randomHex(32) + "\n", true);
+    }
+  }
+
+  private void deriveNodeTokens() throws IOException {
+    Path file = files.nodeTokenFile();
+    String text = String.join("\n", files.nodeTokens()) + "\n";
+    if (!Files.exists(file) || !TextFile.read(file).equals(text)) {
+      write(file, text, true);
+    }
   }
 
   private void makeAuthority() throws IOException, GeneralSecurityException {

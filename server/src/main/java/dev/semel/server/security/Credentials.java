@@ -1,15 +1,20 @@
 package dev.semel.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.http.Tls;
 import dev.semel.server.settings.TextFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -56,6 +61,34 @@ public record Credentials(Path folder) {
     return tokens(operatorTokenFile());
   }
 
+  /**
+   * The digests by which a node knows the operator's tokens without holding them. Where {@code
+   * operator.token} is present it decides, so that a stale {@code node.token} revives nothing.
+   */
+  public List<String> nodeTokens() throws IOException {
+    return hasOnlyNodeTokens()
+        ? tokens(nodeTokenFile())
+        : operatorTokens().stream().map(Credentials::nodeTokenOf).toList();
+  }
+
+  /** What a node or {@code semel} shows. Earlier releases accept only the operator's token. */
+  public String tokenToShow() throws IOException {
+    return hasOnlyNodeTokens() ? nodeTokens().getFirst() : operatorToken();
+  }
+
+  boolean hasOnlyNodeTokens() {
+    return Files.exists(nodeTokenFile()) && !Files.exists(operatorTokenFile());
+  }
+
+  public static String nodeTokenOf(String operatorToken) {
+    try {
+      byte[] text = ("semel-node:" + operatorToken).getBytes(UTF_8);
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java has SHA-256", e);
+    }
+  }
+
   /** Empty if the folder has no such file, as one that release 1.0.0 filled does not. */
   public List<String> monitorTokens() throws IOException {
     return Files.exists(monitorTokenFile()) ? tokens(monitorTokenFile()) : List.of();
@@ -83,6 +116,10 @@ public record Credentials(Path folder) {
 
   Path operatorTokenFile() {
     return folder.resolve("operator.token");
+  }
+
+  Path nodeTokenFile() {
+    return folder.resolve("node.token");
   }
 
   Path monitorTokenFile() {

@@ -90,6 +90,9 @@ class OpenApiTest {
     if (security.path(0).has("monitorToken")) {
       return Access.MONITOR;
     }
+    if (security.path(1).has("nodeToken")) {
+      return Access.NODE;
+    }
     return security.path(0).has("operatorToken") ? Access.OPERATOR : Access.OPEN;
   }
 }

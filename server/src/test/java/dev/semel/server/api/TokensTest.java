@@ -23,9 +23,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokensTest {
+  private static final String NEXT = "the-token-that-replaces-it";
+
   private Credentials files;
   private Tokens tokens;
 
@@ -37,8 +38,10 @@ class TokensTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: nodes-hold-the-operators-token")
   void whatANodeShowsItsPeersIsNotAnOperatorsRight() throws IOException {
+    String operators = files.operatorToken();
+    Files.delete(file("operator.token"));
+    tokens = new Tokens(files);
     EventLoopGroup loops = Transport.loops("test", 1);
     CompletableFuture<Access> shown = new CompletableFuture<>();
     try (HttpServer peer =
@@ -50,21 +53,77 @@ class TokensTest {
               shown.complete(tokens.grant(request.headers().get("authorization")));
               out.respond(HttpResponse.text(204, ""));
             })) {
-      new OperatorClient(loops.next(), files).mapAfter(nodeAt(peer.address().getPort()), 0).join();
+      new OperatorClient(loops.next(), files, tokens::forPeers)
+          .mapAfter(nodeAt(peer.address().getPort()), 0)
+          .join();
     } finally {
       loops.shutdownGracefully();
     }
 
-    assertThat(shown.join()).isNotEqualTo(Access.OPERATOR);
+    assertThat(shown.join()).isEqualTo(Access.NODE);
+    assertThat(grant(operators)).isEqualTo(Access.OPERATOR);
+    assertThat(file("node.token")).content().doesNotContain(operators);
   }
 
   @Test
-  @ExpectedToFail("Known issue: leaked-token-needs-restarts")
+  void aNodeThatStillHasTheOperatorsTokenShowsItForEarlierReleases() throws IOException {
+    Files.delete(file("node.token"));
+
+    assertThat(new Tokens(files).forPeers()).isEqualTo(files.operatorToken());
+  }
+
+  @Test
+  void aStaleNodeTokenRevivesNothingAndCertsRenewsIt() throws Exception {
+    String leaked = files.operatorToken();
+    Files.writeString(file("operator.token"), NEXT);
+    tokens.reload();
+    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
+
+    Authority.complete(files, List.of());
+    Files.delete(file("operator.token"));
+    tokens.reload();
+    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
+    assertThat(grant(NEXT)).isEqualTo(Access.OPERATOR);
+  }
+
+  @Test
+  void certsMakesNoOperatorsTokenInANodesFolder() throws Exception {
+    Files.delete(file("operator.token"));
+    Files.delete(file("ca-key.pem"));
+
+    assertThat(Authority.complete(files, List.of(nodeAt(1)))).isEmpty();
+  }
+
+  @Test
   void aTokenThatIsTakenOutOfItsFileIsRefusedWithNoRestart() throws IOException {
     String leaked = files.clientToken();
-    Files.writeString(files.folder().resolve("client.token"), "the-token-that-replaces-it\n");
+    Files.writeString(file("client.token"), NEXT);
+    tokens.reload();
 
-    assertThat(tokens.grant("Bearer " + leaked)).isEqualTo(Access.OPEN);
+    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
+    assertThat(grant(NEXT)).isEqualTo(Access.CLIENT);
+  }
+
+  @Test
+  void aBadFileLocksNobodyOutAndHoldsUpNoOtherFile() throws IOException {
+    String clients = files.clientToken();
+    Files.writeString(file("operator.token"), NEXT);
+    for (byte[] bad : new byte[][] {{}, {'a'}, {-1}}) {
+      Files.write(file("client.token"), bad);
+      tokens.reload();
+
+      assertThat(grant(clients)).isEqualTo(Access.CLIENT);
+      assertThat(grant(NEXT)).isEqualTo(Access.OPERATOR);
+      assertThat(grant("")).isEqualTo(Access.OPEN);
+    }
+  }
+
+  private Access grant(String token) {
+    return tokens.grant("Bearer " + token);
+  }
+
+  private Path file(String name) {
+    return files.folder().resolve(name);
   }
 
   private static NodeEntry nodeAt(int port) {

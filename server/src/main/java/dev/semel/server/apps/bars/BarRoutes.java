@@ -29,7 +29,7 @@ public final class BarRoutes {
   }
 
   public void addTo(Router router) {
-    router.add("POST", PATH, Access.OPERATOR, this::exchange);
+    router.add("POST", PATH, Access.NODE, this::exchange);
   }
 
   private void exchange(RouteRequest request, Responder out) {

@@ -49,7 +49,8 @@ class BarClientTest {
             })) {
       Address address = new Address("127.0.0.1", server.address().getPort());
       NodeEntry node = new NodeEntry(2, address, address, "", NodeEntry.State.ACTIVE);
-      BarClient client = new BarClient(new OperatorClient(loops.next(), null), "cluster");
+      BarClient client =
+          new BarClient(new OperatorClient(loops.next(), null, () -> null), "cluster");
 
       assertThat(client.exchange(node, here.list()).join()).isEqualTo(here.list());
       assertThat(there.find("place", "bad")).isNotNull();
