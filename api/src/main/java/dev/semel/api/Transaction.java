@@ -9,7 +9,7 @@ public interface Transaction extends Records {
 
   /**
    * Writes a record that stays for at least {@code lifetime} of the cluster's running time, and
-   * beyond that while an effect with an outcome handler may still need it.
+   * beyond that while its key has an open effect with an outcome handler.
    */
   void put(String name, Object value, Duration lifetime);
 

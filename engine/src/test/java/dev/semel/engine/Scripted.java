@@ -30,15 +30,23 @@ final class Scripted implements Application {
 
   /** A request that runs this handler. Its body is a number. */
   GroupRequest.Command command(Function<Transaction, Object> handler) {
+    return command("ann", handler);
+  }
+
+  GroupRequest.Command command(String key, Function<Transaction, Object> handler) {
     commands.add(handler);
     String index = Integer.toString(commands.size() - 1);
-    return new GroupRequest.Command("shop", "ann", "run", "key-" + index, index.getBytes(UTF_8), 0);
+    return new GroupRequest.Command("shop", key, "run", "key-" + index, index.getBytes(UTF_8), 0);
   }
 
   GroupRequest.Query query(QueryHandler handler) {
+    return query("ann", handler);
+  }
+
+  GroupRequest.Query query(String key, QueryHandler handler) {
     queries.add(handler);
     return new GroupRequest.Query(
-        "shop", "ann", "run", Map.of("index", Integer.toString(queries.size() - 1)));
+        "shop", key, "run", Map.of("index", Integer.toString(queries.size() - 1)));
   }
 
   @Override

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.json.ValueJson;
 import dev.semel.engine.port.ServiceAnswer;
-import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -15,17 +14,14 @@ import java.util.Optional;
 public final class Call {
   final WriteSet.Emitted effect;
 
-  /** When the command that led to it ran. */
-  final Duration commandTime;
-
   private final Sandbox sandbox;
+
   private final String key;
 
-  Call(Sandbox sandbox, String key, WriteSet.Emitted effect, Duration commandTime) {
+  Call(Sandbox sandbox, String key, WriteSet.Emitted effect) {
     this.sandbox = sandbox;
     this.key = key;
     this.effect = effect;
-    this.commandTime = commandTime;
   }
 
   /** The key whose handler emitted it. */

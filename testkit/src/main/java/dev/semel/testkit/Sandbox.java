@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -64,7 +63,7 @@ public final class Sandbox {
     Run run = start(key, ValueJson.normalize(body), command.destinations());
     try {
       Reply reply = new Reply(decide(run, command::run));
-      commit(run, store.now());
+      commit(run);
       return reply;
     } catch (MalformedInput e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
@@ -135,7 +134,7 @@ public final class Sandbox {
     if (intent.hasHandler()) {
       Run run = start(call.key(), NOTHING, Handlers.OUTCOME_DESTINATIONS);
       decide(run, found(handlers.outcome(intent, answer), "outcome handler", intent.handler()));
-      commit(run, call.commandTime);
+      commit(run);
     }
     open.remove(call);
     expire();
@@ -172,22 +171,19 @@ public final class Sandbox {
     }
   }
 
-  private void commit(Run run, Duration commandTime) {
+  private void commit(Run run) {
     run.commit();
     for (WriteSet.Emitted effect : run.emitted()) {
-      open.add(new Call(this, run.key(), effect, commandTime));
+      open.add(new Call(this, run.key(), effect));
     }
   }
 
-  /** An open call with a handler keeps every record of its key that its command could have seen. */
+  /** An open call with a handler keeps every record of its key. */
   private void expire() {
     store.expire(
         open.stream()
             .filter(call -> call.effect.intent().hasHandler())
-            .collect(
-                Collectors.toMap(
-                    Call::key,
-                    call -> call.commandTime,
-                    BinaryOperator.minBy(Duration::compareTo))));
+            .map(Call::key)
+            .collect(Collectors.toSet()));
   }
 }

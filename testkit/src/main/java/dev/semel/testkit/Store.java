@@ -3,6 +3,7 @@ package dev.semel.testkit;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Committed records, and the clock by which they expire. */
@@ -14,10 +15,6 @@ final class Store {
 
   private final Map<Name, Value> values = new HashMap<>();
   private Duration now = Duration.ZERO;
-
-  Duration now() {
-    return now;
-  }
 
   void advance(Duration time) {
     if (time.isNegative()) {
@@ -40,15 +37,16 @@ final class Store {
     }
   }
 
-  /** Drops what is due by now, or by its key's entry in {@code heldAt} if it has one. */
-  void expire(Map<String, Duration> heldAt) {
+  /** Drops what is due by now, but for the records of the keys that are held. */
+  void expire(Set<String> heldKeys) {
     values
         .entrySet()
         .removeIf(
             each -> {
               Duration expiry = each.getValue().expiry;
               return expiry != null
-                  && expiry.compareTo(heldAt.getOrDefault(each.getKey().key, now)) <= 0;
+                  && expiry.compareTo(now) <= 0
+                  && !heldKeys.contains(each.getKey().key);
             });
   }
 }

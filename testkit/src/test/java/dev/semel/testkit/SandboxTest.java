@@ -33,6 +33,14 @@ class SandboxTest {
     @Override
     public void register(Registry registry, Settings settings) {
       registry.command("write", Note.class, Set.of("bank"), Notes::write);
+      registry.command(
+          "remind",
+          Note.class,
+          Set.of("bank"),
+          (tx, note) -> {
+            tx.emit(Effect.call("bank", "/reminders", note).then(note.handler(), ""));
+            return 0;
+          });
       registry.query("read", (records, _) -> records.get("note", String.class).orElse("none"));
       registry.command(
           "name",
@@ -148,6 +156,17 @@ class SandboxTest {
     semel.command("a", "write", new Note("hi", "forward"));
     semel.advance(Duration.ofDays(1));
     assertThat(read("a")).isEqualTo("hi");
+  }
+
+  @Test
+  void soDoesACallThatBeganWhileAnotherWasOpen() {
+    semel.command("a", "write", new Note("hi", "ignore"));
+    semel.advance(Duration.ofDays(1));
+    semel.command("a", "remind", new Note("", "ignore"));
+    semel.calls().getFirst().succeed();
+    assertThat(read("a")).isEqualTo("hi");
+    semel.calls().getFirst().succeed();
+    assertThat(read("a")).isEqualTo("none");
   }
 
   @Test

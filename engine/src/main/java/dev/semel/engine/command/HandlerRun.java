@@ -120,6 +120,9 @@ final class HandlerRun extends WriteSet<RowRef> {
           : new Threw(
               new NotReady("the handler names other records on disk each time that it runs"));
     }
+    for (Touched<RowRef> record : records()) {
+      primary.outbox.watermark().onRead(appKey, record.name(), record.row().bucket());
+    }
     return end instanceof Returned && whyNotReady != null
         ? new Threw(new NotReady(whyNotReady))
         : end;
@@ -186,14 +189,15 @@ final class HandlerRun extends WriteSet<RowRef> {
       effects.add(
           queue.emit(new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)));
       effects.getLast().rowHashes = rowHashes;
+      primary.outbox.watermark().onEmitted(effects.getLast().row);
     }
     return effects;
   }
 
   /**
    * Extends the records that this handler read although they were due to expire before its command
-   * ran. They were visible only because the watermark lags the clock. An effect holds the watermark
-   * at its command's time, which is too late to keep them for the outcome handler.
+   * ran. They were visible only because the watermark lags the clock. The watermark may already
+   * have been allowed to pass them, since their key had no open effect.
    *
    * <p>A handler may read far more than an entry holds. These writes change no value, so they need
    * not commit with the decision, and go before it into as many entries as they fill.

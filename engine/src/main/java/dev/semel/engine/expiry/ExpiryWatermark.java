@@ -1,5 +1,6 @@
 package dev.semel.engine.expiry;
 
+import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.port.Limits;
@@ -7,6 +8,7 @@ import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
+import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -16,14 +18,20 @@ import org.jspecify.annotations.Nullable;
  * Decides how far the expiry watermark may advance. Records whose buckets are at or below the
  * watermark have expired.
  *
- * <p>An open effect with an outcome handler keeps the records that were alive when its command ran,
- * because the handler may need any of them. Later commands see a record that is kept so, and their
- * effects keep it in turn. So the watermark moves in two steps. It takes the time of the oldest
- * open effect's command as its goal, and goes there once the effects that were open then have
- * closed. A third step would let a key that always has an effect open keep every record for ever.
+ * <p>No record expires while its key has an open effect with an outcome handler, because the
+ * handler may need any of them. Only such effects count here. While a group has some, the watermark
+ * moves in rounds. A round takes the present time as its goal, and waits until the effects of
+ * earlier commands have closed. A key that has had no open effect at some moment since then has
+ * lost its due records at that moment, as far as anybody can tell. A {@link TtlExtender} moves the
+ * other due records past the goal:
  *
- * <p>One stuck effect would stop expiry in the whole group. So after a while a {@link TtlExtender}
- * extends the records that such effects may need, and the watermark passes them.
+ * <ul>
+ *   <li>all those of a key that had a later command's effect open when an earlier one closed;
+ *   <li>each one that a handler reads while its key has a later command's effect open.
+ * </ul>
+ *
+ * <p>One stuck effect would stop expiry in the whole group. So once the watermark lags too far, a
+ * round does not wait, but extends the due records of every key that has an open effect.
  */
 public final class ExpiryWatermark {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -38,6 +46,23 @@ public final class ExpiryWatermark {
    */
   private static final long EFFECTS_PER_HELD_SECOND = 32;
 
+  /**
+   * One step of the watermark.
+   *
+   * @param lastCommandId tells earlier commands from later ones
+   * @param busy the keys with open effects of later commands
+   */
+  private record Round(long goalSeconds, long lastCommandId, BusyKeys busy, TtlExtender extender) {
+    boolean isLater(EffectRow effect) {
+      return effect.commandId() > lastCommandId;
+    }
+
+    boolean outlasted(long oldestOpenSeconds) {
+      // In a burst, command IDs run ahead of the clock.
+      return oldestOpenSeconds > CommandId.seconds(lastCommandId);
+    }
+  }
+
   private final Rows rows;
   private final PrimaryPorts ports;
   private final DecisionLog log;
@@ -47,22 +72,10 @@ public final class ExpiryWatermark {
   private final LongSupplier openEffects;
   private final long retentionSeconds;
 
-  private @Nullable TtlExtender extender;
-  private long extendedThroughSeconds;
+  private @Nullable Round round;
 
-  /** How far the open effects let the watermark go. */
-  private long releasedSeconds;
-
-  /** The next goal, and the time at which it was taken. */
-  private long goalSeconds;
-
-  private long goalTakenSeconds = -1;
-
-  /** When a slow effect with a handler last closed. One may have, just before this view. */
-  private long slowClosedSeconds;
-
-  /** An effect is slow if its command is older than this. It is renewed with the watermark. */
-  private long slowBeforeSeconds;
+  /** As of the last period. */
+  private long oldestOpenSeconds;
 
   private long checkpointOp;
   private long dueNanos;
@@ -85,41 +98,94 @@ public final class ExpiryWatermark {
     this.openEffects = openEffects;
     this.retentionSeconds = limits.idempotencyRetention().toSeconds();
     this.dueNanos = ports.nanos();
-    this.slowClosedSeconds = clock.seconds();
   }
 
   public void onCheckpoint(long op) {
     checkpointOp = op;
   }
 
+  /** Call it once the effect is in the open entry. */
+  public void onEmitted(EffectRow effect) {
+    if (effect.intent().hasHandler()) {
+      // What was allowed to expire while no effect was open must not be seen under this one.
+      clock.advanceWatermark();
+      if (round != null && round.isLater(effect)) {
+        round.busy.add(effect.appKey());
+      }
+    }
+  }
+
   public void onClosed(EffectRow effect) {
-    if (effect.intent().hasHandler() && CommandId.seconds(effect.commandId()) < slowBeforeSeconds) {
-      slowClosedSeconds = clock.seconds();
+    if (round == null || !effect.intent().hasHandler()) {
+      return;
     }
-    if (extender != null && !extender.tryInclude(effect)) {
-      extender = null; // Effects close faster than their records can be extended.
+    if (round.isLater(effect)) {
+      round.busy.remove(effect.appKey());
+    } else if (round.extender.mayMissAKey() || round.busy.mayContain(effect.appKey())) {
+      round.extender.include(effect.appKey());
+      dropRoundIfOverrun(round);
     }
+  }
+
+  /** Call it for each record that a run has read, with the bucket that holds it. */
+  public void onRead(AppKey appKey, String name, long bucket) {
+    if (round != null
+        && Row.expiresBy(bucket, round.goalSeconds)
+        && !clock.hasExpired(bucket)
+        && round.busy.mayContain(appKey)) {
+      round.extender.includeRecord(appKey.record(name));
+      dropRoundIfOverrun(round);
+    }
+  }
+
+  private void dropRoundIfOverrun(Round current) {
+    round = current.extender.isOverrun() ? null : current;
   }
 
   public void tick(long nowNanos) {
-    if (extender != null && extender.advance(checkpointOp, nowNanos)) {
-      extendedThroughSeconds = extender.throughSeconds();
-      extender = null;
-    }
-    if (nowNanos - dueNanos >= 0) {
+    boolean isDue = nowNanos - dueNanos >= 0;
+    if (isDue) {
       dueNanos = nowNanos + PERIOD_NANOS;
-      release(heldAtSeconds.getAsLong());
-      advance(Math.max(extendedThroughSeconds, releasedSeconds));
+      oldestOpenSeconds = heldAtSeconds.getAsLong();
+      if (oldestOpenSeconds == Long.MAX_VALUE) {
+        round = null;
+        clock.allowWatermark(clock.seconds());
+        return;
+      }
+    }
+    if (round != null
+        && round.extender.advance(checkpointOp, nowNanos)
+        && (round.extender.scansEffects() || round.outlasted(oldestOpenSeconds))) {
+      finish(round);
+    }
+    if (isDue) {
+      beginRoundIfNeeded();
     }
   }
 
-  private void release(long oldestOpenSeconds) {
-    long now = clock.seconds();
-    if (oldestOpenSeconds > goalTakenSeconds) {
-      releasedSeconds = oldestOpenSeconds == Long.MAX_VALUE ? now : goalSeconds;
-      goalSeconds = Math.min(now, oldestOpenSeconds);
-      // In a burst, command IDs run ahead of the clock.
-      goalTakenSeconds = Math.max(now, CommandId.seconds(clock.lastCommandId()));
+  /** The watermark moves at once, since no round would notice a later read of a due record. */
+  private void finish(Round finished) {
+    round = null;
+    if (clock.watermarkSeconds() < finished.goalSeconds) {
+      log.entry();
+      clock.allowWatermark(finished.goalSeconds);
+      clock.advanceWatermark();
+    }
+  }
+
+  private void beginRoundIfNeeded() {
+    long holdSeconds = holdSeconds();
+    boolean overdue = clock.seconds() - clock.watermarkSeconds() > holdSeconds;
+    if (round == null || (overdue && !round.extender.scansEffects())) {
+      long goalSeconds = clock.seconds();
+      long lastCommandId = clock.lastCommandId();
+      TtlExtender extender =
+          new TtlExtender(rows, ports, log, clock, pending, goalSeconds, holdSeconds);
+      // A round that waits comes first, since it costs far less, and often ends within a second.
+      if (round != null) {
+        extender.includeKeysOfEffectsThrough(lastCommandId);
+      }
+      round = new Round(goalSeconds, lastCommandId, new BusyKeys(lastCommandId), extender);
     }
   }
 
@@ -130,24 +196,5 @@ public final class ExpiryWatermark {
             1,
             LONGEST_HOLD_SECONDS)
         : Math.clamp(retentionSeconds, 1, HOLD_WITHOUT_ROOM_SECONDS);
-  }
-
-  private void advance(long limitSeconds) {
-    clock.allowWatermark(limitSeconds);
-    long holdSeconds = holdSeconds();
-    long overdueSeconds = clock.seconds() - holdSeconds;
-    slowBeforeSeconds = clock.seconds() - holdSeconds / 4;
-    if (extender != null && limitSeconds >= extender.throughSeconds()) {
-      extender = null;
-    } else if (extender == null
-        && limitSeconds < overdueSeconds
-        && !clock.hasExpired(overdueSeconds)) {
-      // The target is half of the hold time before now. Effects of ordinary traffic are younger
-      // than that, so their records are not rewritten. But a younger one may have begun while a
-      // slow one, which has closed since, kept its key's records.
-      long throughSeconds = clock.seconds() - holdSeconds / 2;
-      long beforeSeconds = Math.max(slowBeforeSeconds, slowClosedSeconds + 1);
-      extender = new TtlExtender(rows, ports, log, clock, pending, throughSeconds, beforeSeconds);
-    }
   }
 }

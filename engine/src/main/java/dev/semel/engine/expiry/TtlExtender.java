@@ -1,7 +1,6 @@
 package dev.semel.engine.expiry;
 
 import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectPage;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.RecentEffects;
@@ -16,25 +15,23 @@ import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extends the lifetimes of the records that old open effects may need, so that the expiry watermark
- * can pass those effects. An outcome handler may read any record of its app key. So for each effect
- * that has a handler and is older than {@code beforeSeconds}, every record of its app key that
- * would expire by {@code throughSeconds} is written again into a later bucket.
+ * Extends the lifetimes of records that open effects may need, so that the expiry watermark can
+ * pass {@code throughSeconds}. An outcome handler may read any record of its app key. So every
+ * record of an included app key that would expire by then is written again into a later bucket.
  *
- * <p>Effects and records are read from the store, so the work waits for a checkpoint that covers
- * all that was decided before it began. Later decisions need no extension: their writes go into
- * later buckets, and their effects hold the watermark back themselves.
+ * <p>Effects and records are read from the store, so each search waits for a checkpoint that covers
+ * all that was decided before the work began. Later writes go into later buckets anyway.
  */
 final class TtlExtender {
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -45,15 +42,27 @@ final class TtlExtender {
   /** The memory of the app keys that wait, which is that of 16,384 short ones. */
   private static final int MOST_WAITING_BYTES = 4 << 20;
 
+  /** The memory of the records that wait. One search finds well under this. */
+  private static final int MOST_UNWRITTEN_BYTES = 16 << 20;
+
   private static final int SEARCH_BYTES = 192;
   private static final byte[] FIRST_EFFECT = RowKey.ofEffect(0, 0);
 
-  /** Where the search of an app key's records resumes; the cursor is null at its start. */
-  private record Search(AppKey appKey, byte @Nullable [] cursor) {}
+  /** A record gains a second of life for each this many bytes, so large ones are copied seldom. */
+  private static final int BYTES_PER_EXTENDED_SECOND = 1024;
+
+  /**
+   * Where the search of an app key's records resumes.
+   *
+   * @param cursor null at its start
+   * @param found how many records it has found so far
+   */
+  private record Search(AppKey appKey, byte @Nullable [] cursor, long found) {}
 
   private record Scanned(List<AppKey> appKeys, byte @Nullable [] next) {}
 
-  private record Found(List<byte[]> records, List<Search> unfinished) {}
+  /** Each record comes with the seconds of life that it is to gain. */
+  private record Found(Map<RowKey, Long> records, List<Search> unfinished) {}
 
   private final Rows rows;
   private final PrimaryPorts ports;
@@ -61,17 +70,23 @@ final class TtlExtender {
   private final GroupClock clock;
   private final PendingState pending;
   private final long throughSeconds;
-  private final long beforeSeconds;
+  private final long longestSeconds;
   private final long startOp;
 
-  /** The key at which the scan of stored effects resumes, or null once the scan is complete. */
-  private byte @Nullable [] nextEffect = FIRST_EFFECT;
+  /** The last command whose open effects' keys are included, or -1 if effects are not scanned. */
+  private long lastCommandId = -1;
+
+  /** The key at which the scan of stored effects resumes, or null if none is under way. */
+  private byte @Nullable [] nextEffect;
 
   /** The app keys whose records must still be searched, by their prefixes. */
   private final LinkedHashMap<ByteBuffer, Search> toSearch = new LinkedHashMap<>();
 
+  /** The records to extend, each with the seconds of life that it is to gain. */
+  private final LinkedHashMap<RowKey, Long> toWrite = new LinkedHashMap<>();
+
   private long toSearchBytes;
-  private final ArrayDeque<byte[]> toWrite = new ArrayDeque<>();
+  private long toWriteBytes;
   private int readsUnderWay;
   private long dueNanos;
 
@@ -82,55 +97,70 @@ final class TtlExtender {
       GroupClock clock,
       PendingState pending,
       long throughSeconds,
-      long beforeSeconds) {
+      long longestSeconds) {
     this.rows = rows;
     this.ports = ports;
     this.log = log;
     this.clock = clock;
     this.pending = pending;
     this.throughSeconds = throughSeconds;
-    this.beforeSeconds = beforeSeconds;
+    this.longestSeconds = longestSeconds;
     this.startOp = log.tipOp();
     this.dueNanos = ports.nanos();
   }
 
-  long throughSeconds() {
-    return throughSeconds;
+  /** Includes the app key of every open effect with a handler, up to this command's. */
+  void includeKeysOfEffectsThrough(long commandId) {
+    lastCommandId = commandId;
+    nextEffect = FIRST_EFFECT;
+  }
+
+  boolean scansEffects() {
+    return lastCommandId >= 0;
   }
 
   /**
-   * Includes the app key of an effect that is being closed. Its handler may have emitted another
-   * effect into a part of the store that the scan has already passed. Returns false if too many app
-   * keys wait, in which case the caller must abandon this extender.
+   * Whether the scan could miss the key of an effect that closes now. Its handler may have emitted
+   * another effect into a part of the store that the scan has already passed.
    */
-  boolean tryInclude(EffectRow closed) {
-    if (nextEffect != null && mayNeedRecords(closed)) {
-      search(new Search(closed.appKey(), null));
+  boolean mayMissAKey() {
+    return nextEffect != null;
+  }
+
+  void include(AppKey appKey) {
+    search(new Search(appKey, null, 0));
+  }
+
+  void includeRecord(byte[] record) {
+    queue(new RowKey(record), 0);
+  }
+
+  private void queue(RowKey record, long gainSeconds) {
+    if (toWrite.putIfAbsent(record, gainSeconds) == null) {
+      toWriteBytes += SEARCH_BYTES + record.bytes().length;
     }
-    return toSearchBytes <= MOST_WAITING_BYTES;
+  }
+
+  /** Whether work has come faster than it was done. The caller must then abandon this extender. */
+  boolean isOverrun() {
+    return toSearchBytes > MOST_WAITING_BYTES || toWriteBytes > MOST_UNWRITTEN_BYTES;
   }
 
   /**
    * Starts the next read or batch of writes, and returns whether every record has been extended.
    */
   boolean advance(long checkpointOp, long nowNanos) {
-    if (checkpointOp < startOp || readsUnderWay > 0 || nowNanos - dueNanos < 0) {
+    if (readsUnderWay > 0 || nowNanos - dueNanos < 0) {
       return false;
     } else if (!toWrite.isEmpty()) {
       write();
-    } else if (!toSearch.isEmpty()) {
+    } else if (checkpointOp >= startOp && !toSearch.isEmpty()) {
       dueNanos = nowNanos + STEP_NANOS;
       searchRecords();
-    } else if (nextEffect != null) {
+    } else if (checkpointOp >= startOp && nextEffect != null) {
       scanEffects(nextEffect);
-    } else {
-      return true;
     }
-    return false;
-  }
-
-  private boolean mayNeedRecords(EffectRow effect) {
-    return effect.intent().hasHandler() && CommandId.seconds(effect.commandId()) < beforeSeconds;
+    return readsUnderWay == 0 && toWrite.isEmpty() && toSearch.isEmpty() && nextEffect == null;
   }
 
   private void search(Search from) {
@@ -148,7 +178,7 @@ final class TtlExtender {
     read(
         () -> readPages(from),
         scanned -> {
-          scanned.appKeys().forEach(appKey -> search(new Search(appKey, null)));
+          scanned.appKeys().forEach(this::include);
           nextEffect = scanned.next();
         });
   }
@@ -185,7 +215,7 @@ final class TtlExtender {
   private int addAppKeys(EffectPage page, List<AppKey> appKeys) {
     for (int i = 0; i < page.sequences().length; i++) {
       EffectRow effect = page.row(i);
-      if (mayNeedRecords(effect)) {
+      if (effect.intent().hasHandler() && effect.commandId() <= lastCommandId) {
         appKeys.add(effect.appKey());
       }
     }
@@ -201,13 +231,13 @@ final class TtlExtender {
     read(
         () -> findRecords(starts),
         found -> {
-          toWrite.addAll(found.records());
+          found.records().forEach(this::queue);
           found.unfinished().forEach(this::search);
         });
   }
 
   private Found findRecords(List<Search> starts) {
-    Found found = new Found(new ArrayList<>(), new ArrayList<>());
+    Found found = new Found(new LinkedHashMap<>(), new ArrayList<>());
     long keyBytes = 0;
     for (Search start : starts) {
       if (keyBytes >= Rows.PAGE_BYTES) {
@@ -217,10 +247,15 @@ final class TtlExtender {
       AppKey appKey = start.appKey();
       KeyPage page =
           rows.expiringKeys(appKey.firstRecordKey(), throughSeconds, start.cursor(), ROWS_PER_READ);
-      found.records().addAll(page.keys());
+      // The more due records a key has, the longer they gain. Otherwise a key that is never idle
+      // would have all of them copied in every round, and every other key's expiry would wait.
+      long count = start.found();
+      for (byte[] record : page.keys()) {
+        found.records().put(new RowKey(record), count++);
+      }
       keyBytes += page.keys().stream().mapToLong(key -> key.length).sum();
       if (page.next() != null) {
-        found.unfinished().add(new Search(appKey, page.next()));
+        found.unfinished().add(new Search(appKey, page.next(), count));
       }
     }
     return found;
@@ -234,33 +269,36 @@ final class TtlExtender {
     int count = Math.min(toWrite.size(), ROWS_PER_READ);
     long bytes = 0;
     for (int i = 0; i < count && bytes < Rows.PAGE_BYTES && log.hasRoomForFreeing(); i++) {
-      bytes += extend(toWrite.remove());
+      Map.Entry<RowKey, Long> next = toWrite.pollFirstEntry();
+      toWriteBytes -= SEARCH_BYTES + next.getKey().bytes().length;
+      bytes += extend(next.getKey(), next.getValue());
     }
   }
 
   /** Returns how many bytes it has written by now. */
-  private int extend(byte[] record) {
-    RowRef ref = pending.find(record);
+  private int extend(RowKey record, long gainSeconds) {
+    RowRef ref = pending.find(record.bytes());
     if (!ref.isLoaded()) {
       readsUnderWay++;
-      pending.whenLoaded(ref, List.of(), () -> onLoaded(record), null);
+      pending.whenLoaded(ref, List.of(), () -> onLoaded(record, gainSeconds), null);
       return 0;
     }
     byte[] value = Row.expiresBy(ref.bucket(), throughSeconds) ? pending.read(ref) : null;
     if (value == null) {
       return 0;
     }
-    pending.write(ref, value, clock.bucketFor(Duration.ZERO));
+    long seconds = Math.min(gainSeconds + value.length / BYTES_PER_EXTENDED_SECOND, longestSeconds);
+    pending.write(ref, value, clock.bucketFor(Duration.ofSeconds(seconds)));
     log.sealIfFull();
     return value.length;
   }
 
-  private void onLoaded(byte[] record) {
+  private void onLoaded(RowKey record, long gainSeconds) {
     readsUnderWay--;
     if (log.hasRoomForFreeing()) {
-      extend(record);
+      extend(record, gainSeconds);
     } else {
-      toWrite.addFirst(record);
+      queue(record, gainSeconds);
     }
   }
 

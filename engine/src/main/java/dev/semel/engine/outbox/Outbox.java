@@ -186,6 +186,10 @@ public final class Outbox {
     return index < 0 ? null : queues[index];
   }
 
+  public ExpiryWatermark watermark() {
+    return watermark;
+  }
+
   public List<DestinationQueue> queues() {
     return List.of(queues);
   }

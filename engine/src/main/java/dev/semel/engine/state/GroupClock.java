@@ -31,7 +31,7 @@ public final class GroupClock {
 
   private long lastCommandId;
 
-  /** As of the last entry, so that a row seen to be gone stays gone in every later view. */
+  /** As of the last decision, so that a row seen to be gone stays gone in every later view. */
   private long watermarkSeconds;
 
   private long allowedWatermarkSeconds;
@@ -107,8 +107,12 @@ public final class GroupClock {
     allowedWatermarkSeconds = Math.min(seconds(), limitSeconds);
   }
 
-  /** The expiry watermark for the entry that is being sealed. */
-  long advanceWatermark() {
+  public long watermarkSeconds() {
+    return watermarkSeconds;
+  }
+
+  /** Moves the expiry watermark as far as is allowed. An entry must be open, to carry it. */
+  public long advanceWatermark() {
     watermarkSeconds = Math.max(watermarkSeconds, allowedWatermarkSeconds);
     return watermarkSeconds;
   }

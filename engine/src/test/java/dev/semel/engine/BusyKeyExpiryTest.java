@@ -1,0 +1,156 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.TestGroup.body;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Effect;
+import dev.semel.api.Records;
+import dev.semel.api.Transaction;
+import dev.semel.engine.port.DiskRoom;
+import dev.semel.engine.port.Limits;
+import dev.semel.rows.Row;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A key is busy while it has an open effect with a handler, and no record of it expires then. */
+class BusyKeyExpiryTest {
+  private static final Duration LIFETIME = Duration.ofSeconds(1);
+
+  /** A key's open effects, and how often it has fallen idle. */
+  record Activity(int open, int spell) {
+    static Activity of(Records records) {
+      return records.get("activity", Activity.class).orElse(new Activity(0, 0));
+    }
+  }
+
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+
+  BusyKeyExpiryTest() {
+    group.services.get("pay").delayMillis = _ -> 1_500;
+    app.onOutcome =
+        (tx, _) -> {
+          Activity was = Activity.of(tx);
+          tx.put("activity", new Activity(was.open - 1, was.spell + (was.open == 1 ? 1 : 0)));
+        };
+  }
+
+  @Test
+  void aKeyThatIsNeverIdleKeepsItsRecordsAndHoldsUpNoOthers() {
+    group.newView().ask(app.command(tx -> write(tx, 1)));
+    group.ask(app.command("bob", tx -> write(tx, 1)));
+    keepBusy(15);
+    assertThat(papersOf("bob", 1)).isZero();
+    keepBusy(100);
+    assertThat(papersOf("ann", 1)).isOne();
+
+    group.runSeconds(20);
+    assertThat(papersOf("ann", 1)).isZero();
+  }
+
+  @Test
+  void itsManyRecordsAreCopiedSeldom() {
+    int papers = 2_000;
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofHours(1));
+    group.newView().ask(app.command(tx -> write(tx, papers)));
+    keepBusy(20);
+    Map<String, Long> buckets = new HashMap<>();
+    int copies = 0;
+    for (int i = 0; i < 100; i++) {
+      keepBusy(3);
+      for (Row row : group.rows.rows.values()) {
+        Long before = buckets.put(Arrays.toString(row.key()), row.bucket());
+        copies += before != null && before != row.bucket() ? 1 : 0;
+      }
+    }
+    assertThat(copies).as("in a hundred checkpoints").isBetween(1, 3 * papers);
+    assertThat(papersOf("ann", papers)).isEqualTo(papers);
+  }
+
+  @Test
+  void withNoRoomForCopiesItsRecordsStayUntilItIsIdle() {
+    group.newView().ask(app.command(tx -> write(tx, 1)));
+    group.diskRoom = new DiskRoom(1L << 40, 1L << 40, 0);
+    keepBusy(30);
+    assertThat(papersOf("ann", 1)).isOne();
+    group.runSeconds(20);
+    assertThat(papersOf("ann", 1)).isZero();
+  }
+
+  /** A short retention makes rounds scan the effects, and a long one makes them wait. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 8", "3, 600", "4, 600"})
+  void aRecordThatWasSeenWhileItsKeyWasBusyStaysUntilTheKeyIsIdle(int seed, int retentionSeconds) {
+    Random random = new Random(seed);
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(retentionSeconds));
+    group.services.get("pay").delayMillis = _ -> 200 + random.nextInt(6_000);
+    group.newView();
+    Map<String, Integer> seenInSpell = new HashMap<>();
+    int expired = 0;
+    for (int step = 0; step < 3_000; step++) {
+      String key = "key" + random.nextInt(4);
+      int choice = random.nextInt(100);
+      if (choice < 20) {
+        group.ask(app.command(key, BusyKeyExpiryTest::call));
+      } else if (choice < 23) {
+        group.checkpoint();
+      } else if (step % 500 == 499) {
+        group.newView();
+      } else if (choice < 60) {
+        int spell = number(key, it -> Activity.of(it).open > 0 ? Activity.of(it).spell : -1);
+        if (papersOf(key, 1) == 0) {
+          assertThat(spell).as("step %d", step).isNotEqualTo(seenInSpell.getOrDefault(key, -2));
+          group.ask(app.command(key, tx -> write(tx, 1)));
+          expired++;
+        }
+        seenInSpell.put(key, spell < 0 ? -2 : spell);
+      }
+      group.run(Duration.ofMillis(150));
+    }
+    assertThat(expired).isGreaterThan(20);
+  }
+
+  private void keepBusy(int seconds) {
+    for (int second = 1; second <= seconds; second++) {
+      group.ask(app.command(BusyKeyExpiryTest::call));
+      group.runSeconds(1);
+      if (second % 3 == 0) {
+        group.checkpoint();
+      }
+    }
+  }
+
+  private long papersOf(String key, int written) {
+    return number(
+        key,
+        records ->
+            (int)
+                IntStream.range(0, written)
+                    .filter(i -> records.get("paper" + i, Integer.class).isPresent())
+                    .count());
+  }
+
+  private int number(String key, ToIntFunction<Records> query) {
+    return Integer.parseInt(body(group.ask(app.query(key, (it, _) -> query.applyAsInt(it)))));
+  }
+
+  private static int write(Transaction tx, int papers) {
+    IntStream.range(0, papers).forEach(i -> tx.put("paper" + i, i, LIFETIME));
+    return 0;
+  }
+
+  private static int call(Transaction tx) {
+    Activity was = Activity.of(tx);
+    tx.put("activity", new Activity(was.open + 1, was.spell));
+    tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, ""));
+    return 0;
+  }
+}
