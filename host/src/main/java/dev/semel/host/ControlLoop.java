@@ -2,6 +2,7 @@ package dev.semel.host;
 
 import dev.semel.base.Interval;
 import dev.semel.engine.Engine;
+import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.host.balance.Balancer;
@@ -10,6 +11,7 @@ import dev.semel.host.balance.Move;
 import dev.semel.host.balance.TransferQueue;
 import dev.semel.host.checkpoint.Checkpointer;
 import dev.semel.host.disk.NodeLog;
+import dev.semel.host.disk.PositionRecorder;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.health.FailureDetector;
 import dev.semel.host.health.HealthMonitor;
@@ -50,6 +52,7 @@ final class ControlLoop {
   private final GroupLoops groupLoops;
   private final Loop loop;
   private final FailureDetector failureDetector;
+  private final PositionRecorder recorder;
   private final HealthMonitor healthMonitor;
   private final CapacityMeter capacity;
   private final TransferQueue transfers;
@@ -66,6 +69,7 @@ final class ControlLoop {
       NodeLog log,
       FrameSender frames,
       RollbackDetector rollbackDetector,
+      PositionRecorder recorder,
       GroupLoops groupLoops,
       CheckpointWriters writers,
       TimedTasks primariesReads,
@@ -77,6 +81,7 @@ final class ControlLoop {
       RandomGenerator random) {
     this.cluster = cluster;
     this.groupLoops = groupLoops;
+    this.recorder = recorder;
     this.random = random;
     counters = engine.counters();
     nanoTime = ports.log().nanoTime();
@@ -92,6 +97,7 @@ final class ControlLoop {
             ports.listener(),
             settings.silenceNanos(),
             rollbackDetector,
+            recorder,
             ticker);
     healthMonitor =
         new HealthMonitor(
@@ -108,7 +114,7 @@ final class ControlLoop {
     capacity = new CapacityMeter(totals());
     transfers = new TransferQueue(random);
     checkpointer =
-        new Checkpointer(log, ports.store(), writers, settings, groupLoops, rollbackDetector, loop);
+        new Checkpointer(log, ports.store(), writers, settings, groupLoops, recorder, loop);
   }
 
   void start() {
@@ -149,6 +155,9 @@ final class ControlLoop {
       groupLoops.reviewPlacement();
       failureDetector.want(nodesSharingAGroup());
       measureLoad();
+      if (groups.stream().anyMatch(this::isUpgraded)) {
+        recorder.onUpgraded();
+      }
     }
     healthMonitor.tick(ticker.lateNanos());
     boolean heartbeatDue = ticker.nanos() >= heartbeatDueNanos;
@@ -172,6 +181,13 @@ final class ControlLoop {
     }
     long dueNanos = Math.min(heartbeatDueNanos, failureDetector.firstTimeoutNanos());
     return Math.max(0, dueNanos - ticker.nanos() - Ticker.TICK_NANOS);
+  }
+
+  /** Whether all of the group's members support level 4, after which none of them may go back. */
+  private boolean isUpgraded(GroupStatus group) {
+    return group.members().contains(cluster.self)
+        && group.members().stream()
+            .allMatch(member -> cluster.health().featureLevelOf(member) >= FeatureLevel.FOURTH);
   }
 
   private void measureLoad() {

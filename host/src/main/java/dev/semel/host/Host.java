@@ -7,6 +7,7 @@ import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.NodeLog;
+import dev.semel.host.disk.PositionRecorder;
 import dev.semel.host.disk.Replay;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.loop.GroupLoops;
@@ -74,7 +75,8 @@ public final class Host implements AutoCloseable {
         new CheckpointWriters(
             lifecycle.bind(ports.writers()), lifecycle.bind(ports.highPriority()), settings);
     TimedTasks reads = new TimedTasks(lifecycle.bind(ports.readers()), ports.log().nanoTime());
-    rollbackDetector = new RollbackDetector(replay.positions(), replay.restoredMillis());
+    rollbackDetector =
+        new RollbackDetector(replay.positions(), replay.peerChecks(), replay.restoredMillis());
     groupLoops =
         new GroupLoops(
             cluster,
@@ -93,6 +95,7 @@ public final class Host implements AutoCloseable {
             log,
             frames,
             rollbackDetector,
+            new PositionRecorder(log, rollbackDetector, replay.ownChecks()),
             groupLoops,
             writers,
             reads,

@@ -55,6 +55,7 @@ class DecoderFuzzTest {
           new LogRecord.Appended(2, ENTRIES.get(0), 40),
           new LogRecord.Appended(2, ENTRIES.get(1), 41),
           new LogRecord.PeerPositions(List.of(POSITION, DurablePosition.NONE)),
+          new LogRecord.CheckedOffsets(Map.of(3, 900L), List.of(POSITION)),
           new LogRecord.Copied(),
           new LogRecord.Restored(1_800_000_000_000L),
           new LogRecord.Trust(2, Provenance.ORIGINAL.asCopy()),
@@ -132,7 +133,15 @@ class DecoderFuzzTest {
     fuzz(
         List.of(
             new Heartbeat(
-                POSITION, DurablePosition.NONE, 1_800_000_000_000L, -3, true, 12, nodeHealth)),
+                POSITION,
+                DurablePosition.NONE,
+                1_800_000_000_000L,
+                -3,
+                true,
+                12,
+                nodeHealth,
+                900,
+                70)),
         Heartbeat::writeTo,
         Heartbeat::readFrom);
   }

@@ -1,11 +1,8 @@
 package dev.semel.host.checkpoint;
 
 import dev.semel.engine.Engine;
-import dev.semel.host.disk.LogRecord.Identity;
-import dev.semel.host.disk.LogRecord.PeerPositions;
-import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.NodeLog;
-import dev.semel.host.disk.RollbackDetector;
+import dev.semel.host.disk.PositionRecorder;
 import dev.semel.host.loop.GroupLoops;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Loop;
@@ -31,7 +28,7 @@ public final class Checkpointer {
   private final HostSettings settings;
 
   private final GroupLoops groupLoops;
-  private final RollbackDetector rollbackDetector;
+  private final PositionRecorder recorder;
   private final Loop loop;
   private long releasedPlainPosition;
   private long intervalNanos;
@@ -50,7 +47,7 @@ public final class Checkpointer {
       CheckpointWriters writers,
       HostSettings settings,
       GroupLoops groupLoops,
-      RollbackDetector rollbackDetector,
+      PositionRecorder recorder,
       Loop loop) {
     this.log = log;
     this.store = store;
@@ -58,7 +55,7 @@ public final class Checkpointer {
     this.settings = settings;
 
     this.groupLoops = groupLoops;
-    this.rollbackDetector = rollbackDetector;
+    this.recorder = recorder;
     this.loop = loop;
     releasedPlainPosition = log.shared().appended();
     // The first interval depends on the node's number, so that nodes that boot together do not
@@ -105,12 +102,7 @@ public final class Checkpointer {
 
   private void runRound(long plainPosition, long position) {
     // Written before the groups' copies, and so durable whenever those are.
-    if (rollbackDetector.restoredMillis() > 0) {
-      log.append(List.of(new Restored(rollbackDetector.restoredMillis())));
-    }
-    Identity identity =
-        rollbackDetector.isCheckedByAll() ? log.identity().withoutOldBoots() : log.identity();
-    log.append(List.of(identity, new PeerPositions(rollbackDetector.positions())));
+    recorder.storeAll();
     groupLoops
         .checkpoint()
         .thenAccept(

@@ -7,6 +7,8 @@ import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** One record in the shared log. A chunk is a run of them; the log's version covers them too. */
 public sealed interface LogRecord {
@@ -45,6 +47,14 @@ public sealed interface LogRecord {
 
   /** The latest known durable positions of other disks. */
   record PeerPositions(List<DurablePosition> positions) implements LogRecord {}
+
+  /**
+   * Checked offsets, which {@link PositionRecorder} explains.
+   *
+   * @param own this disk's, by the node that checked it
+   * @param peers the latest that other disks have sent to this one
+   */
+  record CheckedOffsets(Map<Integer, Long> own, List<DurablePosition> peers) implements LogRecord {}
 
   /**
    * The identity of this disk and of its current boot.
@@ -98,6 +108,12 @@ public sealed interface LogRecord {
       case Trust r -> r.provenance().writeTo(out.int8(5).varint(r.group()));
       case Copied _ -> out.int8(6);
       case Restored r -> out.int8(7).varint(r.wallMillis());
+      case CheckedOffsets r ->
+          out.int8(8)
+              .list(
+                  List.copyOf(r.own().entrySet()),
+                  (own, item) -> item.varint(own.getKey()).varint(own.getValue()))
+              .list(r.peers(), DurablePosition::writeTo);
       case Identity r ->
           out.int8(4)
               .varint(r.node())
@@ -123,6 +139,12 @@ public sealed interface LogRecord {
       case 5 -> new Trust(in.varint32(), Provenance.readFrom(in));
       case 6 -> new Copied();
       case 7 -> new Restored(in.varint());
+      case 8 -> {
+        Map<Integer, Long> own = new TreeMap<>();
+        in.list(item -> Map.entry(item.varint32(), item.varint()))
+            .forEach(entry -> own.put(entry.getKey(), entry.getValue()));
+        yield new CheckedOffsets(own, in.list(DurablePosition::readFrom));
+      }
       default -> throw new ByteReader.Malformed("unknown log record " + tag);
     };
   }

@@ -2,6 +2,7 @@ package dev.semel.host.disk;
 
 import dev.semel.base.ByteReader;
 import dev.semel.host.disk.LogRecord.Appended;
+import dev.semel.host.disk.LogRecord.CheckedOffsets;
 import dev.semel.host.disk.LogRecord.Copied;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Identity;
@@ -29,6 +30,8 @@ public final class Replay {
   private final Map<Integer, GroupLog> groups = new TreeMap<>();
   private final Map<Integer, Members> left = new TreeMap<>();
   private final Map<Long, DurablePosition> positions = new LinkedHashMap<>();
+  private final Map<Long, DurablePosition> peerChecks = new LinkedHashMap<>();
+  private final Map<Integer, Long> ownChecks = new TreeMap<>();
   private final Map<Integer, Provenance> provenances = new TreeMap<>();
   private long restoredMillis;
   private @Nullable Identity identity;
@@ -49,10 +52,10 @@ public final class Replay {
       case Restored record -> {
         if (record.wallMillis() > restoredMillis) {
           restoredMillis = record.wallMillis();
-          positions.clear();
+          forgetPeers();
         }
       }
-      case Copied _ -> positions.clear();
+      case Copied _ -> forgetPeers();
       case Appended record -> group(record.group()).add(record);
       case Entered record -> {
         left.remove(record.group());
@@ -64,6 +67,10 @@ public final class Replay {
       }
       case PeerPositions record ->
           record.positions().forEach(position -> positions.put(position.disk(), position));
+      case CheckedOffsets record -> {
+        ownChecks.putAll(record.own());
+        record.peers().forEach(check -> peerChecks.put(check.disk(), check));
+      }
       case Identity record -> identity = record;
     }
   }
@@ -75,6 +82,16 @@ public final class Replay {
 
   public Collection<DurablePosition> positions() {
     return positions.values();
+  }
+
+  /** The latest checked offsets that other disks have sent. */
+  public Collection<DurablePosition> peerChecks() {
+    return peerChecks.values();
+  }
+
+  /** This disk's checked offsets, by the node that checked it. */
+  public Map<Integer, Long> ownChecks() {
+    return ownChecks;
   }
 
   /** The time of the latest restore that this disk knows of, or 0. */
@@ -109,6 +126,11 @@ public final class Replay {
       replicas.put(group.getKey(), group.getValue().onTopOf(checkpoint, group.getKey()));
     }
     return replicas;
+  }
+
+  private void forgetPeers() {
+    positions.clear();
+    peerChecks.clear();
   }
 
   private GroupLog group(int group) {

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.semel.base.ByteWriter;
 import dev.semel.host.disk.DurablePosition;
-import dev.semel.host.disk.LogRecord.PeerPositions;
 import dev.semel.host.disk.LogRecord.Restored;
 import dev.semel.host.disk.NodeLog;
+import dev.semel.host.disk.PositionRecorder;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.policy.Policy.Health;
 import dev.semel.host.port.HostListener;
@@ -66,12 +66,10 @@ public final class FailureDetector {
   private final long silenceNanos;
 
   private final RollbackDetector rollbackDetector;
+  private final PositionRecorder recorder;
   private final Ticker clock;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private Set<Integer> wanted = Set.of();
-
-  /** Where the log ended after the peers' positions were last written to it. */
-  private long positionsEnd;
 
   public FailureDetector(
       KnownCluster cluster,
@@ -81,6 +79,7 @@ public final class FailureDetector {
       HostListener listener,
       long silenceNanos,
       RollbackDetector rollbackDetector,
+      PositionRecorder recorder,
       Ticker clock) {
     this.cluster = cluster;
     this.log = log;
@@ -90,6 +89,7 @@ public final class FailureDetector {
     this.silenceNanos = silenceNanos;
 
     this.rollbackDetector = rollbackDetector;
+    this.recorder = recorder;
     this.clock = clock;
   }
 
@@ -117,7 +117,7 @@ public final class FailureDetector {
             ? DurablePosition.NONE
             : heartbeat.remembered();
     boolean aboutUs = remembered.disk() == log.identity().disk();
-    if (aboutUs && !log.covers(remembered)) {
+    if (aboutUs && !recorder.check(envelope.fromNode(), remembered, heartbeat.rememberedCheck())) {
       lifecycle.endWithBadDisk(
           "it is an old copy: node " + envelope.fromNode() + " has seen writes that it lacks");
       return;
@@ -132,14 +132,16 @@ public final class FailureDetector {
     from.lastPosition = envelope.position();
     from.vouched = vouched;
     from.nodeHealth = heartbeat.nodeHealth();
-    from.admitted = rollbackDetector.admitsHeartbeat(envelope.position(), heartbeat.vouched());
+    from.admitted =
+        rollbackDetector.admitsHeartbeat(
+            envelope.position(), heartbeat.checkedOffset(), heartbeat.vouched());
     from.hearsUs = heartbeat.heardBoot() == log.identity().boot();
     from.wantsReplies = heartbeat.wantsReplies();
     from.silentAfterNanos = clock.nanos() + allowedSilenceNanos(heartbeat.nodeHealth());
     if (isHeard(from) && !wasHeard) {
       from.inTouch = true;
       cluster.setSilent(envelope.fromNode(), false);
-      storePositions(List.of(rollbackDetector.positionOf(envelope.position().disk())));
+      recorder.store(List.of(envelope.position().disk()));
     }
     if (news || isHeard(from) != wasHeard) {
       send(envelope.fromNode(), from);
@@ -166,14 +168,9 @@ public final class FailureDetector {
     if (!wanted.isEmpty() && wanted.stream().map(this::peer).allMatch(this::isUp)) {
       rollbackDetector.onCheckedByAll();
     }
-    // Store the peers' positions only if something else has been written. Storing them advances
-    // this node's own position, so two idle nodes would otherwise keep each other writing for ever.
-    if (log.shared().appended() > positionsEnd && cluster.health().hasRoom()) {
-      storePositions(
-          peers.values().stream()
-              .filter(this::isHeard)
-              .map(peer -> rollbackDetector.positionOf(peer.lastPosition.disk()))
-              .toList());
+    if (cluster.health().hasRoom()) {
+      recorder.storeIfChanged(
+          peers.values().stream().filter(this::isHeard).map(it -> it.lastPosition.disk()).toList());
     }
   }
 
@@ -236,10 +233,6 @@ public final class FailureDetector {
     return isHeard(peer) && peer.hearsUs;
   }
 
-  private void storePositions(List<DurablePosition> positions) {
-    positionsEnd = log.append(List.of(new PeerPositions(positions)));
-  }
-
   private void send(int node, Peer to) {
     ByteWriter body = Envelope.newFrame();
     new Heartbeat(
@@ -249,7 +242,9 @@ public final class FailureDetector {
             isHeard(to) ? to.lastPosition.boot() : 0,
             wanted.contains(node),
             cluster.assignment().version(),
-            cluster.health().own())
+            cluster.health().own(),
+            recorder.checkedBy(node),
+            rollbackDetector.checkedOffsetOf(to.lastPosition.disk()))
         .writeTo(body);
     frames.send(new Member(node, 0), Network.HEARTBEAT_CHANNEL, Envelope.Kind.HEARTBEAT, body);
   }

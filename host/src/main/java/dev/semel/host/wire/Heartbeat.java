@@ -14,6 +14,8 @@ import dev.semel.host.disk.DurablePosition;
  * @param heardBoot the recipient's boot, if the sender hears it and takes its messages; else 0
  * @param wantsReplies whether the sender needs the recipient's heartbeats
  * @param assignmentVersion the version of the assignment that the sender follows
+ * @param checkedOffset how far the sender's log was durable when the recipient last checked it
+ * @param rememberedCheck the latest {@code checkedOffset} that the recipient has sent, or 0
  */
 public record Heartbeat(
     DurablePosition remembered,
@@ -22,12 +24,15 @@ public record Heartbeat(
     long heardBoot,
     boolean wantsReplies,
     long assignmentVersion,
-    NodeHealth nodeHealth) {
+    NodeHealth nodeHealth,
+    long checkedOffset,
+    long rememberedCheck) {
   public void writeTo(ByteWriter out) {
     remembered.writeTo(out);
     vouched.writeTo(out);
     nodeHealth.writeTo(
         out.varint(restoredMillis).int64(heardBoot).bool(wantsReplies).varint(assignmentVersion));
+    out.varint(checkedOffset).varint(rememberedCheck);
   }
 
   public static Heartbeat readFrom(ByteReader in) {
@@ -38,6 +43,8 @@ public record Heartbeat(
         in.int64(),
         in.bool(),
         in.varint(),
-        NodeHealth.readFrom(in));
+        NodeHealth.readFrom(in),
+        in.hasMore() ? in.varint() : 0,
+        in.hasMore() ? in.varint() : 0);
   }
 }

@@ -7,20 +7,36 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RollbackDetectorTest {
-  private final RollbackDetector detector = new RollbackDetector(List.of(at(1, 100)), 0);
+  private final RollbackDetector detector =
+      new RollbackDetector(List.of(at(1, 100)), List.of(at(1, 90)), 0);
 
   @Test
   void anOffsetBelowTheStoredOneIsRejectedInTheSameBoot() {
     assertThat(detector.admits(at(1, 99))).isFalse();
-    assertThat(detector.admitsHeartbeat(at(1, 99), at(1, 100))).isFalse();
+    assertThat(detector.admitsHeartbeat(at(1, 99), 90, at(1, 100))).isFalse();
+    assertThat(detector.admitsHeartbeat(at(1, 100), 90, at(1, 100))).isTrue();
+    assertThat(detector.admits(at(1, 99))).isFalse();
     assertThat(detector.admits(at(1, 100))).isTrue();
   }
 
   @Test
+  void aHigherOffsetCountsForNothingUntilAHeartbeatHasShownTheCheckedOne() {
+    assertThat(detector.admits(at(1, 500))).isFalse();
+    assertThat(detector.admitsHeartbeat(at(1, 500), 89, at(1, 100))).isFalse();
+    assertThat(detector.positionOf(7)).isEqualTo(at(1, 100));
+
+    assertThat(detector.admitsHeartbeat(at(1, 500), 400, at(1, 100))).isTrue();
+    detector.onLostTouch(7);
+    assertThat(detector.admitsHeartbeat(at(1, 900), 399, at(1, 500))).isFalse();
+    assertThat(detector.admits(at(1, 900))).isFalse();
+  }
+
+  @Test
   void framesMayOvertakeEachOtherOnlyWhileTheNodeStaysInTouch() {
-    assertThat(detector.admits(at(1, 300))).isTrue();
+    assertThat(detector.admitsHeartbeat(at(1, 300), 90, at(1, 100))).isTrue();
     assertThat(detector.admits(at(1, 200))).isTrue();
     detector.onLostTouch(7);
+    assertThat(detector.admitsHeartbeat(at(1, 300), 90, at(1, 100))).isTrue();
     assertThat(detector.admits(at(1, 200))).isFalse();
     assertThat(detector.positionOf(7)).isEqualTo(at(1, 300));
   }

@@ -20,11 +20,11 @@ import dev.semel.vsr.port.ReplicaSettings;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How whole hosts tell a disk that has gone back in time from one that has not. */
 class OldDiskScriptsTest {
@@ -80,23 +80,37 @@ class OldDiskScriptsTest {
 
   @Test
   void aPrimaryThatIsPutBackWithItsMemoryIsFoundOut() {
-    assertThat(isPrimaryFoundOutAfterTaking(0)).isTrue();
+    assertThat(isPrimaryFoundOut(SECOND, 0, _ -> {})).isTrue();
   }
 
   @Test
-  @ExpectedToFail("Known issue: put-back-machine-outruns-its-loss")
   void soIsOneThatThenLogsMoreThanItLost() {
-    assertThat(isPrimaryFoundOutAfterTaking(20)).isTrue();
+    assertThat(isPrimaryFoundOut(SECOND, 20, _ -> {})).isTrue();
   }
 
-  /** Puts the primary back as above, and gives it commands before it meets any other node. */
-  private boolean isPrimaryFoundOutAfterTaking(int commands) {
+  @Test
+  void soIsOneThatLogsMoreAndThenRestarts() {
+    Consumer<Machine> restart =
+        machine -> {
+          semel.run(5 * SECOND);
+          machine.cutPower();
+          machine.start();
+        };
+    assertThat(isPrimaryFoundOut(SECOND, 20, restart)).isTrue();
+  }
+
+  /**
+   * Puts the primary back as above, and gives it commands before it meets any other node.
+   *
+   * @param heardNanos how long the run that is lost goes on after its last command
+   */
+  private boolean isPrimaryFoundOut(long heardNanos, int commands, Consumer<Machine> whileAlone) {
     ScriptedCluster snapshot = semel;
     int primary = snapshot.primary(0).node();
     int[] others = IntStream.rangeClosed(1, 5).filter(id -> id != primary).toArray();
     semel = new ScriptedCluster(5, 1, SETTINGS);
     count(10);
-    semel.run(SECOND);
+    semel.run(heardNanos);
     semel.cluster.machines().forEach(Machine::cutPower);
 
     List<Machine> later = nodes(others);
@@ -112,6 +126,7 @@ class OldDiskScriptsTest {
       node(primary).withHandler(handler -> handler.submit(0, command, _ -> {}));
     }
     semel.run(SECOND);
+    whileAlone.accept(node(primary));
     nodes(others[0], others[1]).forEach(Machine::start);
     semel.run(10 * SECOND);
     return !node(primary).member().equals(putBack);
