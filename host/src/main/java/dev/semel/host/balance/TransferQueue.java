@@ -43,9 +43,10 @@ public final class TransferQueue {
    */
   public List<Move> step(
       long now, ClusterHealth health, boolean urgent, Supplier<Balancer.Plan> planner) {
-    boolean exitBegins = health.exit() != null && !exiting;
+    // A reason to exit may pass during the notice, as a hiccup does, and then nothing need move.
+    boolean exitChanges = (health.exit() != null) != exiting;
     exiting = health.exit() != null;
-    if (exitBegins || mustDropPlan(health)) {
+    if (exitChanges || mustDropPlan(health)) {
       planned.clear();
       dueNanos = now;
     }
