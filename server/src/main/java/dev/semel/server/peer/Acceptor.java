@@ -31,7 +31,17 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
    */
   static final int MAX_UNIDENTIFIED = 64;
 
+  private record Route(int node, int channelId) {}
+
+  /** An admitted connection. Later ones have higher serial numbers. */
+  private record Connection(Hello hello, Channel channel, long serial) {
+    Route route() {
+      return new Route(hello.from(), hello.channelId());
+    }
+  }
+
   private final int self;
+  private final long process;
   private final Supplier<String> cluster;
   private final PeerChannels channels;
   private final @Nullable PeerTls tls;
@@ -42,8 +52,11 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
   private final ConnectionWarnings warnings;
 
-  /** The latest connection for each sender and channel ID. Its key has no address. */
-  private final Map<Hello, Channel> admitted = new ConcurrentHashMap<>();
+  /** The latest connection for each sender and channel ID. */
+  private final Map<Route, Connection> admitted = new ConcurrentHashMap<>();
+
+  /** How many connections have been admitted. Only the listener's loop uses it. */
+  private long admissions;
 
   /** The connections not yet admitted, oldest first. Only the listener's loop uses it. */
   private final SequencedSet<Channel> unidentified = new LinkedHashSet<>();
@@ -51,6 +64,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
   /** The cluster's name is empty until this node has a map. */
   Acceptor(
       int self,
+      long process,
       Supplier<String> cluster,
       PeerChannels channels,
       @Nullable PeerTls tls,
@@ -58,6 +72,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       Function<Hello, Optional<String>> screening,
       ConnectionWarnings warnings) {
     this.self = self;
+    this.process = process;
     this.cluster = cluster;
     this.channels = channels;
     this.tls = tls;
@@ -87,24 +102,38 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
 
   /** Whether the node has an admitted connection open. */
   boolean isConnected(int node) {
-    return admitted.keySet().stream().anyMatch(caller -> caller.from() == node);
+    return admitted.keySet().stream().anyMatch(route -> route.node() == node);
   }
 
   /** Closes the connections of the callers that match. */
   void close(Predicate<Hello> callers) {
     admitted.forEach(
-        (hello, channel) -> {
-          if (callers.test(hello)) {
-            channel.close();
+        (_, connection) -> {
+          if (callers.test(connection.hello())) {
+            connection.channel().close();
           }
         });
+  }
+
+  /**
+   * A caller dials again only after a break, in which its machine may have been put back. The inbox
+   * hears of that before any frame, unless a later connection for heartbeats has already told it.
+   */
+  private void supersede(Connection old) {
+    old.channel().close();
+    int node = old.hello().from();
+    Connection heartbeats = admitted.get(new Route(node, Network.HEARTBEAT_CHANNEL));
+    if (old.hello().channelId() == Network.HEARTBEAT_CHANNEL
+        || (heartbeats != null && heartbeats.serial() < old.serial())) {
+      inbox.onDisconnected(node);
+    }
   }
 
   private final class Reader extends SimpleChannelInboundHandler<Frames.Payload> {
     private final Channel channel;
     private final Frames frames;
     private final String summary;
-    private @Nullable Hello sender;
+    private @Nullable Connection connection;
     private boolean ended;
 
     Reader(SocketChannel channel, Frames frames) {
@@ -118,8 +147,8 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       if (ended) {
         return;
       }
-      if (sender != null) {
-        inbox.receive(sender.channelId(), frame.array, frame.length);
+      if (connection != null) {
+        inbox.receive(connection.hello().channelId(), frame.array, frame.length);
         return;
       }
       try {
@@ -147,17 +176,17 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     private void refuse(String reason) {
       ended = true;
       warnings.warn(summary, reason);
-      answer(reason).addListener(ChannelFutureListener.CLOSE);
+      answer(reason.getBytes(UTF_8)).addListener(ChannelFutureListener.CLOSE);
     }
 
     private void admit(Hello hello) {
-      sender = new Hello(hello.cluster(), hello.from(), hello.to(), hello.channelId(), null);
+      connection = new Connection(hello, channel, admissions++);
       unidentified.remove(channel);
       frames.allow(Network.MAX_FRAME_BYTES);
       channel.pipeline().remove(ReadTimeoutHandler.class);
-      Channel superseded = admitted.put(sender, channel);
+      Connection superseded = admitted.put(connection.route(), connection);
       if (superseded != null) {
-        superseded.close();
+        supersede(superseded);
       }
       // The caller is silent until it has the answer, so no frame is in flight during the move.
       channel
@@ -167,20 +196,20 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
                   channels
                       .loopOf(hello.channelId())
                       .register(channel)
-                      .addListener(_ -> answer("")));
+                      .addListener(_ -> answer(hello.welcome(process))));
     }
 
-    private ChannelFuture answer(String refusal) {
-      return channel.writeAndFlush(Frames.encode(channel.alloc(), refusal.getBytes(UTF_8)));
+    private ChannelFuture answer(byte[] payload) {
+      return channel.writeAndFlush(Frames.encode(channel.alloc(), payload));
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      if (sender == null) {
+      if (connection == null) {
         unidentified.remove(channel);
-      } else if (admitted.remove(sender, channel)
-          && sender.channelId() == Network.HEARTBEAT_CHANNEL) {
-        inbox.onDisconnected(sender.from());
+      } else if (admitted.remove(connection.route(), connection)
+          && connection.hello().channelId() == Network.HEARTBEAT_CHANNEL) {
+        inbox.onDisconnected(connection.hello().from());
       }
     }
 

@@ -3,16 +3,21 @@ package dev.semel.server.peer;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.server.map.Address;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first frame of a connection, from the node that dialled. The answer is an empty frame, or the
- * reason for a refusal as text.
+ * The first frame of a connection, from the node that dialled. The answer is a {@link #welcome}, or
+ * the reason for a refusal as text.
  *
  * @param channelId which of the sender's channels the connection carries
  * @param address where the sender listens for nodes; a release before feature level 4 does not say
+ * @param process drawn by the sender when it started; {@link #UNKNOWN_PROCESS} if it does not say
  */
-record Hello(String cluster, int from, int to, int channelId, @Nullable Address address) {
+record Hello(
+    String cluster, int from, int to, int channelId, @Nullable Address address, long process) {
+  static final long UNKNOWN_PROCESS = 0;
+
   /**
    * Covers this handshake, the framing, and the host's messages within the frames. A caller offers
    * a range, its oldest version first and its newest last, so that releases can share a cluster.
@@ -37,7 +42,26 @@ record Hello(String cluster, int from, int to, int channelId, @Nullable Address 
             .varint(to)
             .int32(channelId)
             .varint(PROTOCOL);
-    return (address == null ? out : out.text(address.toString())).toArray();
+    return (address == null ? out : out.text(address.toString()).int64(process)).toArray();
+  }
+
+  /**
+   * The answer that admits this caller. It names the callee's process to a caller that has named
+   * its own. Any other takes only an empty answer for a welcome.
+   */
+  byte[] welcome(long calleeProcess) {
+    return process == UNKNOWN_PROCESS
+        ? new byte[0]
+        : new ByteWriter().int8(0).int64(calleeProcess).toArray();
+  }
+
+  /** The callee's process if the answer is a welcome, and nothing if it is a refusal. */
+  static OptionalLong welcomedBy(byte[] answer) {
+    if (answer.length == 0) {
+      return OptionalLong.of(UNKNOWN_PROCESS);
+    }
+    ByteReader in = new ByteReader(answer);
+    return in.int8() == 0 ? OptionalLong.of(in.int64()) : OptionalLong.empty();
   }
 
   static Hello decode(byte[] frame) {
@@ -59,7 +83,12 @@ record Hello(String cluster, int from, int to, int channelId, @Nullable Address 
     }
     try {
       return new Hello(
-          cluster, from, to, channelId, in.hasMore() ? Address.parse(in.text()) : null);
+          cluster,
+          from,
+          to,
+          channelId,
+          in.hasMore() ? Address.parse(in.text()) : null,
+          in.hasMore() ? in.int64() : UNKNOWN_PROCESS);
     } catch (IllegalArgumentException e) {
       throw new ByteReader.Malformed("the caller's address is not a host and a port");
     }

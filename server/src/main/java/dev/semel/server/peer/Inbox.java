@@ -5,6 +5,6 @@ public interface Inbox {
   /** The frame is the first {@code length} bytes, which are valid only during this call. */
   void receive(int channel, byte[] frame, int length);
 
-  /** The connection that carried a node's heartbeats has closed, after its last frame. */
+  /** The connection that carried a node's heartbeats has closed, or the node has dialled anew. */
   void onDisconnected(int node);
 }

@@ -20,8 +20,10 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,10 +59,16 @@ final class PeerLink {
   private final @Nullable PeerTls tls;
   private final ConnectionWarnings warnings;
 
+  /** Is told which process has answered at the address, each time that the link opens. */
+  private final LongConsumer onOpen;
+
   /** Bytes taken by {@link #send} and not yet given to the kernel or dropped. */
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private volatile long noDialBeforeNanos = System.nanoTime();
+
+  private volatile long calleeProcess = Hello.UNKNOWN_PROCESS;
+  private volatile long usedNanos;
 
   // The rest belongs to the loop.
   private final ArrayDeque<ByteBuf> waiting = new ArrayDeque<>();
@@ -79,12 +87,14 @@ final class PeerLink {
       Address address,
       EventLoop loop,
       @Nullable PeerTls tls,
-      ConnectionWarnings warnings) {
+      ConnectionWarnings warnings,
+      LongConsumer onOpen) {
     this.hello = hello;
     this.address = address;
     this.loop = loop;
     this.tls = tls;
     this.warnings = warnings;
+    this.onOpen = onOpen;
     this.bootstrap =
         new Bootstrap()
             .group(loop)
@@ -113,6 +123,15 @@ final class PeerLink {
   /** Ends the wait after a failed dial, because the peer has just connected to this node. */
   void onPeerSeen() {
     noDialBeforeNanos = System.nanoTime();
+  }
+
+  /**
+   * The process that listens at the address, or {@link Hello#UNKNOWN_PROCESS}. Only a link that is
+   * in use knows, because an idle one outlasts a machine that has lost power.
+   */
+  long calleeProcess() {
+    boolean inUse = System.nanoTime() - usedNanos < UNACKNOWLEDGED.toNanos();
+    return inUse ? calleeProcess : Hello.UNKNOWN_PROCESS;
   }
 
   void close() {
@@ -147,6 +166,7 @@ final class PeerLink {
       open.write(waiting.remove()).addListener(_ -> queuedBytes.addAndGet(-length));
     }
     open.flush();
+    usedNanos = System.nanoTime();
   }
 
   private void dropWaiting() {
@@ -193,6 +213,7 @@ final class PeerLink {
       state = State.DOWN;
     }
     channel = null;
+    calleeProcess = Hello.UNKNOWN_PROCESS;
     dropWaiting();
   }
 
@@ -222,16 +243,19 @@ final class PeerLink {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, Frames.Payload refusal) {
-      if (refusal.length > 0) {
-        warnings.warn(summary(), "it refuses: " + new String(refusal.copy(), UTF_8));
+    protected void channelRead0(ChannelHandlerContext context, Frames.Payload answer) {
+      OptionalLong callee = Hello.welcomedBy(answer.copy());
+      if (callee.isEmpty()) {
+        warnings.warn(summary(), "it refuses: " + new String(answer.copy(), UTF_8));
         context.close();
       } else if (state == State.DIALLING) {
         context
             .pipeline()
             .replace(ReadTimeoutHandler.class, "idle", new IdleStateHandler(0, IDLE_SECONDS, 0));
         state = State.OPEN;
+        calleeProcess = callee.getAsLong();
         flush();
+        onOpen.accept(calleeProcess);
       }
     }
 

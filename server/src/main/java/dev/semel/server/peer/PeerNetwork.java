@@ -12,12 +12,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * is a stray copy, or a machine that the node has moved from. That address is the map's. The
  * cluster file's stands in while the node has no connection from the map's, because the map can
  * change only through a group that serves.
+ *
+ * <p>Two processes may claim one address. The node is the one that answers a call there, so while
+ * that one takes this node's heartbeats the other is refused.
  */
 public final class PeerNetwork implements Network, AutoCloseable {
   private final NodeEntry self;
@@ -35,6 +40,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
   private final PeerChannels channels;
   private final @Nullable PeerTls tls;
   private final ConnectionWarnings warnings = new ConnectionWarnings();
+  private final long process = new SecureRandom().nextLong() | 1;
   private final Acceptor acceptor;
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder droppedFrames = new LongAdder();
@@ -63,7 +69,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
     this.listed = listed;
     this.channels = channels;
     this.tls = tls;
-    acceptor = new Acceptor(self.id(), () -> cluster, channels, tls, inbox, this::screen, warnings);
+    acceptor =
+        new Acceptor(
+            self.id(), process, () -> cluster, channels, tls, inbox, this::screen, warnings);
   }
 
   /** Binds the address. No connection is admitted before the first call of {@link #follow}. */
@@ -135,11 +143,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
     if (link != null) {
       return link;
     }
-    Hello hello = new Hello(cluster, self.id(), node, channelId, self.peer());
+    Hello hello = new Hello(cluster, self.id(), node, channelId, self.peer(), process);
+    LongConsumer onOpen =
+        callee -> acceptor.close(caller -> caller.from() == node && differ(caller, callee));
     return peer.links()
         .computeIfAbsent(
             channelId,
-            _ -> new PeerLink(hello, peer.address(), channels.loopOf(channelId), tls, warnings));
+            _ ->
+                new PeerLink(
+                    hello, peer.address(), channels.loopOf(channelId), tls, warnings, onOpen));
   }
 
   private synchronized Optional<String> screen(Hello caller) {
@@ -158,12 +170,25 @@ public final class PeerNetwork implements Network, AutoCloseable {
             "node %d is at %s, and the caller at %s; if it has moved, run `semel nodes add %d`"
                 .formatted(node, peer.mapped(), address, node));
       }
+      PeerLink heartbeats = peer.links().get(HEARTBEAT_CHANNEL);
+      if (address.equals(peer.address())
+          && heartbeats != null
+          && differ(caller, heartbeats.calleeProcess())) {
+        return Optional.of(
+            "another process answers as node %d at %s; a copy needs addresses of its own"
+                .formatted(node, address));
+      }
       Map<Integer, Peer> next = new HashMap<>(peers);
       next.put(node, new Peer(peer.mapped(), address, linksTo(address, peer)));
       replacePeers(next);
     }
     peer.links().values().forEach(PeerLink::onPeerSeen);
     return Optional.empty();
+  }
+
+  /** Whether a caller is known not to be the process that answers at its address. */
+  private static boolean differ(Hello caller, long calleeProcess) {
+    return calleeProcess != Hello.UNKNOWN_PROCESS && caller.process() != calleeProcess;
   }
 
   private static Map<Integer, PeerLink> linksTo(Address address, @Nullable Peer known) {

@@ -64,9 +64,13 @@ class PeerNetworkTest {
     }
 
     End(NodeEntry self, List<NodeEntry> file, PeerTls tls) throws IOException {
+      this(self, file, tls, self.peer());
+    }
+
+    End(NodeEntry self, List<NodeEntry> file, PeerTls tls, Address bound) throws IOException {
       network = new PeerNetwork(self, file, channels, tls, this);
       network.follow(map);
-      network.listen(self.peer().resolve());
+      network.listen(bound.resolve());
       ends.add(this);
     }
 
@@ -156,14 +160,14 @@ class PeerNetworkTest {
   @Test
   void anotherClusterOrAMisdirectedCallIsRefusedWithTheReason() throws Exception {
     End two = new End(2, null);
-    byte[] newer = new Hello(map.cluster(), 1, 2, 0, null).encode();
+    byte[] newer = new Hello(map.cluster(), 1, 2, 0, null, 0).encode();
     newer[4]++;
 
     assertThat(
             answerTo(
-                framed(new Hello("0123456789ab", 1, 2, 0, null).encode()), framed(new byte[1])))
+                framed(new Hello("0123456789ab", 1, 2, 0, null, 0).encode()), framed(new byte[1])))
         .contains("the caller is of cluster 0123456789ab");
-    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 3, 0, null).encode())))
+    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 3, 0, null, 0).encode())))
         .contains("wants node 3, and this is node 2");
     assertThat(answerTo(framed(newer))).contains("speaks protocol " + (Hello.PROTOCOL + 1));
     assertThat(answerTo("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8))).isEmpty();
@@ -172,7 +176,7 @@ class PeerNetworkTest {
 
   @Test
   void aCallerIsHeardIfItsRangeOfVersionsHoldsThisOne() {
-    Hello hello = new Hello(map.cluster(), 1, 2, 0, null);
+    Hello hello = new Hello(map.cluster(), 1, 2, 0, null, 0);
     byte[] later = hello.encode();
     later[later.length - 1]++;
     assertThat(Hello.decode(later)).isEqualTo(hello);
@@ -226,10 +230,50 @@ class PeerNetworkTest {
     sendUntilHeard(new End(1, null), 2, two);
 
     for (NodeEntry copy : List.of(stale, node(1))) {
-      assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, copy.peer()).encode())))
+      assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, copy.peer(), 0).encode())))
           .contains("node 1 is at " + nodes.get(0).peer());
     }
     assertThat(two.disconnections).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofTwoProcessesThatClaimOneAddressOnlyTheOneThatAnswersThereIsHeard(boolean copyIsFirst)
+      throws Exception {
+    End two = new End(2, null);
+    End copy = new End(nodes.get(0), nodes, null, node(1).peer());
+    if (copyIsFirst) {
+      sendUntilHeard(copy, 2, two);
+    }
+    End live = new End(1, null);
+    sendUntilHeard(two, 1, live);
+    if (copyIsFirst) {
+      assertThat(two.disconnections.poll(30, SECONDS)).isEqualTo(1);
+      two.arrivals.clear();
+    }
+    sendUntilHeard(live, 2, two);
+
+    for (int i = 0; i < 20; i++) {
+      two.send(1, Network.HEARTBEAT_CHANNEL, new byte[1]);
+      copy.send(2, Network.HEARTBEAT_CHANNEL, new byte[] {7});
+      copy.send(2, 0, new byte[] {7});
+      Thread.sleep(20);
+    }
+    assertThat(two.arrivals).noneMatch(arrival -> arrival.frame()[0] == 7);
+    assertThat(two.disconnections).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Network.HEARTBEAT_CHANNEL, 0})
+  void aCallerThatDialsAnewIsReportedBeforeItIsWelcomed(int channelId) throws Exception {
+    End two = new End(2, null);
+    try (Socket _ = welcomed(Network.HEARTBEAT_CHANNEL);
+        Socket _ = welcomed(0)) {
+      assertThat(two.disconnections).isEmpty();
+      try (Socket _ = welcomed(channelId)) {
+        assertThat(two.disconnections).containsExactly(1);
+      }
+    }
   }
 
   @Test
@@ -247,7 +291,7 @@ class PeerNetworkTest {
             Map.of()));
 
     assertThat(two.disconnections.take()).isEqualTo(1);
-    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, null).encode())))
+    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, null, 0).encode())))
         .contains("node 1 is not in the cluster map");
   }
 
@@ -276,9 +320,7 @@ class PeerNetworkTest {
     byte[] damaged = framed(new byte[] {1, 2, 3});
     damaged[damaged.length - 1] ^= 1;
 
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port())) {
-      socket.getOutputStream().write(framed(new Hello(map.cluster(), 1, 2, 0, null).encode()));
-      assertThat(socket.getInputStream().readNBytes(8)).isEqualTo(framed(new byte[0]));
+    try (Socket socket = welcomed(0)) {
       socket.getOutputStream().write(damaged);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
@@ -313,6 +355,15 @@ class PeerNetworkTest {
         return arrival.frame();
       }
     }
+  }
+
+  /** A connection to node 2 from node 1, as an earlier release makes it. */
+  private Socket welcomed(int channelId) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port());
+    Hello hello = new Hello(map.cluster(), 1, 2, channelId, null, 0);
+    socket.getOutputStream().write(framed(hello.encode()));
+    assertThat(socket.getInputStream().readNBytes(8)).isEqualTo(framed(new byte[0]));
+    return socket;
   }
 
   /** All that node 2 says before it hangs up. */
