@@ -13,7 +13,7 @@ takes no frame whose offset is below the last that it saw.
 **Tried and failed.** Those two checks alone. An idle node writes a checkpoint record every few seconds, so after 50 s alone its log had grown past
 the remembered offset. A node with no majority and no new commit now writes no checkpoints.
 
-**What is left.** The check still goes by offsets, so it misses [a machine that writes more than it lost](bug-put-back-machine-outruns-its-loss.md).
+**What came after.** This check goes by offsets, so [a machine that writes more than it lost](bug-put-back-machine-outruns-its-loss.md) needed another.
 
 **Cost.** Frames that were under way when a node was taken for down are dropped, and sent again.
 

@@ -10,6 +10,6 @@
 refused if that is not where the callee knows that node to be.
 
 **Cost.** A node whose own file spells its address otherwise than both the map and its peers' files is refused until `nodes add`.
-[Two processes that claim one address](bug-two-processes-claim-one-address.md) still cannot be told apart.
+[Two processes that claim one address](bug-two-processes-claim-one-address.md) needed a fix of their own.
 
 **Test.** `PeerNetworkTest.aCopyOfANodeAtAnotherAddressIsRefused` and `nodesThatHaveAllMovedFindEachOtherByTheClusterFile`.

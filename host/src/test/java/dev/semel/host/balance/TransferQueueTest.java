@@ -52,6 +52,17 @@ class TransferQueueTest {
     assertThat(run(1_000, handingOver(3))).containsExactly(OPTIONAL);
   }
 
+  @Test
+  void aHandOverIsDroppedIfItsReasonPassesDuringTheNotice() {
+    plan = new Balancer.Plan(List.of(new Move(7, OPTIONAL.to(), 100, false, "slow")), 1);
+    ClusterHealth.Exit exit = new ClusterHealth.Exit("slow", false);
+    assertThat(run(100, new ClusterHealth(SELF, Map.of(), 64, Room.ENOUGH, exit))).isEmpty();
+    assertThat(queue.transferTargets()).isNotEmpty();
+
+    plan = Balancer.Plan.NOTHING;
+    assertThat(run(1_000, QUIET)).isEmpty();
+  }
+
   private void awaitAnnouncement() {
     while (queue.transferTargets().isEmpty()) {
       assertThat(run(10, QUIET)).isEmpty();

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How whole hosts tell a disk that has gone back in time from one that has not. */
 class OldDiskScriptsTest {
@@ -80,12 +81,12 @@ class OldDiskScriptsTest {
 
   @Test
   void aPrimaryThatIsPutBackWithItsMemoryIsFoundOut() {
-    assertThat(isPrimaryFoundOut(SECOND, 0, _ -> {})).isTrue();
+    assertThat(isPrimaryFoundOut(10, SECOND, 0, _ -> {})).isTrue();
   }
 
   @Test
   void soIsOneThatThenLogsMoreThanItLost() {
-    assertThat(isPrimaryFoundOut(SECOND, 20, _ -> {})).isTrue();
+    assertThat(isPrimaryFoundOut(10, SECOND, 20, _ -> {})).isTrue();
   }
 
   @Test
@@ -96,7 +97,18 @@ class OldDiskScriptsTest {
           machine.cutPower();
           machine.start();
         };
-    assertThat(isPrimaryFoundOut(SECOND, 20, restart)).isTrue();
+    assertThat(isPrimaryFoundOut(10, SECOND, 20, restart)).isTrue();
+  }
+
+  @Test
+  void soIsOneWhosePeersStoppedAQuarterOfASecondAfterItsOnlyLostCommand() {
+    assertThat(isPrimaryFoundOut(1, 250 * MILLI, 20, _ -> {})).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: put-back-by-a-moment")
+  void soIsOneWhosePeersStoppedAtOnce() {
+    assertThat(isPrimaryFoundOut(1, 0, 20, _ -> {})).isTrue();
   }
 
   /**
@@ -104,12 +116,13 @@ class OldDiskScriptsTest {
    *
    * @param heardNanos how long the run that is lost goes on after its last command
    */
-  private boolean isPrimaryFoundOut(long heardNanos, int commands, Consumer<Machine> whileAlone) {
+  private boolean isPrimaryFoundOut(
+      int lost, long heardNanos, int commands, Consumer<Machine> whileAlone) {
     ScriptedCluster snapshot = semel;
     int primary = snapshot.primary(0).node();
     int[] others = IntStream.rangeClosed(1, 5).filter(id -> id != primary).toArray();
     semel = new ScriptedCluster(5, 1, SETTINGS);
-    count(10);
+    count(lost);
     semel.run(heardNanos);
     semel.cluster.machines().forEach(Machine::cutPower);
 
