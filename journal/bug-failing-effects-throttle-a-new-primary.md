@@ -13,6 +13,6 @@ time 1. Such effects rest for a second, in which they can be spilled, and the ba
 written only if the log has room, and neither a call nor a spill waits for it.
 
 **Cost.** A fenced effect that keeps failing is logged once more, with its body. Effects whose failures no row shows
-[still hold up a backlog](bug-untried-failures-hold-up-a-backlog.md).
+[needed another fix](bug-untried-failures-hold-up-a-backlog.md).
 
 **Test.** `FailingBacklogTest`.

@@ -1,20 +1,22 @@
-# A run of untried effects that all fail holds up the backlog behind it
-
-Open.
+# A run of untried effects that all fail held up the backlog behind it
 
 **Found by** a model, testing from outside.
 
 **How it showed.** A fenced backlog from the last release began with 3,200 effects that always got 503. The node sent them at two a second,
-and would have reached the good ones after 27 minutes. Bad effects that gather in a row during a pause or an outage do the same.
+and would have reached the good ones after 27 minutes. A backlog in which every other effect was bad crawled in the same way.
 
-**Cause.** A backlog is sent in order of sequence, with turns only among the keys in memory. While every first attempt fails, the calls so far look just
-as they would in an outage, in which two a second is right.
+**Cause.** A backlog was sent only from its head, where a run of bad effects looks just like an outage. And a quarter of first attempts failing
+always passed for a limit, however low the rate had fallen.
 
-**Tried and failed.** The log now [notes effects that keep failing](bug-failing-effects-throttle-a-new-primary.md), which cures the run that time
-leaves at the head of a backlog. It cannot help effects that have had no call, or whose calls an earlier release made.
-Nor does it help those that had failed under four times with no `Retry-After`: a restart in the middle of draining 3,600 such documents still stalled.
-Noting each first failure would cover those, but would log every call in flight again at the start of each outage.
-That and two more cures were considered and not built. Counting no inherited effect's failure would send a whole backlog to a service that is overloaded.
-Calls spread over the backlog could tell the two cases apart, so a fix is possible, but the inherited effects are known only by one cursor.
+**Fix.** `BacklogTrials` gives every other call of a failing backlog to an effect from further down, in memory or on disk, and stays where those succeed.
+`RetryRecord` uses retries as the control: at a limit they succeed as often as other calls, and for bad effects never. While they only fail
+beside successes, a backlog's failures do not lower the rate. A group whose trials fail waits in a third line for permits.
 
-**Test.** `FailingBacklogTest.goodEffectsPassARunOfBadOnesThatHaveHadNoCall` and `BehindABacklogTest.soItDoesBehindEffectsThatAlwaysFail`, both expected to fail.
+**Cost.** Bad effects get their first calls, and so their retries, much sooner. A service that goes down while the node blames effects is slowed up to a second later.
+A few good effects in the middle of very many bad ones may still be missed by the trials, and then wait their turn: no call so far tells that from an outage.
+
+**Tried and failed.** Without the third line, one group's successes were too rare among twelve failing groups to raise the rate: 41 of 400 went in two minutes.
+Moving a group with a good trial to the line of new effects left its last 21 behind, once its head had passed the bad run.
+
+**Test.** `FailingBacklogTest`, `BehindABacklogTest.soItDoesBehindEffectsThatAlwaysFail` and `HoldUpTest.groupsWithOnlyBadEffectsHoldUpNoOtherGroupsBacklog`.
+`AdaptiveRateTest.aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects` guards the other side.

@@ -21,7 +21,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog on disk hides nothing, and keeps nothing waiting but its own effects. */
 class BehindABacklogTest {
@@ -171,7 +170,6 @@ class BehindABacklogTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: untried-failures-hold-up-a-backlog")
   void soItDoesBehindEffectsThatAlwaysFail() {
     failOverBehindEffectsThat(new Result.Failed("503", false, 0));
     assertThat(pay.actions).contains("behind");

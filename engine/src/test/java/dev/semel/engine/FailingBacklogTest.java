@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Effects that always fail lie at the head of a backlog, and good ones wait behind them. */
 class FailingBacklogTest {
@@ -59,10 +58,7 @@ class FailingBacklogTest {
         group.checkpoint();
       }
     }
-    for (int seconds = 0; seconds < 30; seconds++) {
-      group.runSeconds(1);
-      group.checkpoint();
-    }
+    runWithCheckpoints(30);
     assertThat(pay.actions).hasSize(6 * BAD);
     pay.actions.clear();
   }
@@ -147,7 +143,6 @@ class FailingBacklogTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: untried-failures-hold-up-a-backlog")
   void goodEffectsPassARunOfBadOnesThatHaveHadNoCall() {
     start(Kind.FENCED, 503, 0);
     pause(true);
@@ -156,5 +151,66 @@ class FailingBacklogTest {
     group.runSeconds(60);
 
     assertThat(pay.actions).hasSize(GOOD);
+  }
+
+  private void runWithCheckpoints(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      group.runSeconds(1);
+      group.checkpoint();
+    }
+  }
+
+  /** The window is small, so the good ones are on disk: inherited, or else spilled. */
+  @ParameterizedTest
+  @CsvSource({
+    "FENCED, 503, true",
+    "FENCED, 503, false",
+    "IDEMPOTENCY_KEY, 500, true",
+    "IDEMPOTENCY_KEY, 429, false",
+    "AT_MOST_ONCE, 429, true"
+  })
+  void goodEffectsAreFoundBetweenTwoRunsOfBadOnes(Kind kind, int status, boolean failOver) {
+    group.limits = Limits.DEFAULT.withLittleMemory(64);
+    start(kind, status, 0);
+    pause(true);
+    emit(3 * BAD, "bad");
+    emit(5 * GOOD, "good");
+    emit(BAD, "bad");
+    runWithCheckpoints(1);
+    if (failOver) {
+      group.newView();
+    }
+    pause(false);
+    runWithCheckpoints(90);
+
+    assertThat(pay.actions).hasSize(5 * GOOD);
+  }
+
+  @Test
+  void aBacklogDrainsThoughEveryOtherEffectIsBad() {
+    start(Kind.FENCED, 503, 0);
+    pause(true);
+    for (int i = 0; i < 3 * BAD; i++) {
+      emit(1, "bad");
+      emit(1, "good");
+    }
+    pause(false);
+    runWithCheckpoints(60);
+
+    assertThat(pay.actions).hasSize(3 * BAD);
+  }
+
+  @Test
+  void trialsAddNoCallsInAnOutage() {
+    group.limits = Limits.DEFAULT.withLittleMemory(64);
+    start(Kind.FENCED, 503, 0);
+    pause(true);
+    emit(3 * BAD, "bad");
+    pause(false);
+    runWithCheckpoints(10);
+    pay.calls.clear();
+    runWithCheckpoints(100);
+
+    assertThat(pay.calls).hasSizeBetween(190, 201);
   }
 }

@@ -92,14 +92,7 @@ class HoldUpTest {
   @ParameterizedTest
   @CsvSource({"TURNED_AWAY", "SERVER_ERROR", "HANGS"})
   void badEffectsInManyGroupsOfANodeHoldUpNoNewOne(Poison poison) {
-    start(poison);
-    List<TestGroup> groups = new ArrayList<>(List.of(group));
-    for (int seed = 2; seed <= 32; seed++) {
-      TestGroup other = new TestGroup(seed);
-      other.sharedEngine = group.engine;
-      start(other, poison);
-      groups.add(other);
-    }
+    List<TestGroup> groups = startOnOneNode(32, poison);
     for (int i = 0; i < 200; i++) {
       for (TestGroup each : groups) {
         order(each, "noisy" + i, "bad");
@@ -112,6 +105,35 @@ class HoldUpTest {
       runTogether(groups, 500);
       assertThat(pay.actions).as("round " + round).hasSize(round);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TURNED_AWAY", "SERVER_ERROR"})
+  void groupsWithOnlyBadEffectsHoldUpNoOtherGroupsBacklog(Poison poison) {
+    List<TestGroup> groups = startOnOneNode(13, poison);
+    for (TestGroup each : groups) {
+      each.ask(new GroupRequest.SetPaused("pay", true));
+      for (int i = 0; i < 1000; i++) {
+        order(each, "key" + i, each.equals(group) && i >= 600 ? "good" : "bad");
+        each.drain();
+      }
+    }
+    groups.forEach(each -> each.ask(new GroupRequest.SetPaused("pay", false)));
+    runTogether(groups, 12_000);
+
+    assertThat(pay.actions).hasSize(400);
+  }
+
+  private List<TestGroup> startOnOneNode(int count, Poison poison) {
+    start(poison);
+    List<TestGroup> groups = new ArrayList<>(List.of(group));
+    for (int seed = 2; seed <= count; seed++) {
+      TestGroup other = new TestGroup(seed);
+      other.sharedEngine = group.engine;
+      start(other, poison);
+      groups.add(other);
+    }
+    return groups;
   }
 
   private static void runTogether(List<TestGroup> groups, int ticks) {

@@ -14,6 +14,7 @@ import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.limit.MemoryShare;
+import dev.semel.engine.outbox.schedule.BacklogTrials;
 import dev.semel.engine.outbox.schedule.EffectReader;
 import dev.semel.engine.outbox.schedule.EffectReader.Selection;
 import dev.semel.engine.outbox.schedule.InheritedEffects;
@@ -135,7 +136,9 @@ final class EffectLoader {
         && inherited.isSurveyed()) {
       destinationState.endRestore(); // Every effect of the copy has its mark by now.
     }
-    if (scheduler.stuck().anyDue(nowNanos)
+    if (scheduler.trials().isDue(nowNanos)) {
+      chooseTrial(scheduler.trials().nextPlace(nowNanos));
+    } else if (scheduler.stuck().anyDue(nowNanos)
         && nowNanos - stepDueNanos >= 0
         && retries <= window / 2
         && memory.hasRoomForRead(retries == 0)) {
@@ -152,6 +155,44 @@ final class EffectLoader {
     } else if (scheduler.storedCommands().needsSearch()) {
       read(scheduler.storedCommands().search(), scheduler.storedCommands()::onSearched);
     }
+  }
+
+  private void chooseTrial(BacklogTrials.Place place) {
+    switch (place.part()) {
+      case IN_MEMORY -> {
+        OpenEffect effect = ready.bringForward(place.fraction());
+        if (effect != null) {
+          scheduler.trials().choose(effect.sequence);
+        }
+      }
+      case INHERITED -> {
+        if (!inherited.isEmpty()) {
+          findInheritedTrial(inherited.at(place.fraction()));
+        }
+      }
+      case SPILLED -> {
+        if (!scheduler.unsent().isEmpty()) {
+          loadTrial(scheduler.unsent().at(place.fraction()));
+        }
+      }
+    }
+  }
+
+  private void findInheritedTrial(long from) {
+    read(
+        inherited.above(from - 1, 1, Long.MAX_VALUE, Selection.SUMMARY),
+        found -> {
+          if (found.effects().isEmpty()) {
+            inherited.onNoneFrom(from);
+          } else {
+            loadTrial(found.effects().getFirst().sequence());
+          }
+        });
+  }
+
+  private void loadTrial(long sequence) {
+    scheduler.trials().choose(sequence);
+    fetch(sequence, () -> {});
   }
 
   /**
@@ -267,7 +308,7 @@ final class EffectLoader {
 
   private void admitUnsent(StoredEffect stored) {
     scheduler.unsent().remove(stored.sequence());
-    ready.addOld(add(stored, 0));
+    scheduler.queueOld(add(stored, 0));
   }
 
   private void admitStuck(StoredEffect stored, Consumer<OpenEffect> unlessUnknown) {

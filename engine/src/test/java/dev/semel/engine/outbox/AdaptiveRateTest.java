@@ -1,5 +1,7 @@
 package dev.semel.engine.outbox;
 
+import static dev.semel.engine.outbox.limit.CallPermits.Priority.BACKLOG;
+import static dev.semel.engine.outbox.limit.CallPermits.Priority.NEW_EFFECTS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +35,9 @@ class AdaptiveRateTest {
   /** The share of calls that fail whatever the rate. */
   private double failingShare;
 
+  /** Whether first attempts are those of new effects, or of a backlog. */
+  private boolean live = true;
+
   private static final class Group {
     CallPermits permits;
     int fresh;
@@ -63,6 +68,13 @@ class AdaptiveRateTest {
   }
 
   @ParameterizedTest(name = "{0} calls a second")
+  @ValueSource(ints = {50, 2000})
+  void aBacklogsFailuresAtALimitAreNotBlamedOnItsEffects(int limit) {
+    live = false;
+    aServiceGetsLittleMoreThanItsLimitAndTheBacklogThenDrains(limit, 0.1, 1.45);
+  }
+
+  @ParameterizedTest(name = "{0} calls a second")
   @ValueSource(ints = {200, 600, 2000, 20_000})
   void aServiceThatAlwaysFailsAFewCallsGetsThemAllSoonAfterAShortOutage(int offered) {
     startGroups();
@@ -88,14 +100,14 @@ class AdaptiveRateTest {
     for (int seconds = 3; seconds >= 0; seconds--) {
       node.address(0, 0).onFailure(MILLISECONDS.toNanos(-1000L * seconds));
     }
-    assertThat(before.tryAcquire(1, true, 0)).isFalse();
+    assertThat(before.tryAcquire(1, NEW_EFFECTS, 0)).isFalse();
     before.close();
 
     long laterNanos = MILLISECONDS.toNanos(3000);
     CallPermits after = new CallPermits(node, 0, GROUPS, laterNanos);
     after.tick(true, laterNanos);
     for (int call = 0; call < 1000; call++) {
-      assertThat(after.tryAcquire(1000, true, laterNanos)).isTrue();
+      assertThat(after.tryAcquire(1000, NEW_EFFECTS, laterNanos)).isTrue();
     }
   }
 
@@ -109,7 +121,7 @@ class AdaptiveRateTest {
       node.address(0, 0).onDoubt("HTTP 503", 0);
     }
     assertThat(List.of(0, 1, 2, 3))
-        .map(group -> new CallPermits(node, group, GROUPS, 0).tryAcquire(1, true, 0))
+        .map(group -> new CallPermits(node, group, GROUPS, 0).tryAcquire(1, NEW_EFFECTS, 0))
         .containsExactly(false, true, false, true);
   }
 
@@ -121,11 +133,11 @@ class AdaptiveRateTest {
       node.address(0, 0).onDoubt("timed out", 0);
     }
     for (int group = 0; group < 10; group++) {
-      assertThat(new CallPermits(node, group, GROUPS, 0).tryAcquire(1, true, 0)).isFalse();
+      assertThat(new CallPermits(node, group, GROUPS, 0).tryAcquire(1, NEW_EFFECTS, 0)).isFalse();
     }
     CallPermits stays = new CallPermits(node, 0, GROUPS, 0);
     long nowNanos = 0;
-    while (!stays.tryAcquire(1, true, nowNanos)) {
+    while (!stays.tryAcquire(1, NEW_EFFECTS, nowNanos)) {
       nowNanos += MILLISECONDS.toNanos(10);
       assertThat(nowNanos).isLessThan(MILLISECONDS.toNanos(2_500));
       stays.tick(true, nowNanos);
@@ -167,7 +179,8 @@ class AdaptiveRateTest {
   private void dispatch(Group group, TokenBucket service, long nowNanos) {
     int failed = 0;
     while (group.fresh + group.retries > 0
-        && group.permits.tryAcquire(group.fresh + group.retries, group.fresh > 0, nowNanos)) {
+        && group.permits.tryAcquire(
+            group.fresh + group.retries, group.fresh > 0 ? NEW_EFFECTS : BACKLOG, nowNanos)) {
       boolean first = group.retries == 0 || (group.fresh > 0 && ++group.turn % 7 != 0);
       calls++;
       if (first) {
@@ -178,11 +191,13 @@ class AdaptiveRateTest {
       }
       if (!(failingShare > 0 && random.nextDouble() < failingShare) && service.tryTake()) {
         taken++;
-        group.permits.onSuccess(first);
+        group.permits.onSuccess(first && live, !first);
       } else {
         failed++;
         if (first) {
-          group.permits.onFirstAttemptFailed(true);
+          group.permits.onFirstAttemptFailed(live);
+        } else {
+          group.permits.onRetryFailed();
         }
       }
     }

@@ -35,7 +35,9 @@ class RateLimitTest {
     // Ticks come a little late, as on a real loop.
     for (long millis = 0; millis < 1000 * SECONDS; millis += 11) {
       for (int group = 0; group < busy; group++) {
-        while (queues.get(group).tryAcquire(1000, true, MILLISECONDS.toNanos(millis))) {
+        while (queues
+            .get(group)
+            .tryAcquire(1000, CallPermits.Priority.NEW_EFFECTS, MILLISECONDS.toNanos(millis))) {
           calls[group]++;
         }
       }
@@ -90,7 +92,8 @@ class RateLimitTest {
         queues.forEach(
             (node, queue) -> {
               while (isBusy.test(node)
-                  && queue.tryAcquire(1000, true, MILLISECONDS.toNanos(millis))) {
+                  && queue.tryAcquire(
+                      1000, CallPermits.Priority.NEW_EFFECTS, MILLISECONDS.toNanos(millis))) {
                 calls[node]++;
                 lastSecond.add(millis);
               }

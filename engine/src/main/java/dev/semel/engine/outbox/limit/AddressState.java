@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * failing. Thread-safe.
  *
  * <p>When a quarter of first attempts fail, the rate falls to that of the successes, and then rises
- * as in TCP. Retries do not count, so effects that always fail do not look like an outage.
+ * as in TCP. Retries do not count, so effects that always fail do not look like an outage. Nor do a
+ * backlog's first attempts, while the {@link RetryRecord} blames their effects.
  */
 public final class AddressState {
   private enum State {
@@ -81,6 +82,12 @@ public final class AddressState {
     boolean liveSuccess;
     boolean liveFailure;
 
+    /** How many of the failures were not those of live traffic. */
+    int backlogFailures;
+
+    boolean retrySuccess;
+    int retryFailures;
+
     boolean isEmpty() {
       return (firstAttempts | successes | failures) == 0;
     }
@@ -94,6 +101,7 @@ public final class AddressState {
 
   private final Kind kind;
   private final PermitQueue permits;
+  private final RetryRecord retries;
   private volatile State state = State.HEALTHY;
 
   /** The state and the rate that hold while the breaker is closed. */
@@ -132,6 +140,7 @@ public final class AddressState {
   AddressState(Kind kind, long nowNanos) {
     this.kind = kind;
     permits = new PermitQueue(nowNanos);
+    retries = new RetryRecord(nowNanos);
     stepNanos = nowNanos;
     liveSuccessNanos = nowNanos - LIMIT_MEMORY_NANOS;
     liveFailureNanos = nowNanos - LIMIT_MEMORY_NANOS;
@@ -243,6 +252,11 @@ public final class AddressState {
       // Idle queues do not report, so a step can be far longer than the time that its calls took.
       endStep(Math.min(nowNanos - stepNanos, 10 * STEP_NANOS) / 1e9, nowNanos);
       stepNanos = nowNanos;
+    }
+    retries.add(counts, nowNanos);
+    // A healthy address counts every failure, so that it slows at once when an outage begins.
+    if (closedState != State.HEALTHY && retries.blamesEffects(nowNanos)) {
+      counts.failures -= counts.backlogFailures;
     }
     step.add(counts);
     effectsWaited |= waiting;

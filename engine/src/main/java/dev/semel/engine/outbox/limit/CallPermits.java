@@ -1,6 +1,8 @@
 package dev.semel.engine.outbox.limit;
 
 import dev.semel.engine.port.Destination;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,6 +11,15 @@ import java.util.concurrent.TimeUnit;
  * batches, so that a call to a healthy service takes no lock.
  */
 public final class CallPermits {
+  /** What a queue wants a permit for. While calls are slowed, each gets more than the next. */
+  public enum Priority {
+    /** An effect that has only just been emitted. */
+    NEW_EFFECTS,
+    BACKLOG,
+    /** A backlog that fails wherever it has been tried. */
+    FAILING
+  }
+
   /** Unused calls of a grant expire after this long, so that they cannot add up to a burst. */
   private static final long GRANT_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -19,8 +30,8 @@ public final class CallPermits {
 
   private AddressState.Counts counts = new AddressState.Counts();
 
-  private final PermitQueue.Ticket newEffectsTicket = new PermitQueue.Ticket(true);
-  private final PermitQueue.Ticket othersTicket = new PermitQueue.Ticket(false);
+  private final Map<Priority, PermitQueue.Ticket> tickets = new EnumMap<>(Priority.class);
+
   private int permits;
   private int permitsRound;
 
@@ -39,16 +50,16 @@ public final class CallPermits {
    * Takes a permit for one call, if there is one.
    *
    * @param queued how many effects are waiting for one
-   * @param live whether one of them has only just been emitted
    */
-  public boolean tryAcquire(int queued, boolean live, long nowNanos) {
+  public boolean tryAcquire(int queued, Priority priority, long nowNanos) {
     if (!address.isSlowed()) {
       return withinRateLimit(queued, nowNanos);
     }
     PermitQueue queue = address.permits();
     if (permits == 0 || permitsRound != queue.round()) {
       permitsRound = queue.round();
-      permits = queue.claim(live ? newEffectsTicket : othersTicket, queued, nowNanos);
+      permits =
+          queue.claim(tickets.computeIfAbsent(priority, PermitQueue.Ticket::new), queued, nowNanos);
     }
     if (permits == 0 || !withinRateLimit(queued, nowNanos)) {
       return false;
@@ -71,7 +82,8 @@ public final class CallPermits {
    *
    * @param live whether the effect was sent soon after it was emitted
    */
-  public void onSuccess(boolean live) {
+  public void onSuccess(boolean live, boolean retry) {
+    counts.retrySuccess |= retry;
     counts.liveSuccess |= live;
     counts.successes++;
   }
@@ -84,6 +96,11 @@ public final class CallPermits {
   public void onFirstAttemptFailed(boolean live) {
     counts.liveFailure |= live;
     counts.failures++;
+    counts.backlogFailures += live ? 0 : 1;
+  }
+
+  public void onRetryFailed() {
+    counts.retryFailures++;
   }
 
   /** Reports to the node's rate. {@code waiting} is whether any effect waits for a call. */

@@ -1,12 +1,15 @@
 package dev.semel.engine.outbox.limit;
 
+import dev.semel.engine.outbox.limit.CallPermits.Priority;
+
 /**
  * Hands out permits for calls at a rate, to a node's groups in the order in which they asked. A
- * ticket holds a place in line and not a time, so a change of rate applies to it at once. Groups
- * with new effects have a line of their own, which gets most permits. Thread-safe.
+ * ticket holds a place in line and not a time, so a change of rate applies to it at once. Each
+ * {@link Priority} has a line of its own. Thread-safe.
  */
 final class PermitQueue {
-  private static final double SHARE_OF_NEW_EFFECTS = 0.875;
+  /** What a line may take of the permits that it shares with the lines after it. */
+  private static final double SHARE = 0.875;
 
   /** A ticket is for about a tick's permits, so that busy groups take turns. */
   private static final double TICKET_SECONDS = 0.01;
@@ -16,13 +19,13 @@ final class PermitQueue {
 
   /** One group's place in one line. Only the permit queue reads or changes it. */
   static final class Ticket {
-    private final boolean forNewEffects;
+    private final Priority priority;
     private int round;
     private int permits;
     private double place;
 
-    Ticket(boolean forNewEffects) {
-      this.forNewEffects = forNewEffects;
+    Ticket(Priority priority) {
+      this.priority = priority;
     }
   }
 
@@ -30,6 +33,11 @@ final class PermitQueue {
   private static final class Line {
     double booked;
     double served;
+
+    /** Serves up to its share of {@code permits}, and returns how many are left. */
+    double serveShare(double permits) {
+      return serve(permits * SHARE) + permits * (1 - SHARE);
+    }
 
     /** Serves up to {@code permits}, and returns how many are left. */
     double serve(double permits) {
@@ -40,7 +48,8 @@ final class PermitQueue {
   }
 
   private Line newEffects = new Line();
-  private Line others = new Line();
+  private Line backlog = new Line();
+  private Line failing = new Line();
   private double perSecond;
   private double spare;
   private long earnedNanos;
@@ -59,7 +68,8 @@ final class PermitQueue {
   synchronized void restart(int atOnce, long nowNanos) {
     round = round + 1;
     newEffects = new Line();
-    others = new Line();
+    backlog = new Line();
+    failing = new Line();
     spare = atOnce;
     earnedNanos = nowNanos;
   }
@@ -72,7 +82,12 @@ final class PermitQueue {
   /** Joins the line unless the ticket is in it, and returns the ticket's permits if it is due. */
   synchronized int claim(Ticket ticket, int wanted, long nowNanos) {
     earn(nowNanos);
-    Line line = ticket.forNewEffects ? newEffects : others;
+    Line line =
+        switch (ticket.priority) {
+          case NEW_EFFECTS -> newEffects;
+          case BACKLOG -> backlog;
+          case FAILING -> failing;
+        };
     if (ticket.permits == 0 || ticket.round != round) {
       ticket.round = round;
       ticket.permits = Math.clamp((long) (perSecond * TICKET_SECONDS), 1, wanted);
@@ -90,8 +105,8 @@ final class PermitQueue {
     if (nowNanos - earnedNanos > 0) {
       double earned = perSecond * (nowNanos - earnedNanos) / 1e9;
       earnedNanos = nowNanos;
-      double left = newEffects.serve(earned * SHARE_OF_NEW_EFFECTS);
-      left = newEffects.serve(others.serve(left + earned * (1 - SHARE_OF_NEW_EFFECTS)));
+      double left = failing.serve(backlog.serveShare(newEffects.serveShare(earned)));
+      left = newEffects.serve(backlog.serve(left));
       spare = Math.min(spare + left, 1 + perSecond * SPARE_SECONDS);
     }
   }

@@ -26,6 +26,9 @@ public final class InheritedEffects {
   private long loadedThrough;
   private long surveyedThrough;
 
+  /** No effect above this sequence is left. Those at the end may have closed, or been loaded. */
+  private long lastHeld;
+
   /** The sequences above the cursor that were loaded early, by the survey or for an operator. */
   private final Roaring64NavigableMap loadedEarly = new Roaring64NavigableMap();
 
@@ -37,6 +40,7 @@ public final class InheritedEffects {
     this.reader = reader;
     this.changes = inherited;
     this.through = inherited.storedThrough();
+    this.lastHeld = through;
     this.lastOp = lastOp;
     this.lastCommandId = lastCommandId;
   }
@@ -63,6 +67,16 @@ public final class InheritedEffects {
   public Supplier<Scanned> only(long sequence) {
     return reader.scan(
         new Range(sequence, sequence), 1, Long.MAX_VALUE, Long.MAX_VALUE, changes, Selection.WHOLE);
+  }
+
+  /** The sequence that is this far through those that may be here, from 0 to 1. */
+  public long at(double fraction) {
+    return loadedThrough + 1 + Math.round(fraction * Math.max(0, lastHeld - loadedThrough - 1));
+  }
+
+  /** Notes that a read has found no effect from this sequence on. */
+  public void onNoneFrom(long sequence) {
+    lastHeld = Math.min(lastHeld, sequence - 1);
   }
 
   /** A background task that reads the first selected effects above a sequence. */
@@ -110,6 +124,7 @@ public final class InheritedEffects {
 
   public void remove(long sequence) {
     loadedEarly.addLong(sequence);
+    lastHeld -= sequence == lastHeld ? 1 : 0;
   }
 
   void onCheckpoint(long op) {

@@ -62,10 +62,24 @@ public final class ReadyQueues {
     emitted.add(effect);
   }
 
-  public void addOld(OpenEffect effect) {
+  void addOld(OpenEffect effect, boolean goesNext) {
     enter(effect);
-    old.addLast(effect);
+    if (goesNext) {
+      old.addNext(effect);
+    } else {
+      old.addLast(effect);
+    }
     backlog = true;
+  }
+
+  /** Moves the old effect that is this far through them to the front, and returns it. */
+  public @Nullable OpenEffect bringForward(double fraction) {
+    OpenEffect effect = old.at(fraction);
+    if (effect != null) {
+      old.remove(effect);
+      old.addNext(effect);
+    }
+    return effect;
   }
 
   public void addRetry(OpenEffect effect) {

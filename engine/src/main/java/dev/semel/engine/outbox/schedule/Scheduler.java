@@ -57,6 +57,7 @@ public final class Scheduler {
   private final SpilledEffects unsent;
   private final SpilledEffects stuck;
   private final StoredCommands storedCommands;
+  private final BacklogTrials trials;
 
   /** Takes a due effect that is to be asked about and not sent, and returns whether it did. */
   private final Predicate<OpenEffect> askAbout;
@@ -88,6 +89,7 @@ public final class Scheduler {
     unsent = new SpilledEffects(trimDueNanos);
     stuck = new SpilledEffects(trimDueNanos);
     this.askAbout = askAbout;
+    trials = new BacklogTrials(ports, table);
     storedCommands =
         new StoredCommands(
             inherited,
@@ -117,6 +119,10 @@ public final class Scheduler {
     return storedCommands;
   }
 
+  public BacklogTrials trials() {
+    return trials;
+  }
+
   public boolean isCheckpointed(long op) {
     return op <= checkpointOp;
   }
@@ -139,11 +145,16 @@ public final class Scheduler {
       // The backlog is read on past it. While it rests, it is spilled if memory is short.
       backOff(effect, SECOND_NANOS);
     } else {
-      ready.addOld(effect);
+      queueOld(effect);
     }
   }
 
-  /** Does the same for one that does not wait behind a backlog. */
+  /** Queues an effect of the backlog for its first call. */
+  public void queueOld(OpenEffect effect) {
+    ready.addOld(effect, trials.isTrial(effect));
+  }
+
+  /** Retries an inherited effect apart from the backlog, after the wait that was asked for. */
   public void awaitRetry(OpenEffect effect) {
     long waitNanos = progress.waitNanos(effect);
     if (waitNanos > 0) {

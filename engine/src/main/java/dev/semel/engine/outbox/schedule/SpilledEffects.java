@@ -86,12 +86,23 @@ public final class SpilledEffects {
 
   /** The first {@code limit} sequences above {@code sequence}, in ascending order. */
   public long[] above(long sequence, int limit) {
-    Roaring64NavigableMap all = new Roaring64NavigableMap();
-    pagesByDueSecond.values().forEach(page -> all.or(page.sequences));
+    Roaring64NavigableMap all = all();
     return LongStream.range(all.rankLong(Math.max(0, sequence)), all.getLongCardinality())
         .limit(limit)
         .map(all::select)
         .toArray();
+  }
+
+  /** The sequence that is this far through them, from 0 to 1. There must be one. */
+  public long at(double fraction) {
+    Roaring64NavigableMap all = all();
+    return all.select(Math.round(fraction * (all.getLongCardinality() - 1)));
+  }
+
+  private Roaring64NavigableMap all() {
+    Roaring64NavigableMap all = new Roaring64NavigableMap();
+    pagesByDueSecond.values().forEach(page -> all.or(page.sequences));
+    return all;
   }
 
   boolean mayHoldCommand(long commandId) {

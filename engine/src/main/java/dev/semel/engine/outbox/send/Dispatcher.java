@@ -11,6 +11,7 @@ import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
 import dev.semel.engine.outbox.limit.CallPermits;
+import dev.semel.engine.outbox.limit.CallPermits.Priority;
 import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.outbox.schedule.Scheduler;
@@ -189,7 +190,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
             && !isScarce()
             && !ready.hasFresh()
             && memory.hasRoomForCall();
-    return free && permits.tryAcquire(1, true, nowNanos) ? protocol.mark() : null;
+    return free && permits.tryAcquire(1, Priority.NEW_EFFECTS, nowNanos) ? protocol.mark() : null;
   }
 
   /** Sends an effect once its mark has committed. */
@@ -209,10 +210,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         reserved
             ? passing != null && concurrency.hasReserved(used(), nowNanos)
             : ready.seek(concurrency.admitsRetry());
-    boolean live = passing != null && passing.isRecent(nowNanos);
     if (!found) {
       return false;
-    } else if (!permits.tryAcquire(ready.size(), live, nowNanos)) {
+    } else if (!permits.tryAcquire(ready.size(), priority(passing, nowNanos), nowNanos)) {
       ready.holdUpIfMany();
       return false;
     }
@@ -230,6 +230,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       awaitMark(effect);
     }
     return true;
+  }
+
+  private Priority priority(@Nullable OpenEffect passing, long nowNanos) {
+    if (passing != null && passing.isRecent(nowNanos)) {
+      return Priority.NEW_EFFECTS;
+    }
+    return scheduler.trials().areInVain() ? Priority.FAILING : Priority.BACKLOG;
   }
 
   private void send(OpenEffect effect, long nowNanos) {
@@ -289,7 +296,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     }
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
-        permits.onSuccess(effect.recent);
+        permits.onSuccess(effect.recent, effect.attempts > 1);
+        scheduler.trials().onAnswer(effect);
         onAnswer(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {
@@ -309,6 +317,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     counters.count(Event.CALL_FAILED);
     if (effect.attempts == 1) {
       permits.onFirstAttemptFailed(effect.recent && effect.passing);
+      scheduler.trials().onFirstFailure(effect);
+    } else {
+      permits.onRetryFailed();
     }
   }
 
