@@ -39,8 +39,10 @@ def now() -> int:
 def extend_lease(group: str, view: int, lease: str) -> int:
     """Notes a lease of the group's current view, and returns the end of that view's latest."""
     clock, millis = lease.strip().split(".")
+    if clock != CLOCK:
+        return 0  # The store may have been restored since, so no renewal covers this call.
     known_view, known_end = leases.get(group, (view, 0))
-    leases[group] = view, max(known_end if known_view == view else 0, int(millis) if clock == CLOCK else 0)
+    leases[group] = view, max(known_end if known_view == view else 0, int(millis))
     return leases[group][1]
 
 

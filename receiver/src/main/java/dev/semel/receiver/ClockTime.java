@@ -18,14 +18,6 @@ public record ClockTime(String clock, long millis) {
     }
   }
 
-  /**
-   * Where this time lies on that clock. A time on any other clock gives 0, so such a lease counts
-   * as ended.
-   */
-  long millisOn(String identity) {
-    return clock.equals(identity) ? millis : 0;
-  }
-
   /** The form that the time has in a header. */
   @Override
   public String toString() {

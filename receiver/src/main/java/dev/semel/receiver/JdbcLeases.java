@@ -39,13 +39,14 @@ final class JdbcLeases {
   static final String NOW_MILLIS = "floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
 
   /**
-   * The end of the latest lease that covers a call, or 0; its parameters are {@link #endArguments}.
-   * The row for older processes counts only for a lease that comes from one of their readings.
+   * The end of the latest lease that covers a call; its parameters are {@link #endArguments}. It is
+   * 0 if the call's own lease is on another clock, since the store may have been restored
+   * meanwhile.
    */
   static final String END_MILLIS =
       """
-      (SELECT coalesce(max(end_millis), 0) FROM semel_lease WHERE cluster = ? AND view = ?
-        AND (grp = ? AND clock = %s OR grp = ? AND clock = ? AND clock = %s))
+      coalesce((SELECT end_millis FROM semel_lease
+        WHERE cluster = ? AND grp = ? AND view = ? AND clock = ? AND clock IN (%s, %s)), 0)
       """
           .formatted(CLOCK, START);
 
@@ -59,12 +60,13 @@ final class JdbcLeases {
     Source source = call.source();
     ClockTime lease = call.lease();
     String clock = lease == null ? "" : lease.clock();
-    return new Object[] {source.cluster(), call.view(), ownRow(source), source.group(), clock};
+    int row = clock.equals(startOf(clock)) ? source.group() : ownRow(source);
+    return new Object[] {source.cluster(), row, call.view(), clock};
   }
 
-  /** The lease's end on the clock of that identity, or 0 if it is on another clock. */
-  static long endOn(String identity, ClockTime lease) {
-    return Math.max(lease.millisOn(identity), lease.millisOn(startOf(identity)));
+  /** Whether the lease is on the clock of that identity, as this build or an older one names it. */
+  static boolean isOn(String identity, ClockTime lease) {
+    return lease.clock().equals(identity) || lease.clock().equals(startOf(identity));
   }
 
   /** The identity without its turn. */

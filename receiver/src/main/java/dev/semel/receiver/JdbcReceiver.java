@@ -130,7 +130,9 @@ public final class JdbcReceiver {
         transaction.begin();
         tables.raiseFence(call.source(), call.view());
         transaction.commit();
-      } else if (lease != null && JdbcLeases.endOn(clock, lease) > gate.leaseEndMillis()) {
+      } else if (lease != null
+          && JdbcLeases.isOn(clock, lease)
+          && lease.millis() > gate.leaseEndMillis()) {
         // This commits by itself, so that the lease's row is not locked while an action runs.
         leases.extend(call.source(), call.view(), lease);
         transaction.commit();

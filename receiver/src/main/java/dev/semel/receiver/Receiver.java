@@ -184,12 +184,22 @@ public final class Receiver {
       fence.raise(call.view());
       records.fence(call.source(), call.view());
     }
-    ClockTime lease = call.lease();
-    long leaseEndMillis =
-        lease == null ? Long.MAX_VALUE : fence.extendLease(lease.millisOn(clock.identity()));
+    long leaseEndMillis = extendLease(fence, call.lease());
     return call instanceof Call.Effect effect
         ? decideEffect(effect, source, leaseEndMillis)
         : decideControl(call, source);
+  }
+
+  /**
+   * Returns the time until which the call may take an effect. No renewal covers a call whose lease
+   * is on another clock: the store may have been restored since, and the renewal may be that of
+   * another destination, which lost nothing.
+   */
+  private long extendLease(Fence fence, @Nullable ClockTime lease) {
+    if (lease == null) {
+      return Long.MAX_VALUE;
+    }
+    return lease.clock().equals(clock.identity()) ? fence.extendLease(lease.millis()) : 0;
   }
 
   private @Nullable Answer decideEffect(Call.Effect call, SourceState source, long leaseEndMillis) {

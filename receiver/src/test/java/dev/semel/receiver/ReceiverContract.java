@@ -112,6 +112,17 @@ abstract class ReceiverContract {
     assertThat(answer(leased(1, 1, inAnHour()), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
   }
 
+  /** The store may have been restored since, which the sender has yet to check for this source. */
+  @Test
+  void aRenewalCoversNoCallWhoseLeaseIsFromBeforeARestart() throws Exception {
+    Call waiting = leased(1, 1, inAnHour());
+    restart();
+    answer(new Call.Fence(new Source(SOURCE.cluster(), SOURCE.group(), 9), 1, inAnHour()));
+
+    assertThat(answer(waiting, () -> DONE)).isEqualTo(Refusal.LEASE_EXPIRED);
+    assertThat(answer(leased(1, 1, now()), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));
+  }
+
   @Test
   void viewZeroHoldsALeaseAlthoughItNeverRaisedTheFence() throws Exception {
     assertThat(answer(leased(1, 0, inAnHour()), () -> DONE)).isEqualTo(new Answer.Accepted(DONE));

@@ -13,6 +13,7 @@ final class LeaseChecks {
           new Check("the clock counts milliseconds", LeaseChecks::countsMilliseconds),
           new Check("an effect is taken only within a lease", LeaseChecks::takesOnlyWithinALease),
           new Check("a lease is renewed by a control call", LeaseChecks::remembersRenewals),
+          new Check("a renewal covers no lease of another clock", LeaseChecks::keepsClocksApart),
           new Check("a lease covers one view of one group", LeaseChecks::keepsLeasesApart));
 
   /** The risk that remains with a receiver that has no leases. */
@@ -75,6 +76,15 @@ final class LeaseChecks {
     probe.withLease(ended).effect(2, 1).expect("accepted");
     renewed.closed(2, "").expect("ok");
     probe.withLease(ended).effect(3, 2).expect("accepted");
+  }
+
+  private static void keepsClocksApart(ProbeSender probe) {
+    Time running = probe.fence(1).clock().plusMillis(HOUR_MILLIS);
+    probe.withLease(running).toOtherDestination().fence(1).expect("ok");
+    probe
+        .withLease(new Time("another-clock", running.millis()))
+        .effect(1, 1)
+        .expect("lease-expired");
   }
 
   private static void keepsLeasesApart(ProbeSender probe) {

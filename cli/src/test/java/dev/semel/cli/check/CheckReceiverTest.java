@@ -46,7 +46,7 @@ class CheckReceiverTest {
   @ValueSource(strings = {"1.1", "2"})
   void theLibraryPasses(String http) throws IOException {
     assertThat(check(List.of(receiver(Flaw.NONE, 5)), "--http", http, "--restart")).isZero();
-    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(20);
+    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(21);
   }
 
   /** The flaws that only a race shows get actions that last long enough to be raced. */
@@ -78,6 +78,7 @@ class CheckReceiverTest {
     "JUDGES_LEASES_BY_ITS_LAST_REPLY,    1, an effect is taken only within a lease",
     "REQUIRES_A_LEASE,                   1, an effect is taken only within a lease",
     "FORGETS_RENEWALS,                   1, a lease is renewed by a control call",
+    "RENEWS_ACROSS_CLOCKS,               1, a renewal covers no lease of another clock",
     "KEEPS_ONE_LEASE_FOR_ALL,            1, a lease covers one view of one group",
     "IGNORES_ACKNOWLEDGED,               1, an effect call finds a restore",
     "EXPECTS_MORE_THAN_ACKNOWLEDGED,     1, an effect call finds a restore",

@@ -64,6 +64,7 @@ final class FlawedReceiver implements HttpHandler, Journal {
     JUDGES_LEASES_BY_ITS_LAST_REPLY,
     REQUIRES_A_LEASE,
     FORGETS_RENEWALS,
+    RENEWS_ACROSS_CLOCKS,
     KEEPS_ONE_LEASE_FOR_ALL,
     IGNORES_ACKNOWLEDGED,
     EXPECTS_MORE_THAN_ACKNOWLEDGED,
@@ -187,6 +188,8 @@ final class FlawedReceiver implements HttpHandler, Journal {
       case JUDGES_LEASES_BY_ITS_LAST_REPLY ->
           new ClockTime(lease.clock(), lease.millis() + readClock() - lastShownMillis);
       case FORGETS_RENEWALS -> call instanceof Call.Effect ? lease : null;
+      case RENEWS_ACROSS_CLOCKS ->
+          lease.clock().equals("clock" + clocks) ? lease : new ClockTime("clock" + clocks, 0);
       case KEEPS_ONE_LEASE_FOR_ALL -> new ClockTime(lease.clock(), latestLeaseMillis);
       default -> lease;
     };
