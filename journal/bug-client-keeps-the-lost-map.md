@@ -11,4 +11,4 @@ second run does that if the first did not get so far.
 
 **Cost.** Versions are no longer small numbers after a restore.
 
-**Test.** `MapChangesTest.eachRestoreRaisesTheVersionOnce…`; `RecoverTest.aRestoreAtNewAddresses…`.
+**Test.** `MapChangesTest.eachRestoreRaisesTheVersionOnce…`; `RestoreTest.aRestoreAtNewAddresses…`.

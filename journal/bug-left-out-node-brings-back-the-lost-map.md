@@ -11,4 +11,4 @@ been given up, with no report.
 
 **Cost.** None.
 
-**Test.** `MapChangesTest.eachRestoreRaisesTheVersionOnce…`; `RecoverTest.aRestoreAtNewAddresses…`.
+**Test.** `MapChangesTest.eachRestoreRaisesTheVersionOnce…`; `RestoreTest.aRestoreAtNewAddresses…`.

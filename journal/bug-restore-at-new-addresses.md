@@ -12,4 +12,4 @@ node has called from the map's. `recover copies` puts the addresses in the map, 
 **Cost.** A connection's first frame also carries the caller's address.
 
 **Test.** `PeerNetworkTest.nodesThatHaveAllMovedFindEachOtherByTheClusterFile` and `aNodeThatStayedFollows…`;
-`RecoverTest.aRestoreAtNewAddresses…`.
+`RestoreTest.aRestoreAtNewAddresses…`.

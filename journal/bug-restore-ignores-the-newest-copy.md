@@ -16,5 +16,5 @@ It also hands out the newest map, since the older copies' cluster files may not 
 says so.
 
 **Test.** `RestoreTest.theNewestCopyWinsThoughTheOlderOnesNeverHeardOfItsNode` and `soDoesTheCopyOfALearner`, `RestoreScriptsTest`,
-`RecoverTest`. The simulator's lossy restore now takes its copies at different moments while groups move, with `NewestCopyKept`. It also
+`RestoreTest`. The simulator's lossy restore now takes its copies at different moments while groups move, with `NewestCopyKept`. It also
 includes disks with unfound rot again, which it had skipped since seed 101506: a copy now carries its rot's mark with it.

@@ -12,4 +12,4 @@ has those as leaving before it names any log.
 
 **Cost.** That version of the map is handed out without a commit, since the map's group may need those nodes. The operator removes them again.
 
-**Test.** `RecoverTest.aRestoreGoesOnFromANodeThatALaterMapHasForgotten`.
+**Test.** `RestoreTest.aRestoreGoesOnFromANodeThatALaterMapHasForgotten`.

@@ -12,4 +12,4 @@ refuse to go on while any node that they reach listens at the map's address.
 
 **Cost.** Up to 3 s more when old addresses are silent. If every moved node's original is down, a trial cannot be told from a restore.
 
-**Test.** `RecoverTest.aTrialOfABackupIsRefusedIfItReachesALiveNode`.
+**Test.** `TrialTest.isRefusedIfItReachesALiveNode`.

@@ -1,6 +1,5 @@
 package dev.semel.cli;
 
-import dev.semel.server.Halt;
 import dev.semel.server.Node;
 import dev.semel.server.NodeOptions;
 import dev.semel.server.Ports;
@@ -48,14 +47,8 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Node node = Node.start(new NodeOptions(config.read(), id, data, bind, insecure), ports.get());
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+    StopHook.beforeExit(node::stop);
     Thread.sleep(Long.MAX_VALUE);
     return 0;
-  }
-
-  private static void stop(Node node) {
-    node.stop();
-    // Otherwise the exit code would be the signal's, which service managers take for a failure.
-    Halt.with(0);
   }
 }

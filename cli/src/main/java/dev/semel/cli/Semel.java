@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,7 +63,11 @@ public final class Semel implements Supplier<Ports> {
    * wrong or unsafe. A node that has started does not return.
    */
   public static int execute(Ports ports, String... args) {
-    return commandLine(ports).execute(args);
+    IntSupplier command = () -> commandLine(ports).execute(args);
+    // The hook comes before the arguments are parsed, which takes a large part of a node's boot.
+    return args.length > 0 && args[0].equals("node")
+        ? StopHook.around(command)
+        : command.getAsInt();
   }
 
   static CommandLine commandLine(Ports ports) {

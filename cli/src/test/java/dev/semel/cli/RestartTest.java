@@ -17,6 +17,18 @@ import org.junit.jupiter.api.Test;
 
 class RestartTest extends ProcessTest {
   @Test
+  void aNodeThatIsToldToStopDuringItsBootExitsWithZero() throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", cluster.config().toString()).start().waitFor())
+        .isZero();
+    cluster.start(1);
+
+    // The pipe opens once the node reads its cluster file, and holds the boot at that point.
+    try (var _ = Files.newOutputStream(cluster.config())) {
+      assertThat(cluster.node(1).stop()).isZero();
+    }
+  }
+
+  @Test
   void aNodeThatIsToldToStopHandsOverAndStatusSaysWhatIsLeft() throws Exception {
     ClusterStatus before = cluster.configure(SMALL, 3).startAll();
     int busy = before.groups().getFirst().primary();

@@ -164,9 +164,15 @@ public final class ClusterAdmin implements AutoCloseable {
    */
   public ClusterMap change(UnaryOperator<ClusterMap> change)
       throws IOException, InterruptedException {
+    return change(change, List.of());
+  }
+
+  /** As {@link #change(UnaryOperator)}, but these nodes need not listen at their new addresses. */
+  ClusterMap change(UnaryOperator<ClusterMap> change, List<NodeEntry> givenUp)
+      throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return attempt(change);
+        return attempt(change, givenUp);
       } catch (IOException e) {
         if (attempt == MAX_ATTEMPTS) {
           throw e;
@@ -180,13 +186,14 @@ public final class ClusterAdmin implements AutoCloseable {
     return !status.serving() || (status.healthy() && !status.ready());
   }
 
-  private ClusterMap attempt(UnaryOperator<ClusterMap> change) throws IOException {
+  private ClusterMap attempt(UnaryOperator<ClusterMap> change, List<NodeEntry> givenUp)
+      throws IOException {
     ClusterStatus clusterStatus = clusterStatus();
     ClusterMap next = change.apply(clusterStatus.map());
     if (next.version() == clusterStatus.map().version()) {
       return next;
     }
-    clusterStatus.checkSafe(next);
+    clusterStatus.checkSafe(next, givenUp);
     ClusterStatus.Group authority = clusterStatus.groups().get(MapAuthority.groupIn(next));
     Integer primary = authority.primary();
     if (primary == null) {

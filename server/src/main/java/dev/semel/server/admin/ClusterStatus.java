@@ -170,7 +170,14 @@ public record ClusterStatus(
    * throughout. A node gets new addresses only once it runs there.
    */
   public void checkSafe(ClusterMap next) {
-    next.nodes().forEach(this::checkListens);
+    checkSafe(next, List.of());
+  }
+
+  /** Nodes that a restore has given up run nowhere, so they take their addresses unchecked. */
+  void checkSafe(ClusterMap next, List<NodeEntry> givenUp) {
+    next.nodes().stream()
+        .filter(node -> givenUp.stream().noneMatch(node::hasAddressesOf))
+        .forEach(this::checkListens);
     for (Group group : groups()) {
       List<Integer> wanted = next.placement().get(group.group());
       if (Set.copyOf(wanted).equals(Set.copyOf(map.placement().get(group.group())))) {

@@ -176,8 +176,16 @@ public final class GroupRecovery {
         || status.groups().get(MapAuthority.groupIn(status.map())).primary() == null) {
       return false;
     }
-    List<NodeEntry> running = admin.runningAsListed(status);
-    admin.change(map -> MapChanges.afterRestore(map, restoredMillis, running));
+    // In a trial of a backup, the map's address of a node that was given up is a live node's.
+    List<NodeEntry> silent =
+        givenUp.stream()
+            .filter(
+                node -> status.map().node(node).isPresent() && !status.answers().containsKey(node))
+            .map(node -> admin.addressOf(node, status.map()))
+            .toList();
+    List<NodeEntry> listed = new ArrayList<>(admin.runningAsListed(status));
+    listed.addAll(silent);
+    admin.change(map -> MapChanges.afterRestore(map, restoredMillis, listed), silent);
     return true;
   }
 

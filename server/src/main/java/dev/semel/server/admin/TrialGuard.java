@@ -9,30 +9,42 @@ import org.jspecify.annotations.Nullable;
  * If a node runs both at a new address and at the map's, the map's addresses are the live ones.
  */
 final class TrialGuard {
+  private final ClusterAdmin admin;
   private final ClusterMap first;
   private final @Nullable Integer runningTwice;
 
   /** {@code before} is the status from before the recovery has changed the map. */
   TrialGuard(ClusterAdmin admin, ClusterStatus before) {
+    this.admin = admin;
     first = before.map();
     runningTwice = admin.runningTwice(before).orElse(null);
   }
 
-  /** Returns the status, unless it mixes nodes of a trial with live ones. */
+  /**
+   * Returns the status, unless it mixes nodes of a trial with live ones, or would once a live node
+   * is back.
+   */
   ClusterStatus check(ClusterStatus status) {
     if (runningTwice == null) {
       return status;
     }
     for (NodeEntry live : first.nodes()) {
       NodeStatus answer = status.answers().get(live.id());
+      NodeEntry listed = admin.addressOf(live.id(), first);
       if (answer != null && (answer.listens() == null || answer.listens().hasAddressesOf(live))) {
-        throw new IllegalArgumentException(
-            """
-            node %d runs twice, at its new address and at the map's, and node %d answers at the map's, %s.
-            To try a backup out, list every node at an address of its own. To restore, stop the old nodes."""
-                .formatted(runningTwice, live.id(), live.http()));
+        throw refusal(runningTwice, live, "answers at");
+      } else if (listed.http().equals(live.http()) || listed.peer().equals(live.peer())) {
+        throw refusal(runningTwice, live, "would stay at");
       }
     }
     return status;
+  }
+
+  private static IllegalArgumentException refusal(int twice, NodeEntry live, String relation) {
+    return new IllegalArgumentException(
+        """
+        node %d runs twice, at its new address and at the map's, and node %d %s the map's, %s.
+        To try a backup out, list every node at an address of its own. To restore, stop the old nodes."""
+            .formatted(twice, live.id(), relation, live.http()));
   }
 }

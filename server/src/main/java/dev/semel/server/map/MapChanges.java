@@ -72,9 +72,9 @@ public final class MapChanges {
    * made from the restore's time, in seconds.
    */
   public static ClusterMap afterRestore(
-      ClusterMap map, long restoredMillis, List<NodeEntry> running) {
+      ClusterMap map, long restoredMillis, List<NodeEntry> listed) {
     long least = Duration.between(VERSION_ORIGIN, Instant.ofEpochMilli(restoredMillis)).toSeconds();
-    List<NodeEntry> nodes = map.nodesAt(running);
+    List<NodeEntry> nodes = map.nodesAt(listed);
     if (map.version() >= least && nodes.equals(map.nodes())) {
       return map;
     }
