@@ -8,10 +8,9 @@ lost its field, and a voucher got the fee of the card that it replaced. A list w
 **Cause.** Each read, each list and each nested object was judged alone.
 
 **Fix.** A field that the same run has read through another class is not kept. An element is followed to any list of its record. Nothing passes to an
-object with another type ID. An element that its constructor changed is matched by its index.
+object with another type ID. [The present rules](bug-swapped-object-takes-anothers-fields.md) keep all of that.
 
-**Cost.** A field that was removed from a list's elements must still be named in `@JsonIgnoreProperties` before such an element can change: no node
-can tell it from a newer jar's field.
+**Cost.** See [the case of a removed field](bug-removed-field-freezes-a-list.md).
 
-**Test.** `RollingJarsTest.aFieldThatTheRunReadsAsAnotherTypeIsMigratedAndNotKept` and
+**Test.** `UnknownFieldsTest.aFieldThatTheRunReadsAsAnotherTypeIsMigratedAndNotKept` and
 `aFieldFollowsItsElementToAnotherListAndDoesNotPassToAnotherKind`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a field is left to its migration, as [this page](bug-kept-field-goes-astray.md) says with the cost.
 
-**Test.** `RollingJarsTest.aFieldThatTheRunReadsAsAnotherTypeIsMigratedAndNotKept`.
+**Test.** `UnknownFieldsTest.aFieldThatTheRunReadsAsAnotherTypeIsMigratedAndNotKept`.

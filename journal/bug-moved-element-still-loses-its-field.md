@@ -7,11 +7,9 @@ empty, or into a field. The field that only the newer jar knew was gone.
 
 **Cause.** An element was seen to leave only a list that still existed, and to arrive only as a direct element of a list.
 
-**Fix.** `Moves` collects all that leaves a place and all that is new in one, at any depth, and matches them by their known fields. If an element is
-gone and a like object is new, `put` throws.
+**Fix.** An object is followed to any place, by [its instance or its known fields](bug-swapped-object-takes-anothers-fields.md).
 
-**Cost.** That refusal now covers more places. An object that replaces another in a field still counts as that one, edited, unless it equals an
-element that has left a list.
+**Cost.** `put` throws if an object is gone and a new one may or may not be its edited version.
 
-**Test.** `RollingJarsTest.aFieldFollowsItsObjectBetweenAnyTwoPlacesOfARecord`, `anElementThatTradesPlacesWithAFieldsObjectKeepsItsOwnFields` and
-`aWriteFailsIfAnElementChangesOnItsWayToAField`.
+**Test.** `UnknownFieldsTest.aFieldFollowsItsObjectBetweenAnyTwoPlacesOfARecord`, `anElementThatTradesPlacesWithAFieldsObjectKeepsItsOwnFields` and
+`anElementThatChangesOnItsWayToAFieldKeepsItsFields`.

@@ -6,14 +6,12 @@
 
 **Cause.** A record is bound to a class, and replaced whole.
 
-**Fix.** A run notes the unknown fields of what it reads. If it puts a value of the same class under that name, they are put back: by name in objects
-and maps, and in a list on the element whose known fields are unchanged. If an element with such fields is gone and another is new, nothing tells a
-change from a replacement, so the `put` throws. Naming a field in `@JsonIgnoreProperties` drops it on purpose.
+**Fix.** A run notes the unknown fields of each object that it reads, and writes them with that object or
+[its successor](bug-swapped-object-takes-anothers-fields.md). Naming a field in `@JsonIgnoreProperties` drops it on purpose.
 
 **Cost.** A field that was removed from a class now stays in its records until it is named so. A kept field is not updated with its neighbours.
-Jackson does not report unknown fields beside `@JsonUnwrapped`, so those are still dropped.
 
 **Tried and failed.** Refusing every such write was ruled out without being built: a jar that is rolled back could not write any record that its
 successor had touched.
 
-**Test.** `RollingJarsTest`.
+**Test.** `UnknownFieldsTest`.

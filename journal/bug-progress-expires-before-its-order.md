@@ -11,7 +11,6 @@ writes: one that is written while expiry is held back goes into a wider bucket, 
 **Fix.** `place` writes the progress too, and an order with none counts as expired. The tuned Larkfield marks such orders with a spare bit, so those of
 an earlier release are read as before.
 
-**Cost.** One more write of two bytes for each order, which the published figures do not include. In the plain Larkfield, an order that the earlier jar
-placed gets 404 until its first outcome.
+**Cost.** One more write of two bytes for each order, which the published figures do not include. The plain Larkfield [lacked such a mark](bug-larkfield-upgrade-refuses-a-cancel.md) at first.
 
 **Test.** `LarkfieldTest.anOrderWhoseProgressExpiresFirstIsNotCancelledWithoutARefund` in `examples/larkfield-plain`, for both.

@@ -1,19 +1,22 @@
 # A removed field freezes a list's elements
 
-Open.
+Open, for the changes that cannot be told from replacements.
 
 **Found by** a model, testing [the keeping of unknown fields](bug-older-jar-drops-fields.md) from outside.
 
 **How it showed.** A release had removed a field from the class of a list's elements. A command that changed such an element got 500, where the last
 release confirmed it.
 
-**Cause.** The element has a field that its class does not know, and no name by which its changed version could be recognised.
+**Cause.** The element has a field that its class does not know, and it was recognised only if none of its known fields had changed.
 
-**Fix.** None in the node. The error names the field, and naming it in `@JsonIgnoreProperties` cures the jar.
+**Fix.** An element is now [recognised by its instance, or by its texts and IDs](bug-swapped-object-takes-anothers-fields.md). So elements can be edited,
+sorted, moved, removed, added, and replaced from the input.
 
-**Cost.** An upgrade step. The refusal stays because the old behaviour was worse: it silently lost a newer jar's confirmed data.
+**Cost.** `put` still throws if a handler constructs an object with another first text or ID in the place of one that has the field, and that now holds in
+fields and maps too. The error names the field, and naming it in `@JsonIgnoreProperties` cures the jar. The changelog has that step.
 
-**Tried and failed.** A jar that is older than the field and one that has removed it can be the same bytes, and read the same record. One must keep
-the field, and the other may drop it. Keeping it by index would give a replaced element the field of another.
+**Why there is no fix for the rest.** A jar that is older than the field and one that has removed it can be the same bytes, and read the same record. A
+renamed object must keep the field, and a replacement must not take it. Either guess would silently damage a newer jar's confirmed data.
 
-**Test.** `RollingJarsTest.anElementWhoseClassHasLostAFieldCanBeChanged`, which is expected to fail.
+**Test.** `UnknownFieldsTest.anElementWhoseClassHasLostAFieldCanBeChanged` and `PartlyKnownRecordsTest`, whose
+`anObjectWhoseClassHasLostAFieldCanBeReplacedByANewOne` is expected to fail.

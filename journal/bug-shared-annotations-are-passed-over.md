@@ -1,18 +1,18 @@
 # Some of Jackson's annotations were passed over
 
-Open. One of its four cases is left.
-
 **Found by** a model, testing from outside.
 
-**How it showed.** An input ignored `@JsonSetter` and `@JsonProperty(required = true)`, and `@JsonEnumDefaultValue` did nothing.
+**How it showed.** An input ignored `@JsonSetter` and `@JsonProperty(required = true)`, and `@JsonEnumDefaultValue` did nothing. An input with a
+`READ_ONLY` primitive always got 400.
 
-**Cause.** The rule that makes an input's components required replaced the application's own, and Jackson's default for unknown constants is off.
+**Cause.** The rule that makes an input's components required replaced the application's own, and Jackson's default for unknown constants is off. Jackson
+gives a read-only component null, which an input's primitives refuse.
 
-**Fix.** The application's annotations come first. A record or an outcome takes the default constant; an input still gets 400.
+**Fix.** The application's annotations come first. A record or an outcome takes the default constant; an input still gets 400. An input's primitive
+that is ignored, in whichever way, has a deserializer that gives 0.
 
-**Cost.** An input with a primitive component that is `READ_ONLY` still gets 400. Use `@JsonIgnore`.
+**Cost.** None.
 
-**Tried and failed.** The default of 0 that cures `@JsonIgnore` on a primitive has no effect under `READ_ONLY`.
+**Tried and failed.** `Nulls.AS_EMPTY` cures only `@JsonIgnore`: Jackson drops the other kinds of ignored property before it reads that setting.
 
-**Test.** `AnnotationsTest.anInputMayHaveAReadOnlyPrimitive`, which is expected to fail, and
-`AnnotationsTest.anApplicationsOwnRulesForMissingAndUnknownValuesHold`.
+**Test.** `AnnotationsTest`: `anInputMayHaveAReadOnlyPrimitive`, `anInputMayHaveAPrimitiveThatIsIgnoredByName` and `anApplicationsOwnRulesForMissingAndUnknownValuesHold`.

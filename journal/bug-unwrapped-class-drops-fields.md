@@ -1,6 +1,4 @@
-# An older jar drops unknown fields beside @JsonUnwrapped
-
-Open.
+# An older jar dropped unknown fields beside @JsonUnwrapped
 
 **Found by** a model, while it made [records keep their unknown fields](bug-older-jar-drops-fields.md).
 
@@ -8,11 +6,11 @@ Open.
 
 **Cause.** Jackson offers such a class's spare fields to each unwrapped part, and then discards them without reporting any.
 
-**Fix.** None yet. Add a field to such a class one release before the first that fills it.
+**Fix.** Each part reports the fields that it lacks. Those that every part lacks are the owner's unknown fields.
 
-**Cost.** None.
+**Cost.** Such a field stays with the owner, also if the part that a newer jar gave it to is replaced.
 
-**Tried and failed.** Switching off `ignoreUnknown` makes Jackson report the fields of every other class, but not these. Comparing each stored record
-with its rewritten form would find them; that was not built.
+**Tried and failed.** Switching off `ignoreUnknown` makes Jackson report the fields of every other class, but not these. Comparing the stored record with its
+rewritten form was ruled out: it takes an alias for an unknown field.
 
-**Test.** `RollingJarsTest.aClassWithAnUnwrappedPartKeepsUnknownFields`, which is expected to fail.
+**Test.** `UnknownFieldsTest.aClassWithAnUnwrappedPartKeepsUnknownFields` and `PartlyKnownRecordsTest.aFieldBesideUnwrappedPartsIsUnknownOnlyIfAllOfThemLackIt`.

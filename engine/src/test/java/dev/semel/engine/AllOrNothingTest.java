@@ -38,7 +38,7 @@ class AllOrNothingTest {
   void aCommandThatUsesItsRecordsOnAnotherThreadFailsWhole() {
     for (Consumer<Transaction> use : USES) {
       GroupReply reply =
-          run(
+          app.run(
               tx -> {
                 tx.put("a", 1);
                 tx.emit(Effect.call("pay", "", 1));
@@ -54,7 +54,7 @@ class AllOrNothingTest {
   @Test
   void aRefusalOrAQuerysAnswerThatFollowsSuchAUseIsNotGiven() {
     GroupReply refused =
-        run(
+        app.run(
             tx -> {
               elsewhere(tx, () -> tx.get("a", Integer.class));
               throw Refusal.notFound("there is no a");
@@ -72,7 +72,7 @@ class AllOrNothingTest {
           tx.put("a", 1);
           elsewhere(tx, () -> tx.put("b", 1));
         };
-    run(tx -> tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, "")));
+    app.run(tx -> tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, "")));
     assertThat(group.engine.counters().get(Event.HANDLER_FAILURE)).isPositive();
     assertThat(has("a") || has("b")).isFalse();
   }
@@ -80,10 +80,10 @@ class AllOrNothingTest {
   @Test
   void aTransactionThatOutlivesItsRunNeitherChangesNorFailsALaterOne() {
     List<Transaction> kept = new ArrayList<>();
-    run(kept::add);
+    app.run(kept::add);
     for (Consumer<Transaction> use : USES) {
       GroupReply reply =
-          run(
+          app.run(
               tx -> {
                 tx.put("a", 1);
                 assertThat(elsewhere(tx, () -> use.accept(kept.getFirst()))).isFalse();
@@ -97,7 +97,7 @@ class AllOrNothingTest {
   @Test
   void catchingTheLimitOnEffectsDoesNotCommitTheFirstOnes() {
     GroupReply reply =
-        run(
+        app.run(
             tx -> {
               try {
                 for (int line = 0; line < 100; line++) {
@@ -118,15 +118,6 @@ class AllOrNothingTest {
     return CompletableFuture.runAsync(work, Thread::startVirtualThread)
         .handle((_, failure) -> failure == null)
         .join();
-  }
-
-  private GroupReply run(Consumer<Transaction> handler) {
-    return group.ask(
-        app.command(
-            tx -> {
-              handler.accept(tx);
-              return 0;
-            }));
   }
 
   private boolean has(String name) {

@@ -8,11 +8,13 @@ import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** An application whose handlers a test writes in place. It takes the shop's name and key. */
@@ -21,10 +23,12 @@ final class Scripted implements Application {
 
   OutcomeHandler onOutcome = (_, _) -> {};
 
+  private final TestGroup group;
   private final List<Function<Transaction, Object>> commands = new ArrayList<>();
   private final List<QueryHandler> queries = new ArrayList<>();
 
   Scripted(TestGroup group) {
+    this.group = group;
     group.applications = List.of(this);
   }
 
@@ -47,6 +51,21 @@ final class Scripted implements Application {
     queries.add(handler);
     return new GroupRequest.Query(
         "shop", key, "run", Map.of("index", Integer.toString(queries.size() - 1)));
+  }
+
+  /** Runs a command that replies with nothing of interest. */
+  GroupReply run(Consumer<Transaction> handler) {
+    return group.ask(
+        command(
+            tx -> {
+              handler.accept(tx);
+              return 0;
+            }));
+  }
+
+  /** A record's JSON. */
+  String read(String name) {
+    return TestGroup.body(group.ask(query((it, _) -> it.get(name, byte[].class).orElseThrow())));
   }
 
   @Override

@@ -53,7 +53,7 @@ class ValuesTest {
 
     assertThat(body(reply.join())).isEqualTo("4");
     assertThat(group.services.get("pay").actions).containsExactly("2", "3");
-    assertThat(read("a")).isEqualTo("1");
+    assertThat(app.read("a")).isEqualTo("1");
   }
 
   @Test
@@ -64,14 +64,14 @@ class ValuesTest {
 
   @Test
   void changingAnArrayThatWasReadChangesNoRecord() {
-    run(tx -> tx.put("a", 1));
-    run(
+    app.run(tx -> tx.put("a", 1));
+    app.run(
         tx -> {
           tx.get("a", byte[].class).orElseThrow()[0] = '2';
           tx.put("b", tx.get("a", byte[].class).orElseThrow());
           tx.get("b", byte[].class).orElseThrow()[0] = '3';
         });
-    assertThat(List.of(read("a"), read("b"))).containsOnly("1");
+    assertThat(List.of(app.read("a"), app.read("b"))).containsOnly("1");
   }
 
   @Test
@@ -91,7 +91,7 @@ class ValuesTest {
         group.ask(
             new GroupRequest.Command("shop", "ann", "run", command.idempotencyKey(), sent, 0));
     assertThat(((GroupReply.Done) again).repeated()).isTrue();
-    assertThat(read("masked")).isEqualTo("9");
+    assertThat(app.read("masked")).isEqualTo("9");
   }
 
   @Test
@@ -105,13 +105,13 @@ class ValuesTest {
           tx.put("cold", 0);
         };
     group.rows.cold = () -> true;
-    run(tx -> tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, "")));
+    app.run(tx -> tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, "")));
     assertThat(seen).containsExactly("{}", "{}");
   }
 
   @Test
   void halfASurrogatePairIsNeverStoredAsOtherText() {
-    run(tx -> tx.put("paid?", 1));
+    app.run(tx -> tx.put("paid?", 1));
     String cut = "paid\ud83d";
     assertThat(
             List.<Consumer<Transaction>>of(
@@ -119,11 +119,11 @@ class ValuesTest {
                 tx -> tx.delete(cut),
                 tx -> tx.put("copy", tx.get(cut, Integer.class).orElse(0)),
                 tx -> tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, cut))))
-        .map(handler -> problem(run(handler)))
+        .map(handler -> problem(app.run(handler)))
         .containsOnly(Problem.MALFORMED);
-    assertThat(read("paid?")).isEqualTo("1");
+    assertThat(app.read("paid?")).isEqualTo("1");
 
-    run(tx -> tx.put("paid😀", cut));
+    app.run(tx -> tx.put("paid😀", cut));
     assertThat(
             body(
                 group.ask(
@@ -194,18 +194,5 @@ class ValuesTest {
 
   private static GroupRequest.Command withKey(GroupRequest.Command command, String idempotencyKey) {
     return new GroupRequest.Command("shop", "ann", "run", idempotencyKey, command.body(), 0);
-  }
-
-  private GroupReply run(Consumer<Transaction> handler) {
-    return group.ask(
-        app.command(
-            tx -> {
-              handler.accept(tx);
-              return 0;
-            }));
-  }
-
-  private String read(String name) {
-    return body(group.ask(app.query((it, _) -> it.get(name, byte[].class).orElseThrow())));
   }
 }

@@ -32,11 +32,14 @@ public final class Handlers {
   /** A command's declaration. Its destinations are sorted. */
   public record Command<I>(Class<I> input, List<String> destinations, CommandHandler<I> handler) {
     public Object run(Transaction transaction) {
-      return handler.handle(transaction, ValueJson.readInput(transaction.rawInput(), input));
+      return handler.handle(
+          transaction,
+          WriteSet.given(transaction, ValueJson.readInput(transaction.rawInput(), input)));
     }
   }
 
-  private record GivenOutcome(ServiceAnswer answer, String context) implements Outcome {
+  private record GivenOutcome(Transaction transaction, ServiceAnswer answer, String context)
+      implements Outcome {
     @Override
     public boolean succeeded() {
       return answer.succeeded();
@@ -55,7 +58,7 @@ public final class Handlers {
     @Override
     public <T> T body(Class<T> type) {
       HandlerStack.requireRoom();
-      return ValueJson.readAnswer(answer.body(), type);
+      return WriteSet.given(transaction, ValueJson.readAnswer(answer.body(), type));
     }
   }
 
@@ -148,7 +151,7 @@ public final class Handlers {
       return null;
     }
     return transaction -> {
-      handler.handle(transaction, new GivenOutcome(answer, effect.context()));
+      handler.handle(transaction, new GivenOutcome(transaction, answer, effect.context()));
       return NO_REPLY;
     };
   }

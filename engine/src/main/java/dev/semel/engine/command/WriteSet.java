@@ -6,7 +6,7 @@ import dev.semel.api.Transaction;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.Intent;
 import dev.semel.engine.json.MalformedInput;
-import dev.semel.engine.json.StoredRecord;
+import dev.semel.engine.json.PartlyKnownRecords;
 import dev.semel.engine.json.Unicode;
 import dev.semel.engine.json.ValueJson;
 import dev.semel.engine.port.Limits;
@@ -132,6 +132,18 @@ public abstract class WriteSet<R> implements Transaction {
     return reply;
   }
 
+  /** Notes a value that came from outside, so that it passes for no edited record. */
+  static <T> T given(Transaction transaction, T value) {
+    if (transaction instanceof WriteSet<?> run && run.isOnOwnThread()) {
+      run.partlyKnown.onGiven(value);
+    }
+    return value;
+  }
+
+  private synchronized boolean isOnOwnThread() {
+    return isOnOwnThread.getAsBoolean();
+  }
+
   public final List<Touched<R>> records() {
     return records;
   }
@@ -152,9 +164,7 @@ public abstract class WriteSet<R> implements Transaction {
     if (value == null || type == byte[].class) {
       return Optional.ofNullable(type.cast(value));
     }
-    StoredRecord<T> stored = new StoredRecord<>(value, type);
-    partlyKnown.note(name, stored);
-    return Optional.of(stored.value());
+    return Optional.of(partlyKnown.read(name, value, type));
   }
 
   @Override
@@ -174,7 +184,7 @@ public abstract class WriteSet<R> implements Transaction {
   public final void delete(String name) {
     HandlerStack.requireRoom();
     write(name, null, null);
-    partlyKnown.forget(name);
+    partlyKnown.onDeleted(name);
   }
 
   @Override
@@ -236,7 +246,8 @@ public abstract class WriteSet<R> implements Transaction {
 
   private byte[] toRecord(String name, Object value) {
     HandlerStack.requireRoom();
-    return partlyKnown.complete(name, value, ValueJson.writeRecord(value));
+    checkRunning();
+    return partlyKnown.write(name, value);
   }
 
   /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */
@@ -302,7 +313,7 @@ public abstract class WriteSet<R> implements Transaction {
     }
   }
 
-  private void checkRunning() {
+  private synchronized void checkRunning() {
     if (ended) {
       throw new IllegalStateException("a handler's records cannot be used after it has returned");
     } else if (!isOnOwnThread.getAsBoolean()) {

@@ -1,10 +1,13 @@
 package dev.semel.engine.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,5 +46,15 @@ final class Binder {
 
   byte[] write(@Nullable Object value) throws IOException {
     return writers.get(value == null ? Object.class : value.getClass()).writeValueAsBytes(value);
+  }
+
+  /** Writes through a generator that watches what is written. */
+  byte[] write(Object value, UnaryOperator<JsonGenerator> watched) throws IOException {
+    ObjectWriter writer = writers.get(value.getClass());
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator out = watched.apply(writer.createGenerator(bytes))) {
+      writer.writeValue(out, value);
+    }
+    return bytes.toByteArray();
   }
 }

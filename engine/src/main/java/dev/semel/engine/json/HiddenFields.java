@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses to write an object of which Jackson sees no field, although it has some. It would be
@@ -42,6 +43,15 @@ final class HiddenFields extends BeanSerializerModifier {
   /** The fields that the application's classes declare, and have not said to leave out. */
   static List<Field> ownState(Class<?> type) {
     return OWN_STATE.get(type);
+  }
+
+  /** Reads a field of {@link #ownState}. */
+  static @Nullable Object valueOf(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("an application's fields are open to Semel", e);
+    }
   }
 
   /**

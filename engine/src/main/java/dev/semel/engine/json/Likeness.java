@@ -3,7 +3,9 @@ package dev.semel.engine.json;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -87,16 +89,45 @@ final class Likeness {
     open.put(value, copy);
     try {
       for (Field field : HiddenFields.ownState(value.getClass())) {
-        if (!holds(field.get(value), field.get(copy), field.getAnnotation(JsonFormat.class))) {
+        Object own = HiddenFields.valueOf(field, value);
+        Object copied = HiddenFields.valueOf(field, copy);
+        JsonFormat format = field.getAnnotation(JsonFormat.class);
+        if (!holds(own, copied, format)
+            && !(isUnset(own) && holds(throughGetter(field, value), copied, format))) {
           return false;
         }
       }
       return true;
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("an application's fields are open to Semel", e);
     } finally {
       open.remove(value);
     }
+  }
+
+  private static boolean isUnset(@Nullable Object value) {
+    return value == null
+        || isEmpty(value)
+        || (value instanceof Number number && number.doubleValue() == 0);
+  }
+
+  /** A getter may give a default for a field that is unset. Storing that default loses nothing. */
+  private static @Nullable Object throughGetter(Field field, Object owner) {
+    String name = field.getName();
+    for (Class<?> type : ApplicationTypes.of(owner.getClass())) {
+      for (Method method : type.getDeclaredMethods()) {
+        if (method.getParameterCount() == 0
+            && (type.isRecord()
+                ? method.getName().equals(name)
+                : method.getName().replaceFirst("^(get|is)", "").equalsIgnoreCase(name))
+            && method.trySetAccessible()) {
+          try {
+            return method.invoke(owner);
+          } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(method + " failed", e);
+          }
+        }
+      }
+    }
+    return HiddenFields.valueOf(field, owner);
   }
 
   private boolean alike(Collection<?> all, Collection<?> copies, @Nullable JsonFormat format) {
@@ -159,6 +190,7 @@ final class Likeness {
         || copy instanceof Boolean
         || copy instanceof Integer
         || copy instanceof Long
+        || copy instanceof BigInteger
         || copy instanceof BigDecimal
         || copy.equals(value);
   }

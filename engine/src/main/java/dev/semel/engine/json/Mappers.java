@@ -52,6 +52,9 @@ final class Mappers {
               .annotationIntrospector(new RecordAnnotations())
               .addModule(OwnJackson.module(false))
               .addModule(
+                  new SimpleModule("unknown-fields")
+                      .setDeserializerModifier(new UnknownFields.Collecting()))
+              .addModule(
                   new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
               .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
               .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)

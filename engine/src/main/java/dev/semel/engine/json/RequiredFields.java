@@ -5,10 +5,15 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.deser.std.StdDeserializer;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.io.IOException;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -30,12 +35,20 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
                 || (!isNullable(component) && !isIgnored(component)));
   }
 
+  /** Jackson would give an ignored component null, which an input's primitives refuse. */
+  @Override
+  public @Nullable Object findDeserializer(Annotated annotated) {
+    RecordComponent component = componentOf(annotated);
+    return component != null && isIgnored(component) && component.getType().isPrimitive()
+        ? new Zero(component.getType())
+        : super.findDeserializer(annotated);
+  }
+
   @Override
   public JsonSetter.Value findSetterInfo(Annotated annotated) {
     RecordComponent component = componentOf(annotated);
     if (component != null && isIgnored(component)) {
-      return JsonSetter.Value.forValueNulls(
-          component.getType().isPrimitive() ? Nulls.AS_EMPTY : Nulls.SET);
+      return JsonSetter.Value.forValueNulls(Nulls.SET);
     }
     return component == null
         ? super.findSetterInfo(annotated)
@@ -83,5 +96,26 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
   private static boolean hasNullable(AnnotatedElement element) {
     return Arrays.stream(element.getAnnotations())
         .anyMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+  }
+
+  /** Gives a primitive its default, whatever the input says. */
+  private static final class Zero extends StdDeserializer<Object> {
+    private static final long serialVersionUID = 1;
+
+    Zero(Class<?> primitive) {
+      super(primitive);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      parser.skipChildren();
+      return getNullValue(context);
+    }
+
+    @Override
+    public Object getNullValue(DeserializationContext context) {
+      return ClassUtil.defaultValue(handledType());
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,10 +95,12 @@ final class RoundTrip {
     return own.isEmpty() && isPublic ? List.of(type) : own;
   }
 
-  private static @Nullable Collection<?> elementsOf(Object value) {
+  static @Nullable Collection<?> elementsOf(Object value) {
     return switch (value) {
       case Collection<?> collection -> collection;
       case Map<?, ?> map -> map.values();
+      case Map.Entry<?, ?> entry when ApplicationTypes.of(value.getClass()).isEmpty() ->
+          Collections.singleton(entry.getValue());
       case Object[] array -> Arrays.asList(array);
       default -> null;
     };

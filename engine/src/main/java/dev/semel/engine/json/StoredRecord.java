@@ -1,64 +1,105 @@
 package dev.semel.engine.json;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A record that a handler has read, with the fields that its type lacks. */
-public final class StoredRecord<T> {
+/** A record that a handler has read, with the fields that its classes lack. */
+final class StoredRecord<T> {
   private final byte[] json;
   private final Class<T> type;
   private final UnknownFields unknown = new UnknownFields();
   private final T value;
 
+  private WrittenObject.@Nullable Tree unchanged;
+
+  /** For each object of {@link #unchanged}, the instance that the handler was given. */
+  private final IdentityHashMap<Object, Object> instances = new IdentityHashMap<>(0);
+
+  /** Instances with unknown fields whose places in the record cannot be found. */
+  private final List<Object> placeless = new ArrayList<>(0);
+
   /** Binds a record. The array must not change afterwards. */
-  public StoredRecord(byte[] json, Class<T> type) {
+  StoredRecord(byte[] json, Class<T> type) {
     this.json = json;
     this.type = type;
     this.value = ValueJson.readRecord(json, type, unknown);
   }
 
-  public T value() {
+  T value() {
     return value;
   }
 
-  public boolean hasUnknownFields() {
+  List<Object> objects() {
+    return unknown.objects();
+  }
+
+  boolean hasUnknownFields() {
     return !unknown.isEmpty();
   }
 
+  Map<String, TokenBuffer> unknownFieldsOf(Object instance) {
+    return unknown.of(instance);
+  }
+
   /** Whether {@code next} is a later version of this value, and no value of another kind. */
-  public boolean isRewrittenBy(Object next) {
+  boolean isRewrittenBy(Object next) {
     return next.getClass() == value.getClass()
         || (value instanceof Object[] && next instanceof Collection);
   }
 
-  /**
-   * The JSON of that later version, with the unknown fields added.
-   *
-   * @param others the same run's reads of this record as other types. A field that one of them
-   *     knows is no newer jar's, but one that the handler is migrating from.
-   */
-  public byte[] carryInto(byte[] next, List<StoredRecord<?>> others) {
-    try {
-      List<JsonNode> knownOtherwise = new ArrayList<>();
-      for (StoredRecord<?> other : others) {
-        knownOtherwise.add(other.known());
-      }
-      JsonNode merged = Trees.parse(next);
-      unknown.carrier(knownOtherwise).carry(Trees.parse(json), known(), merged);
-      return Trees.write(merged);
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "a " + type.getName() + " cannot be written back: " + ValueJson.reason(e), e);
-    }
+  Object instanceOf(WrittenObject object) {
+    return instances.getOrDefault(object.value, object.value);
+  }
+
+  List<Object> placeless() {
+    return placeless;
   }
 
   /** The handler may have changed the value that it was given, so the record is bound again. */
-  private JsonNode known() throws IOException {
-    T unchanged = ValueJson.readRecord(json, type, new UnknownFields());
-    return Trees.parse(Mappers.RECORDS.write(unchanged));
+  WrittenObject.Tree unchanged() throws IOException {
+    if (unchanged == null) {
+      UnknownFields again = new UnknownFields();
+      unchanged = WrittenObject.treeOf(ValueJson.readRecord(json, type, again));
+      for (int i = 0; i < again.objects().size(); i++) {
+        instances.put(again.objects().get(i), objects().get(i));
+      }
+      if (hasUnknownFields()) {
+        findCopies(again, unchanged.objects());
+      }
+    }
+    return unchanged;
+  }
+
+  /** A constructor or a getter may have put copies in the place of the objects that were bound. */
+  private void findCopies(UnknownFields bound, List<WrittenObject> written) throws IOException {
+    IdentityHashMap<Object, Object> replaced = new IdentityHashMap<>(instances);
+    written.forEach(object -> replaced.remove(object.value));
+    if (replaced.keySet().stream().allMatch(object -> bound.of(object).isEmpty())) {
+      return;
+    }
+    List<WrittenObject> originals = new ArrayList<>();
+    for (Object object : bound.objects()) {
+      if (replaced.containsKey(object)) {
+        WrittenObject.treeOf(object).objects().stream()
+            .limit(1)
+            .filter(it -> replaced.containsKey(it.value))
+            .forEach(originals::add);
+      }
+    }
+    Predecessors copied =
+        new Predecessors(originals, it -> it.value, written, instances::containsKey);
+    for (WrittenObject copy : written) {
+      WrittenObject original = copied.of(copy);
+      if (original != null) {
+        instances.put(copy.value, replaced.remove(original.value));
+      }
+    }
+    replaced.values().stream().filter(it -> !unknown.of(it).isEmpty()).forEach(placeless::add);
   }
 }

@@ -1,22 +1,49 @@
 package dev.semel.engine.json;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
-import java.util.HashSet;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import com.fasterxml.jackson.databind.util.NameTransformer;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of one stored record that its reader's type lacks, such as those of a newer jar. It
- * collects their names while the record is read.
+ * The objects that one stored record was bound to, each with the fields that its class lacks, such
+ * as those of a newer jar. It collects them while the record is read.
  */
 final class UnknownFields extends DeserializationProblemHandler {
-  private final Set<String> names = new HashSet<>();
-  private final Set<String> typeIdNames = new HashSet<>();
+  private final List<Object> objects = new ArrayList<>();
+  private Map<Object, Map<String, TokenBuffer>> byObject = Map.of();
+
+  /** Those of the object that is being bound, or null if none has been reported. */
+  private @Nullable Map<String, TokenBuffer> current;
+
+  boolean isEmpty() {
+    return byObject.isEmpty();
+  }
+
+  /** In an order that is the same for each binding of the record. */
+  List<Object> objects() {
+    return objects;
+  }
+
+  Map<String, TokenBuffer> of(Object object) {
+    return byObject.getOrDefault(object, Map.of());
+  }
 
   @Override
   public boolean handleUnknownProperty(
@@ -24,30 +51,112 @@ final class UnknownFields extends DeserializationProblemHandler {
       JsonParser parser,
       JsonDeserializer<?> deserializer,
       Object bean,
-      String name) {
-    Class<?> type = bean instanceof Class<?> given ? given : bean.getClass();
-    // The field may be named by an annotation that a node cannot obey.
-    OwnJackson.checkAnnotations(type);
-    for (Class<?> each : ApplicationTypes.of(type)) {
-      JsonTypeInfo ids = each.getAnnotation(JsonTypeInfo.class);
-      if (ids != null
-          && (!ids.property().isEmpty() || ids.use().getDefaultPropertyName() != null)) {
-        typeIdNames.add(
-            ids.property().isEmpty() ? ids.use().getDefaultPropertyName() : ids.property());
+      String name)
+      throws IOException {
+    Map<String, TokenBuffer> fields;
+    if (ClassUtil.isNonStaticInnerClass(bean.getClass())) {
+      if (!byObject.containsKey(bean)) {
+        add(bean, new LinkedHashMap<>());
       }
+      fields = of(bean);
+    } else {
+      fields = current = current == null ? new LinkedHashMap<>() : current;
     }
-    names.add(name);
-    return false;
+    if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+      fields.put(name, context.bufferAsCopyOfValue(parser));
+    }
+    return true;
   }
 
-  boolean isEmpty() {
-    return names.isEmpty();
+  private void add(Object object, @Nullable Map<String, TokenBuffer> fields) {
+    objects.add(object);
+    if (fields != null) {
+      // A field may be named by an annotation that a node cannot obey.
+      OwnJackson.checkAnnotations(object.getClass());
+      byObject = byObject.isEmpty() ? new IdentityHashMap<>() : byObject;
+      byObject.put(object, fields);
+    }
   }
 
-  /** Prepares to put them back, but for those that are in any of these trees. */
-  FieldCarrier carrier(List<JsonNode> knownOtherwise) {
-    Set<String> carried = new HashSet<>(names);
-    carried.removeIf(name -> knownOtherwise.stream().anyMatch(it -> it.findValue(name) != null));
-    return new FieldCarrier(carried, typeIdNames);
+  /**
+   * Each unwrapped part is offered all the fields that its owner lacks. So a field is unknown only
+   * if every part lacks it too, and it is then the owner's.
+   */
+  private void addPart(@Nullable Map<String, TokenBuffer> lacked) {
+    Map<String, TokenBuffer> fields = lacked == null ? new LinkedHashMap<>() : lacked;
+    if (current != null) {
+      fields.keySet().retainAll(current.keySet());
+    }
+    current = fields;
+  }
+
+  /** Has each object's deserializer say where it begins and ends. */
+  static final class Collecting extends BeanDeserializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonDeserializer<?> modifyDeserializer(
+        DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
+      // Jackson can construct an inner class only if it sees its own deserializer.
+      return standard instanceof BeanDeserializerBase && !description.isNonStaticInnerClass()
+          ? new Collector(standard, false)
+          : standard;
+    }
+  }
+
+  private static final class Collector extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    private final boolean isPart;
+
+    Collector(JsonDeserializer<?> standard, boolean isPart) {
+      super(standard);
+      this.isPart = isPart;
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+      return new Collector(standard, isPart);
+    }
+
+    @Override
+    public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer names) {
+      var part = (BeanDeserializerBase) _delegatee.unwrappingDeserializer(names);
+      return new Collector(part.withIgnoreAllUnknown(false), true);
+    }
+
+    @Override
+    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return collect(parser, context, null);
+    }
+
+    @Override
+    public @Nullable Object deserialize(
+        JsonParser parser, DeserializationContext context, Object merged) throws IOException {
+      return collect(parser, context, merged);
+    }
+
+    private @Nullable Object collect(
+        JsonParser parser, DeserializationContext context, @Nullable Object merged)
+        throws IOException {
+      var handlers = context.getConfig().getProblemHandlers();
+      UnknownFields unknown =
+          handlers == null ? new UnknownFields() : (UnknownFields) handlers.value();
+      Map<String, TokenBuffer> outer = unknown.current;
+      unknown.current = null;
+      Object object =
+          merged == null
+              ? super.deserialize(parser, context)
+              : super.deserialize(parser, context, merged);
+      Map<String, TokenBuffer> own = unknown.current;
+      unknown.current = outer;
+      if (isPart) {
+        unknown.addPart(own);
+      } else if (object != null) {
+        unknown.add(object, own == null || own.isEmpty() ? null : own);
+      }
+      return object;
+    }
   }
 }

@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An annotation is obeyed or refused, and never lets a value change. */
 class AnnotationsTest {
@@ -172,10 +171,28 @@ class AnnotationsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: shared-annotations-are-passed-over")
   void anInputMayHaveAReadOnlyPrimitive() {
     record Order(String item, @JsonProperty(access = JsonProperty.Access.READ_ONLY) long fee) {}
-    assertThat(ValueJson.readInput(json("item", "\"tea\""), Order.class).fee()).isZero();
+    record Renamed(
+        String item,
+        @JsonProperty(value = "tax", access = JsonProperty.Access.READ_ONLY) long fee,
+        @JsonProperty(access = JsonProperty.Access.READ_ONLY) String note) {}
+    for (String rest : List.of("", ",\"fee\":5")) {
+      assertThat(ValueJson.readInput(json("item", "\"tea\"" + rest), Order.class))
+          .isEqualTo(new Order("tea", 0));
+      String renamed = "\"tea\",\"note\":\"x\"" + rest.replace("fee", "tax");
+      assertThat(ValueJson.readInput(json("item", renamed), Renamed.class))
+          .isEqualTo(new Renamed("tea", 0, null));
+    }
+  }
+
+  @Test
+  void anInputMayHaveAPrimitiveThatIsIgnoredByName() {
+    @JsonIgnoreProperties("fee")
+    record Order(String item, long fee) {}
+    for (String rest : List.of("", ",\"fee\":5")) {
+      assertThat(ValueJson.readInput(json("item", "\"tea\"" + rest), Order.class).fee()).isZero();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.semel.engine.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -95,7 +96,7 @@ class ExactNumbersTest {
       state  | 1                   | must be one of
       """)
   void aNumberThatWouldChangeDoesNotBind(String field, String value, String message) {
-    assertThatThrownBy(() -> ValueJson.readAnswer(json(field, value), Fields.class))
+    assertThatThrownBy(() -> readBothWays(json(field, value), Fields.class))
         .isInstanceOf(UncheckedIOException.class);
     assertRefusedAsInput(field, value, message);
   }
@@ -114,8 +115,7 @@ class ExactNumbersTest {
       """)
   void aProviderMayWriteWhatHasOneMeaningButAClientMayNot(
       String field, String value, String bound, String message) {
-    assertThat(valueOf(field, ValueJson.readAnswer(json(field, value), Fields.class)))
-        .isEqualTo(bound);
+    assertThat(valueOf(field, readBothWays(json(field, value), Fields.class))).isEqualTo(bound);
     assertRefusedAsInput(field, value, message);
   }
 
@@ -145,8 +145,7 @@ class ExactNumbersTest {
       millis  | 1799224906104              | 2027-01-06T08:41:46.104Z
       """)
   void exactValuesAndDeclaredFormatsBind(String field, String value, String bound) {
-    assertThat(valueOf(field, ValueJson.readAnswer(json(field, value), Fields.class)))
-        .isEqualTo(bound);
+    assertThat(valueOf(field, readBothWays(json(field, value), Fields.class))).isEqualTo(bound);
     assertThat(valueOf(field, ValueJson.readInput(json(field, value), Fields.class)))
         .isEqualTo(bound);
   }
@@ -184,7 +183,7 @@ class ExactNumbersTest {
     for (String number :
         List.of("1e99999999", "-1E+1001", "1e-99999999", "0.1e-1000", "1e99999999999")) {
       String value = template.formatted(number);
-      assertThatThrownBy(() -> ValueJson.readAnswer(json(field, value), Fields.class), value)
+      assertThatThrownBy(() -> readBothWays(json(field, value), Fields.class), value)
           .isInstanceOf(UncheckedIOException.class);
       assertRefusedAsInput(field, value, "");
     }
@@ -194,7 +193,7 @@ class ExactNumbersTest {
   @ValueSource(classes = {BigDecimal.class, Number.class, Object.class})
   void aWholeDocumentIsBoundedAndSoIsZero(Class<?> type) {
     byte[] zero = "0e-99999999".getBytes(UTF_8);
-    assertThatThrownBy(() -> ValueJson.readAnswer(zero, type)).hasMessageContaining("out of range");
+    assertThatThrownBy(() -> readBothWays(zero, type)).hasMessageContaining("out of range");
     assertThatThrownBy(() -> ValueJson.readInput(zero, type))
         .hasMessage("the body is out of range");
   }
@@ -203,9 +202,9 @@ class ExactNumbersTest {
   void aNumberIsBoundedAfterBufferingAndIgnoredInAnUnknownField() {
     record Amount(BigDecimal euros) {}
     record Flat(@JsonUnwrapped Amount amount) {}
-    assertThatThrownBy(() -> ValueJson.readAnswer(json("euros", "1e-99999999"), Flat.class))
+    assertThatThrownBy(() -> readBothWays(json("euros", "1e-99999999"), Flat.class))
         .hasMessageContaining("out of range");
-    assertThat(ValueJson.readAnswer(json("other", "1e-99999999"), Amount.class).euros()).isNull();
+    assertThat(readBothWays(json("other", "1e-99999999"), Amount.class).euros()).isNull();
   }
 
   @Test
@@ -221,7 +220,7 @@ class ExactNumbersTest {
 
   @Test
   void aStoredEnumMayHaveItsOwnNumber() {
-    assertThat(ValueJson.readAnswer(json("code", "200"), Fields.class).code()).isEqualTo(Code.OK);
+    assertThat(readBothWays(json("code", "200"), Fields.class).code()).isEqualTo(Code.OK);
   }
 
   @Test
@@ -233,14 +232,14 @@ class ExactNumbersTest {
   @Test
   void primitivesAndWholeDocumentsFollowTheSameRules() {
     record Amount(long cents) {}
-    assertThat(ValueJson.readAnswer(json("cents", "20.0"), Amount.class).cents()).isEqualTo(20);
-    assertThat(ValueJson.readAnswer(json("cents", "null"), Amount.class).cents()).isZero();
-    assertThat(ValueJson.readAnswer(json("other", "1"), Amount.class).cents()).isZero();
-    assertThatThrownBy(() -> ValueJson.readAnswer(json("cents", "19.99"), Amount.class))
+    assertThat(readBothWays(json("cents", "20.0"), Amount.class).cents()).isEqualTo(20);
+    assertThat(readBothWays(json("cents", "null"), Amount.class).cents()).isZero();
+    assertThat(readBothWays(json("other", "1"), Amount.class).cents()).isZero();
+    assertThatThrownBy(() -> readBothWays(json("cents", "19.99"), Amount.class))
         .hasMessageContaining("19.99 is not a whole number");
-    assertThatThrownBy(() -> ValueJson.readAnswer("1 299".getBytes(UTF_8), Long.class))
+    assertThatThrownBy(() -> readBothWays("1 299".getBytes(UTF_8), Long.class))
         .isInstanceOf(UncheckedIOException.class);
-    assertThatThrownBy(() -> ValueJson.readAnswer("19.99".getBytes(UTF_8), Long.class))
+    assertThatThrownBy(() -> readBothWays("19.99".getBytes(UTF_8), Long.class))
         .hasMessageContaining("19.99 is not a whole number");
   }
 
@@ -255,7 +254,25 @@ class ExactNumbersTest {
     return ("{\"" + field + "\":" + value + "}").getBytes(UTF_8);
   }
 
+  /** An outcome's body and a stored record must give the same value, or fail in the same words. */
+  private static <T> T readBothWays(byte[] json, Class<T> type) {
+    T answer;
+    try {
+      answer = ValueJson.readAnswer(json, type);
+    } catch (UncheckedIOException failure) {
+      Throwable stored = catchThrowable(() -> new StoredRecord<>(json, type));
+      // An AssertionError would pass for the failure that the caller expects.
+      throw stored instanceof UncheckedIOException
+              && stored.getMessage().equals(failure.getMessage())
+          ? failure
+          : new IllegalStateException("a stored record is read otherwise", stored);
+    }
+    assertThat(ValueJson.write(new StoredRecord<>(json, type).value()))
+        .isEqualTo(ValueJson.write(answer));
+    return answer;
+  }
+
   private static String valueOf(String field, Fields fields) {
-    return String.valueOf(ValueJson.readAnswer(ValueJson.write(fields), Map.class).get(field));
+    return String.valueOf(readBothWays(ValueJson.write(fields), Map.class).get(field));
   }
 }

@@ -1,11 +1,13 @@
 package com.example.larkfield;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.semel.api.Outcome;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** An order's life, in two records: the {@link Order} and its {@link Progress}. */
@@ -20,6 +22,14 @@ final class Orders {
   /** The reply of the query {@code order}. */
   record View(Status status, long version, Order order) {}
 
+  /**
+   * An order as it is stored.
+   *
+   * @param withProgress false if an earlier release placed it, which wrote no progress until the
+   *     first outcome
+   */
+  record Placed(@JsonUnwrapped Order order, boolean withProgress) {}
+
   private final Calls calls;
   private final Duration retention;
 
@@ -30,11 +40,11 @@ final class Orders {
 
   Customer.Receipt place(Transaction tx, Order order) {
     // Either record may outlive the other.
-    if (tx.get("order/" + order.id(), Order.class).isPresent()
+    if (tx.get("order/" + order.id(), Placed.class).isPresent()
         || tx.get("progress/" + order.id(), Progress.class).isPresent()) {
       throw Refusal.conflict("this customer already has an order " + order.id());
     }
-    tx.put("order/" + order.id(), order, retention);
+    tx.put("order/" + order.id(), new Placed(order, true), retention);
     tx.put("progress/" + order.id(), Progress.START, retention);
     calls.askForApproval(tx, order);
     return Customer.countCommand(tx, 1);
@@ -87,12 +97,20 @@ final class Orders {
   }
 
   private static Order order(Records records, String id) {
-    return records.get("order/" + id, Order.class).orElseThrow(() -> noOrder(id));
+    return placed(records, id).order();
+  }
+
+  private static Placed placed(Records records, String id) {
+    return records.get("order/" + id, Placed.class).orElseThrow(() -> noOrder(id));
   }
 
   /** An order whose progress has expired is gone, since nothing says what a cancel must undo. */
   private static Progress progress(Records records, String id) {
-    return records.get("progress/" + id, Progress.class).orElseThrow(() -> noOrder(id));
+    Optional<Progress> progress = records.get("progress/" + id, Progress.class);
+    if (progress.isEmpty() && placed(records, id).withProgress()) {
+      throw noOrder(id);
+    }
+    return progress.orElse(Progress.START);
   }
 
   private static Refusal noOrder(String id) {

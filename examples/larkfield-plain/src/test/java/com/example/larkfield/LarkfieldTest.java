@@ -1,5 +1,6 @@
 package com.example.larkfield;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import dev.semel.api.Application;
 import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
 import dev.semel.testkit.Call;
 import dev.semel.testkit.Reply;
 import dev.semel.testkit.Sandbox;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,26 +59,7 @@ class LarkfieldTest {
   void anOrderWhoseProgressExpiresFirstIsNotCancelledWithoutARefund(boolean tuned) {
     Application larkfield = tuned ? new dev.semel.larkfield.Larkfield() : new Larkfield();
     Sandbox semel =
-        sandbox(
-            new Application() {
-              @Override
-              public String name() {
-                return larkfield.name();
-              }
-
-              @Override
-              public void register(Registry registry, Settings settings) {
-                larkfield.register(registry, settings);
-                registry.command(
-                    "expire",
-                    Integer.class,
-                    Set.of(),
-                    (tx, input) -> {
-                      tx.delete(tuned ? "po1" : "progress/o1");
-                      return 0;
-                    });
-              }
-            });
+        sandboxWith(larkfield, "expire", tx -> tx.delete(tuned ? "po1" : "progress/o1"));
     semel.command("ada", "place", ORDER);
     semel.settle(Call::succeed);
     semel.command("ada", "expire", "0");
@@ -84,6 +68,44 @@ class LarkfieldTest {
         .hasMessageContaining("no order o1");
     assertThatThrownBy(() -> semel.query("ada", "order", Map.of("id", "o1")))
         .hasMessageContaining("no order o1");
+  }
+
+  @Test
+  void anOrderThatAnEarlierReleasePlacedWithNoProgressCanBeReadAndCancelled() {
+    Sandbox semel =
+        sandboxWith(new Larkfield(), "placed", tx -> tx.put("order/o1", ORDER.getBytes(UTF_8)));
+    semel.command("ada", "placed", "0");
+    Supplier<Status> status =
+        () -> semel.query("ada", "order", Map.of("id", "o1")).as(Orders.View.class).status();
+
+    assertThat(status.get()).isEqualTo(Status.PLACED);
+    semel.command("ada", "cancel", "{\"id\":\"o1\"}");
+    assertThat(status.get()).isEqualTo(Status.CANCELLED);
+  }
+
+  /** Adds a command to the application. */
+  private static Sandbox sandboxWith(
+      Application larkfield, String command, Consumer<Transaction> handler) {
+    return sandbox(
+        new Application() {
+          @Override
+          public String name() {
+            return larkfield.name();
+          }
+
+          @Override
+          public void register(Registry registry, Settings settings) {
+            larkfield.register(registry, settings);
+            registry.command(
+                command,
+                Integer.class,
+                Set.of(),
+                (tx, input) -> {
+                  handler.accept(tx);
+                  return 0;
+                });
+          }
+        });
   }
 
   /** Answers calls in any order, with refusals and cancels among them. Returns all that it saw. */
