@@ -8,7 +8,7 @@
 **Cause.** The rule that makes an input's components required replaced the application's own, and Jackson's default for unknown constants is off. Jackson
 gives a read-only component null, which an input's primitives refuse.
 
-**Fix.** The application's annotations come first. A record or an outcome takes the default constant; an input still gets 400. An input's primitive
+**Fix.** The application's annotations come first. An outcome takes the default constant; an input still gets 400. An input's primitive
 that is ignored, in whichever way, has a deserializer that gives 0.
 
 **Cost.** None.

@@ -102,9 +102,10 @@ final class Mappers {
           primitive,
           config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail));
     }
+    // A record would be written back with the default in the place of a newer jar's constant.
     builder.configure(
         DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE,
-        source != JsonSource.INPUT);
+        source == JsonSource.ANSWER);
     // A record may hold an input that an earlier release took, and must read as it did then.
     if (source != JsonSource.RECORD) {
       for (Class<?> date : List.of(Date.class, Calendar.class)) {

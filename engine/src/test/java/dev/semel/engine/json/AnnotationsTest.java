@@ -171,6 +171,12 @@ class AnnotationsTest {
   }
 
   @Test
+  void aStoredConstantThatAJarLacksIsNotTakenForTheDefaultOne() {
+    assertThatThrownBy(() -> new StoredRecord<>("\"LATER\"".getBytes(UTF_8), Plain.class))
+        .hasMessageContaining("LATER");
+  }
+
+  @Test
   void anInputMayHaveAReadOnlyPrimitive() {
     record Order(String item, @JsonProperty(access = JsonProperty.Access.READ_ONLY) long fee) {}
     record Renamed(

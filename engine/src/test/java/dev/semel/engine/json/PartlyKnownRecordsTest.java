@@ -146,6 +146,7 @@ class PartlyKnownRecordsTest {
     public List<Bean> parts = new ArrayList<>();
     public Inner inner;
 
+    @SuppressWarnings("ClassCanBeStatic") // Jackson binds an inner class in its own way.
     public class Inner {
       public int count;
     }
@@ -185,6 +186,7 @@ class PartlyKnownRecordsTest {
   void aFieldThatAClassWritesAndDoesNotReadIsNotKept() {
     record Tagged(String tag) {
       @JsonAnyGetter
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
       Map<String, Boolean> flags() {
         return Map.of(tag, true);
       }
