@@ -63,6 +63,14 @@ class LeaseTest {
   }
 
   @Test
+  void theFenceOfAnotherStoreDoesNotEndTheWaitForTheLease() {
+    group.newView().order("a");
+    pay.store = "at another URL";
+    assertThat(openNextView()).isGreaterThan(lastLeaseMillis());
+    assertThat(group.report("pay").alarm()).isNotNull();
+  }
+
+  @Test
   void aReceiverThatHasLongBeenDownDelaysNoView() {
     group.newView().order("a");
     pay.down = true;

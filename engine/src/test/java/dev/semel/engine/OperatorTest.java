@@ -269,8 +269,7 @@ class OperatorTest {
     assertThat(ship.calls).isEmpty();
   }
 
-  @Test
-  void refusalsWithNoHandlerAreCountedLoggedAndKeptWithoutHoldingAnythingUp() {
+  private void refuseEveryShipment() {
     group.destinations =
         List.of(
             Destination.fenced("pay"),
@@ -278,6 +277,28 @@ class OperatorTest {
     ship.instead = _ -> response(402, "{}");
     group.newView();
     IntStream.range(0, 21).forEach(_ -> group.ask(group.command("flood", "50")));
+  }
+
+  @Test
+  void keptRefusalsAreOutsideTheQuotaBeforeANewPrimaryHasReadThem() {
+    refuseEveryShipment();
+    EffectId first = ask(new GroupRequest.ListEffects("ship", true, null, 1)).getFirst().id();
+    ask(new GroupRequest.DiscardEffect(first, State.REFUSED));
+    group.checkpoint();
+    group.limits = group.limits.withLittleMemory(16);
+    group.newView(0);
+
+    assertThat(group.ask(group.command("flood", "1"))).isInstanceOf(GroupReply.Done.class);
+    group.runSeconds(1);
+    group.checkpoint();
+    group.newView(0);
+    assertThat(group.report("ship").refused()).isEqualTo(1050);
+    assertThat(group.report("ship").open()).isZero();
+  }
+
+  @Test
+  void refusalsWithNoHandlerAreCountedLoggedAndKeptWithoutHoldingAnythingUp() {
+    refuseEveryShipment();
     assertThat(
             ((GroupReply.Done) group.ask(TestGroup.command("last", "flood", "1", 1000)))
                 .unsettled())

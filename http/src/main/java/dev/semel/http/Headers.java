@@ -65,6 +65,17 @@ public final class Headers {
     return index < 0 ? null : value(index).toString();
   }
 
+  /** All the values under a lower-case name, as one list with commas. */
+  public @Nullable String getAll(String name) {
+    String all = null;
+    for (int i = 0; i < size; i++) {
+      if (name(i).equals(name)) {
+        all = all == null ? value(i).toString() : all + ", " + value(i);
+      }
+    }
+    return all;
+  }
+
   /** The first value under a name as a decimal number, or {@code otherwise} if it is not one. */
   public long getLong(CharSequence name, long otherwise) {
     String value = get(name);

@@ -3,6 +3,7 @@ package dev.semel.engine.entry;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Range;
 import java.util.List;
 
 /**
@@ -26,11 +27,16 @@ public record DestinationRecord(
     Stuck stuck) {
 
   /**
-   * How many open effects are unknown, and how many have an answer that a handler has yet to take.
+   * How many open effects are unknown, how many have an answer that a handler has yet to take, and
+   * how many refusals are kept. The last needs the fourth feature level, and may be too low.
    */
-  public record Stuck(long unknown, long pendingOutcomes) {
-    public static final Stuck NONE = new Stuck(0, 0);
+  public record Stuck(long unknown, long pendingOutcomes, long refusals) {
+    public static final Stuck NONE = new Stuck(0, 0, 0);
   }
+
+  // The bits of a byte at the fourth feature level.
+  private static final int JUMPED = 1;
+  private static final int COUNTS_REFUSALS = 2;
 
   /** Format 1 had no leases, and its primaries waited this long for a fence. */
   private static final long FORMAT_1_WAIT_MILLIS = 500;
@@ -123,8 +129,13 @@ public record DestinationRecord(
     }
     if (level >= FeatureLevel.FOURTH) {
       out.varint(calls.timeoutMillis()).text(calls.address());
-      out.text(restore.address()).bool(restore.jumped());
+      boolean countsRefusals = stuck.refusals() > 0;
+      out.text(restore.address());
+      out.int8((restore.jumped() ? JUMPED : 0) | (countsRefusals ? COUNTS_REFUSALS : 0));
       out.list(restore.gaps(), SequenceSet::writeRange);
+      if (countsRefusals) {
+        out.varint(stuck.refusals());
+      }
     }
   }
 
@@ -139,15 +150,20 @@ public record DestinationRecord(
     long highest = level == 1 ? 0 : in.varint();
     long leaseMillis = level == 1 ? FORMAT_1_WAIT_MILLIS : in.varint();
     long restoredThrough = level == 1 ? RestoreRecord.NOT_RESTORED : in.varint() - 1;
-    Stuck stuck = level == 1 ? Stuck.NONE : new Stuck(in.varint(), in.varint());
+    Stuck stuck = level == 1 ? Stuck.NONE : new Stuck(in.varint(), in.varint(), 0);
     long reservations = level >= FeatureLevel.THIRD ? in.varint() : 0;
     ReceiverRecord receiver = new ReceiverRecord(store, forgivenThrough, highest, reservations);
     CallRecord calls = new CallRecord(leaseMillis, 0, "");
     RestoreRecord restore = new RestoreRecord(restoredThrough, "", false, List.of());
     if (level >= FeatureLevel.FOURTH) {
       calls = new CallRecord(leaseMillis, in.varint(), in.text());
-      restore =
-          new RestoreRecord(restoredThrough, in.text(), in.bool(), in.list(SequenceSet::readRange));
+      String address = in.text();
+      int flags = in.int8();
+      List<Range> gaps = in.list(SequenceSet::readRange);
+      restore = new RestoreRecord(restoredThrough, address, (flags & JUMPED) != 0, gaps);
+      if ((flags & COUNTS_REFUSALS) != 0) {
+        stuck = new Stuck(stuck.unknown(), stuck.pendingOutcomes(), in.varint());
+      }
     }
     return new DestinationRecord(
         name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck);

@@ -330,7 +330,7 @@ final class EffectLoader {
     for (StoredEffect stored : effects) {
       if (stored.row().isKeptRefusal()) {
         inheritedOpen--;
-        refusals.add(stored.sequence(), stored.row(), inherited.opOf(stored.sequence()));
+        refusals.addInherited(stored.sequence(), stored.row(), inherited.opOf(stored.sequence()));
         continue;
       }
       OpenEffect effect = add(stored, inherited.opOf(stored.sequence()));

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,12 +102,28 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
       } else if (header != null) {
         String value = response.headers().apply(header);
         return value != null
-            && (values.isEmpty() || values.stream().anyMatch(value.strip()::equalsIgnoreCase));
+            && (values.isEmpty() || isListed(value) || items(value).allMatch(this::isListed));
       } else if (field != null) {
         JsonNode value = json.at(field);
         return !value.isMissingNode() && (values.isEmpty() ? !value.isNull() : isListed(value));
       }
       return true;
+    }
+
+    /** Whether the header has several values, of which only some match. */
+    boolean isContradicted(Result.Response response, JsonNode json) {
+      String value =
+          header != null && covers(response.status()) ? response.headers().apply(header) : null;
+      return value != null && items(value).anyMatch(this::isListed) && !test(response, json);
+    }
+
+    /** A header that is sent twice means the same as one with a comma between the two values. */
+    private static Stream<String> items(String headerValue) {
+      return Stream.of(headerValue.split(",", -1));
+    }
+
+    private boolean isListed(String headerValue) {
+      return values.stream().anyMatch(headerValue.strip()::equalsIgnoreCase);
     }
 
     /** A number with a fraction or an exponent has many spellings, and loses its own when read. */
@@ -130,6 +147,9 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
   public Reading read(Result.Response response) {
     JsonNode json = needsJson(response.status()) ? parse(response) : MissingNode.getInstance();
     boolean replay = any(replays, match -> match.test(response, json));
+    if (any(rules, rule -> rule.match().isContradicted(response, json))) {
+      return new Reading(Meaning.DOUBT, false, replay);
+    }
     Meaning specific = configured(true, response, json);
     if (specific != null) {
       return new Reading(specific, true, replay);

@@ -33,7 +33,7 @@ public sealed interface Result {
   /**
    * What came back from a third party's address, which need not be that party's own word.
    *
-   * @param headers gives a header's value by its lower-case name, or null
+   * @param headers gives all values of a header by its lower-case name, joined by commas, or null
    * @param body with any content encoding undone
    * @param truncated whether the body is incomplete, or could not be decoded
    * @param retryAfterMillis what the reply asks for, or 0

@@ -71,7 +71,7 @@ final class EffectExchange extends Exchange {
         ? FencedMessages.effectReply(response, head.idPrefix.toString(), sequence)
         : new Result.Response(
             response.status(),
-            response.headers()::get,
+            response.headers()::getAll,
             response.body(),
             response.truncated(),
             CallFailures.retryAfterMillis(response));

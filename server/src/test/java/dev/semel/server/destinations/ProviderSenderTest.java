@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.port.EffectCall;
+import dev.semel.engine.port.ReplyRules.Meaning;
 import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
@@ -102,6 +103,28 @@ class ProviderSenderTest {
   void retryAfterIsPassedOn(String header, long millis) throws IOException {
     assertThat(reply(429, Headers.of("retry-after", header), new byte[0]).retryAfterMillis())
         .isEqualTo(millis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "no, no, RETRY",
+    "yes, yes, REFUSED",
+    "no, yes, DOUBT",
+    "yes, no, DOUBT",
+    "'no, no', no, RETRY",
+    "'yes, no', 'yes, no', DOUBT"
+  })
+  void aRuleReadsEveryValueOfItsHeader(String first, String second, Meaning meaning)
+      throws IOException {
+    Result.Response response =
+        reply(
+            422,
+            Headers.of("processed", first, "processed", second),
+            "{}".getBytes(UTF_8),
+            "replies.retry = [{ header = 'processed', is = 'no' }]");
+
+    assertThat(rig.destinations.declared().getFirst().replies().read(response).meaning())
+        .isEqualTo(meaning);
   }
 
   @Test

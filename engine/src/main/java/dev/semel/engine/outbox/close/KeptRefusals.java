@@ -34,7 +34,11 @@ public final class KeptRefusals {
   private final Roaring64NavigableMap kept = new Roaring64NavigableMap();
   private final Map<Long, Held> held = new HashMap<>();
   private final MemoryShare memory;
-  private int size;
+  private int loaded;
+
+  /** How many more the log has counted, which this primary has yet to find in the store. */
+  private int unloaded;
+
   private final LogLimiter logLimiter = LogLimiter.perPeriod(1, Duration.ofSeconds(1));
   private final PrimaryPorts ports;
   private final Counters counters;
@@ -55,14 +59,15 @@ public final class KeptRefusals {
     this.destinationState = destinationState;
     this.sequences = sequences;
     this.memory = memory;
+    unloaded = Math.toIntExact(destinationState.record().stuck().refusals());
   }
 
   public int size() {
-    return size;
+    return loaded + unloaded;
   }
 
   public boolean isFull() {
-    return size >= MOST;
+    return size() >= MOST;
   }
 
   /** The row of a refusal, if it is in memory. */
@@ -77,7 +82,7 @@ public final class KeptRefusals {
 
   /** The first {@code limit} sequences above {@code sequence}, in ascending order. */
   public long[] above(long sequence, int limit) {
-    return LongStream.range(kept.rankLong(Math.max(0, sequence)), size)
+    return LongStream.range(kept.rankLong(Math.max(0, sequence)), loaded)
         .limit(limit)
         .map(kept::select)
         .toArray();
@@ -94,12 +99,18 @@ public final class KeptRefusals {
       ports.warn(what + ", and it has no outcome handler", null);
     }
     add(effect.sequence, row, log.tipOp());
+    destinationState.updateRefusals(size());
   }
 
-  /** Adds a refusal whose row the store has from the checkpoint of {@code op} on. */
-  public void add(long sequence, EffectRow row, long op) {
+  /** Adds an earlier view's refusal, whose row the store has from the checkpoint of {@code op}. */
+  public void addInherited(long sequence, EffectRow row, long op) {
+    unloaded = Math.max(0, unloaded - 1);
+    add(sequence, row, op);
+  }
+
+  private void add(long sequence, EffectRow row, long op) {
     kept.addLong(sequence);
-    size++;
+    loaded++;
     if (op > 0) {
       hold(sequence, row, op);
     }
@@ -126,8 +137,9 @@ public final class KeptRefusals {
   public void discard(long sequence) {
     release(sequence);
     kept.removeLong(sequence);
-    size--;
+    loaded--;
     log.entry().close(destinationState.channel().number(), sequence);
     sequences.close(sequence);
+    destinationState.updateRefusals(size());
   }
 }

@@ -1,6 +1,8 @@
 package dev.semel.engine.outbox.effect;
 
 import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.DestinationRecord.Stuck;
+import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.entry.ReceiverRecord;
 import dev.semel.engine.outbox.limit.AddressState;
 import dev.semel.engine.port.DestinationChannel;
@@ -80,8 +82,16 @@ public final class DestinationState {
   }
 
   /** Logs new counts. They allow or forbid nothing, so calls do not wait for them to commit. */
-  void updateStuck(DestinationRecord.Stuck counts) {
-    note(record.withStuck(counts));
+  void updateStuck(long unknown, long pendingOutcomes) {
+    note(record.withStuck(new Stuck(unknown, pendingOutcomes, record.stuck().refusals())));
+  }
+
+  /** Does the same for the count of kept refusals, if the group can log it. */
+  public void updateRefusals(long kept) {
+    if (log.featureLevel() >= FeatureLevel.FOURTH) {
+      Stuck stuck = record.stuck();
+      note(record.withStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept)));
+    }
   }
 
   /** Logs how much the receiver's store has shown. Calls do not wait for that either. */

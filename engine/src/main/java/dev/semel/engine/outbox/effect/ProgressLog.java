@@ -1,6 +1,5 @@
 package dev.semel.engine.outbox.effect;
 
-import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.FeatureLevel;
@@ -122,7 +121,7 @@ public final class ProgressLog {
     Count count = countOf(row);
     if (count != null) {
       count.seen += change;
-      destinationState.updateStuck(new DestinationRecord.Stuck(unknown(), pendingOutcomes()));
+      destinationState.updateStuck(unknown(), pendingOutcomes());
     }
   }
 

@@ -55,6 +55,10 @@ public final class FencedProtocol implements CallProtocol {
   private final ClosedReports reports;
 
   private boolean confirmed;
+
+  /** Whether the store that earlier views called has confirmed it. Another's fence stops none. */
+  private boolean earlierViewsFenced;
+
   private boolean outdated;
   private boolean busy;
   private int fencesInFlight;
@@ -113,7 +117,7 @@ public final class FencedProtocol implements CallProtocol {
 
   /** Whether no call of an earlier view can be taken any more. */
   public boolean rejectsEarlierViews(long nowNanos) {
-    return confirmed || lease.haveAllEnded(nowNanos);
+    return earlierViewsFenced || lease.haveAllEnded(nowNanos);
   }
 
   /** Whether a new effect could get an ID that the receiver has seen, because of a restore. */
@@ -327,7 +331,9 @@ public final class FencedProtocol implements CallProtocol {
       log.requestFlush(); // The view may open now, and calls may go on.
     }
     confirmed = true;
-    if (ports.nanos() - earlierViewsEndNanos < 0) {
+    String store = destinationState.record().receiver().store();
+    earlierViewsFenced |= store.isEmpty() || store.equals(reply.store());
+    if (earlierViewsFenced && ports.nanos() - earlierViewsEndNanos < 0) {
       earlierViewsEndNanos = ports.nanos();
     }
     outdated = reply.time() == null;
