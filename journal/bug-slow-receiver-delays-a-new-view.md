@@ -11,6 +11,8 @@ Open.
 **Tried and failed.** No change was kept. The new primary cannot tell two runs apart: in one the receiver hangs, and in the other it is only
 cut off from the new primary, and takes the old one's calls until the lease ends. Any answer from the new view in the second run breaks the
 promise that an old view's effects are rejected. A shorter lease would bound the wait, but a receiver whose replies take longer than the
-lease would then never get an effect.
+lease would then never get an effect. Counting the lease from the receiver's reply, and not from the request, does not avoid that: the reading is as old as the
+fence's delay after it was taken, and the next call is as late as its own delay before it is checked. So the wait cannot be less than the receiver's latency, whatever that is.
+Only the factor, four to eight, could be lower.
 
 **Test.** `LeaseTest.aReceiverThatWasSlowAndThenHangsDelaysNoQueryForLong`, which is expected to fail.

@@ -289,9 +289,7 @@ class OperatorTest {
     group.newView(0);
 
     assertThat(group.ask(group.command("flood", "1"))).isInstanceOf(GroupReply.Done.class);
-    group.runSeconds(1);
-    group.checkpoint();
-    group.newView(0);
+    group.runSeconds(2);
     assertThat(group.report("ship").refused()).isEqualTo(1050);
     assertThat(group.report("ship").open()).isZero();
   }
