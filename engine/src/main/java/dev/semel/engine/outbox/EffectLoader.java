@@ -64,6 +64,7 @@ final class EffectLoader {
   private final EffectReader reader;
   private final InheritedEffects inherited;
   private final ReadyQueues ready;
+  private final BacklogTrials trials;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
   private final Scheduler scheduler;
@@ -94,6 +95,7 @@ final class EffectLoader {
     reader = parts.reader;
     inherited = parts.inherited;
     ready = parts.ready;
+    trials = parts.trials;
     progress = parts.progress;
     refusals = parts.refusals;
     scheduler = parts.scheduler;
@@ -136,8 +138,8 @@ final class EffectLoader {
         && inherited.isSurveyed()) {
       destinationState.endRestore(); // Every effect of the copy has its mark by now.
     }
-    if (scheduler.trials().isDue(nowNanos)) {
-      chooseTrial(scheduler.trials().nextPlace(nowNanos));
+    if (trials.isDue(nowNanos)) {
+      chooseTrial(trials.nextPlace(nowNanos));
     } else if (scheduler.stuck().anyDue(nowNanos)
         && nowNanos - stepDueNanos >= 0
         && retries <= window / 2
@@ -162,7 +164,7 @@ final class EffectLoader {
       case IN_MEMORY -> {
         OpenEffect effect = ready.bringForward(place.fraction());
         if (effect != null) {
-          scheduler.trials().choose(effect.sequence);
+          trials.choose(effect.sequence);
         }
       }
       case INHERITED -> {
@@ -191,7 +193,7 @@ final class EffectLoader {
   }
 
   private void loadTrial(long sequence) {
-    scheduler.trials().choose(sequence);
+    trials.choose(sequence);
     fetch(sequence, () -> {});
   }
 

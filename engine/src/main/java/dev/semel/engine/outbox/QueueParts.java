@@ -16,6 +16,7 @@ import dev.semel.engine.outbox.limit.AddressState;
 import dev.semel.engine.outbox.limit.CallPermits;
 import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.limit.RateLimiter;
+import dev.semel.engine.outbox.schedule.BacklogTrials;
 import dev.semel.engine.outbox.schedule.Drain;
 import dev.semel.engine.outbox.schedule.EffectReader;
 import dev.semel.engine.outbox.schedule.InheritedEffects;
@@ -89,6 +90,7 @@ public abstract class QueueParts {
   final InheritedEffects inherited;
   final Drain drain;
   final ReadyQueues ready;
+  final BacklogTrials trials;
   final ProgressLog progress;
   public final KeptRefusals refusals;
   public final Acknowledgements acknowledgements;
@@ -140,6 +142,7 @@ public abstract class QueueParts {
     inherited = new InheritedEffects(reader, applied, primaryLog.lastOp(), clock.lastCommandId());
     drain = new Drain(common.drains, common.counters, ports.nanos(), ports.busyNanos());
     ready = new ReadyQueues(primaryLog, drain);
+    trials = new BacklogTrials(ports, table);
     progress = new ProgressLog(log, clock, destinationState);
     refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);
     acknowledgements =
@@ -153,6 +156,7 @@ public abstract class QueueParts {
             table,
             inherited,
             ready,
+            trials,
             progress,
             acknowledgements,
             this::askAbout);
@@ -193,6 +197,7 @@ public abstract class QueueParts {
             permits,
             protocol,
             ready,
+            trials,
             table,
             progress,
             scheduler,

@@ -1,7 +1,7 @@
 package dev.semel.engine.outbox;
 
-import static dev.semel.engine.outbox.limit.CallPermits.Priority.BACKLOG;
-import static dev.semel.engine.outbox.limit.CallPermits.Priority.NEW_EFFECTS;
+import static dev.semel.engine.outbox.limit.Priority.BACKLOG;
+import static dev.semel.engine.outbox.limit.Priority.NEW_EFFECTS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 

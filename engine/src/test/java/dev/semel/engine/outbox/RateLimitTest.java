@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.semel.engine.outbox.limit.CallPermits;
+import dev.semel.engine.outbox.limit.Priority;
 import dev.semel.engine.outbox.limit.RateLimiter;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.QuotaGrant;
@@ -37,7 +38,7 @@ class RateLimitTest {
       for (int group = 0; group < busy; group++) {
         while (queues
             .get(group)
-            .tryAcquire(1000, CallPermits.Priority.NEW_EFFECTS, MILLISECONDS.toNanos(millis))) {
+            .tryAcquire(1000, Priority.NEW_EFFECTS, MILLISECONDS.toNanos(millis))) {
           calls[group]++;
         }
       }
@@ -92,8 +93,7 @@ class RateLimitTest {
         queues.forEach(
             (node, queue) -> {
               while (isBusy.test(node)
-                  && queue.tryAcquire(
-                      1000, CallPermits.Priority.NEW_EFFECTS, MILLISECONDS.toNanos(millis))) {
+                  && queue.tryAcquire(1000, Priority.NEW_EFFECTS, MILLISECONDS.toNanos(millis))) {
                 calls[node]++;
                 lastSecond.add(millis);
               }

@@ -253,7 +253,10 @@ public final class AddressState {
       endStep(Math.min(nowNanos - stepNanos, 10 * STEP_NANOS) / 1e9, nowNanos);
       stepNanos = nowNanos;
     }
-    retries.add(counts, nowNanos);
+    retries.onRetries(counts.retrySuccess, counts.retryFailures, nowNanos);
+    if (counts.successes > 0) {
+      retries.onSuccess(nowNanos);
+    }
     // A healthy address counts every failure, so that it slows at once when an outage begins.
     if (closedState != State.HEALTHY && retries.blamesEffects(nowNanos)) {
       counts.failures -= counts.backlogFailures;

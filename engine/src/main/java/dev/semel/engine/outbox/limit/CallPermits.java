@@ -11,15 +11,6 @@ import java.util.concurrent.TimeUnit;
  * batches, so that a call to a healthy service takes no lock.
  */
 public final class CallPermits {
-  /** What a queue wants a permit for. While calls are slowed, each gets more than the next. */
-  public enum Priority {
-    /** An effect that has only just been emitted. */
-    NEW_EFFECTS,
-    BACKLOG,
-    /** A backlog that fails wherever it has been tried. */
-    FAILING
-  }
-
   /** Unused calls of a grant expire after this long, so that they cannot add up to a burst. */
   private static final long GRANT_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 

@@ -1,7 +1,5 @@
 package dev.semel.engine.outbox.limit;
 
-import dev.semel.engine.outbox.limit.CallPermits.Priority;
-
 /**
  * Hands out permits for calls at a rate, to a node's groups in the order in which they asked. A
  * ticket holds a place in line and not a time, so a change of rate applies to it at once. Each

@@ -23,11 +23,14 @@ final class RetryRecord {
     successNanos = nowNanos - SUCCESS_NANOS;
   }
 
-  void add(AddressState.Counts counts, long nowNanos) {
+  void onRetries(boolean anySucceeded, int failures, long nowNanos) {
     firstFailureNanos = failuresInRow == 0 ? nowNanos : firstFailureNanos;
-    failuresInRow =
-        counts.retrySuccess ? 0 : Math.min(FAILURES, failuresInRow + counts.retryFailures);
-    successNanos = counts.successes > 0 ? nowNanos : successNanos;
+    failuresInRow = anySucceeded ? 0 : Math.min(FAILURES, failuresInRow + failures);
+  }
+
+  /** Notes the success of any call. */
+  void onSuccess(long nowNanos) {
+    successNanos = nowNanos;
   }
 
   boolean blamesEffects(long nowNanos) {

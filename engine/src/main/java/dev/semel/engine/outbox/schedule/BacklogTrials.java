@@ -47,7 +47,7 @@ public final class BacklogTrials {
   /** The sequence of the last trial, or 0. */
   private long trial;
 
-  BacklogTrials(PrimaryPorts ports, EffectTable table) {
+  public BacklogTrials(PrimaryPorts ports, EffectTable table) {
     this.ports = ports;
     this.table = table;
   }

@@ -73,6 +73,7 @@ public final class Scheduler {
       EffectTable table,
       InheritedEffects inherited,
       ReadyQueues ready,
+      BacklogTrials trials,
       ProgressLog progress,
       Acknowledgements acknowledgements,
       Predicate<OpenEffect> askAbout) {
@@ -89,7 +90,7 @@ public final class Scheduler {
     unsent = new SpilledEffects(trimDueNanos);
     stuck = new SpilledEffects(trimDueNanos);
     this.askAbout = askAbout;
-    trials = new BacklogTrials(ports, table);
+    this.trials = trials;
     storedCommands =
         new StoredCommands(
             inherited,
@@ -117,10 +118,6 @@ public final class Scheduler {
 
   public StoredCommands storedCommands() {
     return storedCommands;
-  }
-
-  public BacklogTrials trials() {
-    return trials;
   }
 
   public boolean isCheckpointed(long op) {

@@ -11,8 +11,9 @@ import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.outbox.effect.RetryPolicy;
 import dev.semel.engine.outbox.limit.CallPermits;
-import dev.semel.engine.outbox.limit.CallPermits.Priority;
 import dev.semel.engine.outbox.limit.MemoryShare;
+import dev.semel.engine.outbox.limit.Priority;
+import dev.semel.engine.outbox.schedule.BacklogTrials;
 import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.port.CallListener;
@@ -60,6 +61,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final CallPermits permits;
   private final CallProtocol protocol;
   private final ReadyQueues ready;
+  private final BacklogTrials trials;
   private final MemoryShare memory;
   private final EffectTable table;
   private final EndedCalls ended;
@@ -86,6 +88,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       CallPermits permits,
       CallProtocol protocol,
       ReadyQueues ready,
+      BacklogTrials trials,
       EffectTable table,
       ProgressLog progress,
       Scheduler scheduler,
@@ -104,6 +107,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.permits = permits;
     this.protocol = protocol;
     this.ready = ready;
+    this.trials = trials;
     this.memory = table.memory();
     this.table = table;
     this.ended = ended;
@@ -236,7 +240,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (passing != null && passing.isRecent(nowNanos)) {
       return Priority.NEW_EFFECTS;
     }
-    return scheduler.trials().areInVain() ? Priority.FAILING : Priority.BACKLOG;
+    return trials.areInVain() ? Priority.FAILING : Priority.BACKLOG;
   }
 
   private void send(OpenEffect effect, long nowNanos) {
@@ -297,7 +301,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     switch (protocol.judge(effect, result)) {
       case CallProtocol.Final(ServiceAnswer answer) -> {
         permits.onSuccess(effect.recent, effect.attempts > 1);
-        scheduler.trials().onAnswer(effect);
+        trials.onAnswer(effect);
         onAnswer(effect, answer.bounded());
       }
       case CallProtocol.Again again -> {
@@ -317,7 +321,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     counters.count(Event.CALL_FAILED);
     if (effect.attempts == 1) {
       permits.onFirstAttemptFailed(effect.recent && effect.passing);
-      scheduler.trials().onFirstFailure(effect);
+      trials.onFirstFailure(effect);
     } else {
       permits.onRetryFailed();
     }
