@@ -246,7 +246,7 @@ public final class Replica {
    * To be called every few milliseconds, or every few dozen while the replica {@link #isSteady}.
    */
   public void tick() {
-    state.noteIfCutOff();
+    state.noteIfCutOff(role() instanceof Backup backup && backup.lacksCommits());
     role().proceed();
     if (role() instanceof Stopped) {
       return;

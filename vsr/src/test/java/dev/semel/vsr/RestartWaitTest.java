@@ -58,12 +58,43 @@ class RestartWaitTest extends Script {
   @Test
   void membersThatWereCutOffDoNotVouchForAnOldDisk() {
     commitBehindASplitAndRollBack(c);
-    c.restart();
-    runMillis(55_000);
-    assertNoPrimary();
+    assertGroupAwaitsHolders(c, a, b);
+  }
 
+  @Test
+  void norDoMembersThatWereCutOffFromThePrimaryAlone() {
+    cutLinks(a, d, e);
+    runMillis(500);
+    commitAndRollBack(a);
+    heal();
+    assertGroupAwaitsHolders(a, b, c);
+  }
+
+  @Test
+  void norDoMembersThatLaggedWhileTheyDidNotHearThatDisk() {
+    cutLinks(c, d, e);
+    lose(
+        post ->
+            (post.to() == d || post.to() == e)
+                && post.message() instanceof Prepare prepare
+                && !prepare.entries().isEmpty());
+    Runnable rollBack = c.snapshotDisk();
+    a.append("x");
+    runMillis(500);
+    crash(a, b, c);
+    rollBack.run();
+    heal();
+    assertGroupAwaitsHolders(c, a, b);
+  }
+
+  @Test
+  void aSilentPrimaryThatCouldCommitNothingCostsNoWaitWhenItRestarts() {
+    a.append("x");
+    crash(b, c);
+    cutLinks(a, d, e);
+    runMillis(500);
     a.restart();
-    b.restart();
+    heal();
     runMillis(2_000);
     assertThat(primary().committed()).containsExactly("x");
   }
@@ -156,6 +187,16 @@ class RestartWaitTest extends Script {
     heal();
     runMillis(30_000);
     assertNoPrimary();
+  }
+
+  private void assertGroupAwaitsHolders(ScriptedNode putBack, ScriptedNode... holders) {
+    putBack.restart();
+    runMillis(55_000);
+    assertNoPrimary();
+
+    List.of(holders).forEach(ScriptedNode::restart);
+    runMillis(2_000);
+    assertThat(primary().committed()).containsExactly("x");
   }
 
   private void assertNoPrimary() {

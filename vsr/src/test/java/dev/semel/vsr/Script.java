@@ -29,6 +29,7 @@ public abstract class Script {
   private final List<ScriptedNode> nodes = new ArrayList<>();
   private final ArrayDeque<Post> inFlight = new ArrayDeque<>();
   private final Set<ScriptedNode> cutOff = new HashSet<>();
+  private final Set<Set<ScriptedNode>> cutLinks = new HashSet<>();
   private Predicate<Post> lost = _ -> false;
   private long nowNanos;
 
@@ -61,6 +62,11 @@ public abstract class Script {
     cutOff.addAll(List.of(side));
   }
 
+  /** Parts these nodes from one other only. They see that they are. */
+  final void cutLinks(ScriptedNode from, ScriptedNode... others) {
+    List.of(others).forEach(other -> cutLinks.add(Set.of(from, other)));
+  }
+
   /** Loses the messages that match, in place of any earlier rule. Nodes still look healthy. */
   public final void lose(Predicate<Post> rule) {
     lost = rule;
@@ -68,6 +74,7 @@ public abstract class Script {
 
   public final void heal() {
     cutOff();
+    cutLinks.clear();
     lose(_ -> false);
   }
 
@@ -125,13 +132,15 @@ public abstract class Script {
   final boolean canTalk(Member one, Member other) {
     ScriptedNode first = nodes.get(one.node());
     ScriptedNode second = nodes.get(other.node());
-    return first.up && second.up && cutOff.contains(first) == cutOff.contains(second);
+    return first.up && second.up && !isCutOff(one, other);
   }
 
   /** A split makes nodes fall silent, while a crash closes their connections. */
   final boolean isCutOff(Member one, Member other) {
+    ScriptedNode first = nodes.get(one.node());
     ScriptedNode second = nodes.get(other.node());
-    return cutOff.contains(nodes.get(one.node())) != cutOff.contains(second);
+    return cutOff.contains(first) != cutOff.contains(second)
+        || (first != second && cutLinks.contains(Set.of(first, second)));
   }
 
   final void post(Member from, Member to, Message message) {

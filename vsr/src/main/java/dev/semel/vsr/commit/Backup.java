@@ -112,6 +112,11 @@ public final class Backup implements Role {
     return primaryCommit - state.log.commit() > ReplicaLog.FAR_BEHIND_OPS;
   }
 
+  /** Whether the primary has committed any entry that this log is not known to hold. */
+  public boolean lacksCommits() {
+    return matchedOp < primaryCommit;
+  }
+
   public long heardNanos() {
     return heardNanos;
   }
@@ -139,7 +144,7 @@ public final class Backup implements Role {
    */
   private boolean isCaughtUp() {
     ReplicaLog log = state.log;
-    return matchedOp >= primaryCommit
+    return !lacksCommits()
         && Members.epochOf(state.view()) == log.members().epoch()
         && state.hasViewCommitted();
   }

@@ -52,8 +52,8 @@ public sealed interface Message {
    * @param restarted the sender has held no entry of a new view since it booted. One that caught up
    *     and was then cut off says false, since its own disk is not in question.
    * @param vouches the sender has caught up with a primary since it booted, and has not been cut
-   *     off from a majority since. Its node has therefore seen the durable positions of the disks
-   *     that wrote since, and would have detected a rollback of any of them.
+   *     off since. Its node has therefore seen the durable positions of the disks that wrote since,
+   *     and would have detected a rollback of any of them.
    * @param restoreView the view to jump to if an operator has let the sender go on; otherwise 0
    */
   record DoViewChange(

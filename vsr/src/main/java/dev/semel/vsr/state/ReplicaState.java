@@ -37,8 +37,8 @@ public final class ReplicaState {
   private boolean hasCaughtUp;
 
   /**
-   * Whether a majority has fallen silent since this replica was last up to date. That majority may
-   * have committed entries of which this node saw no sign.
+   * Whether, since this replica was last up to date, a majority may have committed entries without
+   * it, and one of their disks was not heard.
    */
   private boolean wasCutOff;
 
@@ -127,13 +127,26 @@ public final class ReplicaState {
     return cutOffView;
   }
 
-  /** To be called at each tick. */
-  public void noteIfCutOff() {
+  /**
+   * Notes whether a disk that this node does not hear may be taking commits that this replica does
+   * not get. To be called at each tick.
+   *
+   * @param lags whether this replica knows of commits that it lacks
+   */
+  public void noteIfCutOff(boolean lags) {
     int silent = 0;
+    int othersRunning = 0;
     for (Member member : members.slots()) {
-      silent += host.hasFallenSilent(member) ? 1 : 0;
+      if (host.hasFallenSilent(member)) {
+        silent++;
+        othersRunning++;
+      } else if (!member.equals(self) && looksAtLeast(Health.SLOW_DISK, member)) {
+        othersRunning++;
+      }
     }
-    if (silent >= members.majority()) {
+    boolean missesEntries = lags || host.hasFallenSilent(primary());
+    if (silent >= members.majority()
+        || (silent > 0 && missesEntries && othersRunning >= members.majority())) {
       wasCutOff = true;
       cutOffView = view;
       recoveredNanos = now();
