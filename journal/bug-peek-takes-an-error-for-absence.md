@@ -11,4 +11,4 @@ does for every other read.
 
 **Cost.** An exception for each peek that misses the cache.
 
-**Test.** The store's model tests compare every peek with the model. None forces such an error.
+**Test.** `RocksOrderedStoreTest.aPeekThatFailsIsNotTakenForAnAbsentRow` forces an error by a read option that RocksDB refuses.

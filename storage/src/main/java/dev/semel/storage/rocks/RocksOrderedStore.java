@@ -89,10 +89,16 @@ final class RocksOrderedStore implements OrderedStore {
     deleted = new DeletedRanges(db);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The task keeps its own failure.
   static RocksOrderedStore open(Path folder, boolean isNew, LongSupplier freeBytes)
       throws RocksDBException {
-    RocksTuning tuning = new RocksTuning();
+    return open(folder, isNew, freeBytes, new RocksTuning());
+  }
+
+  /** The store closes {@code tuning}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task keeps its own failure.
+  static RocksOrderedStore open(
+      Path folder, boolean isNew, LongSupplier freeBytes, RocksTuning tuning)
+      throws RocksDBException {
     try {
       tuning.options.setCreateIfMissing(isNew);
       RocksOrderedStore store =

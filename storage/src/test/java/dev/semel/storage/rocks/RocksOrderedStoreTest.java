@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 
 @Timeout(120)
@@ -47,6 +48,21 @@ class RocksOrderedStoreTest {
       for (int writer = 0; writer < writers; writer++) {
         assertThat(ByteBuffer.wrap(store.get(key(0, writer))).getInt()).isEqualTo(rounds);
       }
+    }
+  }
+
+  /** RocksDB fails a read that names a timestamp, since this store keeps none. */
+  @Test
+  void aPeekThatFailsIsNotTakenForAnAbsentRow() throws Exception {
+    RocksTuning tuning = new RocksTuning();
+    try (Slice timestamp = new Slice(new byte[Long.BYTES]);
+        RocksOrderedStore store =
+            RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE, tuning)) {
+      replaceRow(store, 0, 1);
+      assertThat(store.peek(key(0, 0))).isNotEmpty();
+
+      tuning.peeks.setTimestamp(timestamp);
+      assertThatThrownBy(() -> store.peek(key(0, 0))).isInstanceOf(UncheckedIOException.class);
     }
   }
 
