@@ -1,14 +1,16 @@
-# A hot group goes round a cluster whose nodes are all too slow for it
-
-Open.
+# A hot group went round a cluster whose nodes were all too slow for it
 
 **Found by** a model, in [short runs on a busy machine](counted-twice.md).
 
 **How it showed.** One group had all the load, and every node was short of processor time. The group was handed over every few seconds, with a pause
 each time: seven times in 25 s in the simulator.
 
-**Cause.** A node that leads only idle groups seems to have capacity. It learns otherwise once it has the hot group, and by then another looks idle.
+**Cause.** A node that leads only idle groups seems to have capacity. It learnt otherwise once it had the hot group, and forgot that within 15 s.
 
-**Tried and failed.** No fix was tried. Nothing is lost, and remembering a failed move for longer would also keep groups from a node that has recovered.
+**Fix.** A node for which one group alone was too much shows no room for a load that heavy for a minute. That time doubles with each failure, up to 16
+minutes, and ends once the node has served as much for 15 s. So each node is tried once, and then ever more seldom.
 
-**Test.** `LoadScriptsTest.aGroupThatNoNodeCanServeStopsMoving`, which is expected to fail.
+**Cost.** A node that has recovered waits out that time before load of that weight is spread to it. Lighter groups, and those of a node that fails or
+stops, still come.
+
+**Test.** `LoadScriptsTest.aGroupThatNoNodeCanServeStopsMoving` and `CapacityCeilingTest`.

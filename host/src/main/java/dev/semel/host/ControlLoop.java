@@ -6,6 +6,7 @@ import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.host.balance.Balancer;
+import dev.semel.host.balance.CapacityCeiling;
 import dev.semel.host.balance.CapacityMeter;
 import dev.semel.host.balance.Move;
 import dev.semel.host.balance.TransferQueue;
@@ -30,6 +31,7 @@ import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
 import dev.semel.host.wire.Heartbeat;
+import dev.semel.host.wire.NodeLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,6 +57,7 @@ final class ControlLoop {
   private final PositionRecorder recorder;
   private final HealthMonitor healthMonitor;
   private final CapacityMeter capacity;
+  private final CapacityCeiling ceiling = new CapacityCeiling();
   private final TransferQueue transfers;
   private final Checkpointer checkpointer;
   private final Ticker ticker;
@@ -228,13 +231,15 @@ final class ControlLoop {
     Map<Integer, ClusterHealth.Node> up = failureDetector.up();
     long offeredToAPeer = new Peers(up.values()).median(it -> it.load().offered(), 0);
     long offered = led.stream().mapToLong(Balancer.Led::offered).sum();
+    long heaviest = led.stream().mapToLong(Balancer.Led::offered).max().orElse(0);
+    NodeLoad load = capacity.load(led.size(), offered, offeredToAPeer);
     cluster.publish(
         healthMonitor.judge(
             up,
             groups,
             checkpointer.backlogBytes(),
             checkpointer.owedOutcomes(),
-            capacity.load(led.size(), offered, offeredToAPeer),
+            ceiling.apply(ticker.nanos(), load, heaviest, capacity.isFull()),
             transfers.transferTargets()));
     if (cluster.health().hasLostAnyOf(before) || cluster.health().isAboutToBeGivenAGroup()) {
       groupLoops.wakeAll();

@@ -64,6 +64,7 @@ public final class HealthMonitor {
   private long readNanos;
   private boolean readsAreStuck;
   private long reachedAsWellNanos;
+  private long hadMemoryNanos;
   private long stableFromNanos;
   private long noCapacityUntilNanos;
 
@@ -183,6 +184,8 @@ public final class HealthMonitor {
     if (cluster.entriesUndelivered.getAndSet(false) && now >= restUntilNanos) {
       restUntilNanos = now + Health.UNDELIVERED_REST.nanos(++undeliveredTimes);
     }
+    boolean lacksMemory = backlogBytes > 3 * settings.checkpointBytes();
+    hadMemoryNanos = lacksMemory ? hadMemoryNanos : now;
     Exit exit = exit(disk.isShort(), starved, reachesLess, peers);
     stableFromNanos = exit == null && !full ? stableFromNanos : now + Health.COOL_DOWN_NANOS;
     NodeHealth own =
@@ -193,9 +196,9 @@ public final class HealthMonitor {
             exit == null && caughtUp,
             now >= stableFromNanos,
             isWarm(load, up.values()),
-            backlogBytes > 3 * settings.checkpointBytes() || disk.isShort(),
+            lacksMemory || disk.isShort(),
             settings.featureLevel(),
-            now < noCapacityUntilNanos ? load.withoutCapacity() : load,
+            now < noCapacityUntilNanos ? load.withCapacityAtMost(0) : load,
             transferTargets,
             unreachable,
             exchangeQuotaGrants(up),
@@ -262,6 +265,10 @@ public final class HealthMonitor {
     }
     if (starved) {
       return new Exit("this node is short of processor time", false);
+    }
+    if (clock.nanos() - hadMemoryNanos > Health.CHECKPOINT_STUCK_NANOS
+        && peers.median(it -> it.shortOfRoom() ? 1 : 0, 1) == 0) {
+      return new Exit("this node's checkpoints are far behind", false);
     }
     // Replicas' disks mostly fill together, and a hand-over would then only interrupt the drain.
     if (diskIsShort && peers.median(it -> it.disk().forCommands(), 0) > settings.reserveBytes()) {

@@ -69,6 +69,7 @@ public final class Group
 
   private @Nullable HostedReplica held;
   private @Nullable SnapshotReceiver receiver;
+  private @Nullable SnapshotReceiver unwanted;
 
   /**
    * The group's members when this node dropped its replica; null if it never did, or holds one
@@ -87,6 +88,9 @@ public final class Group
 
   /** The store's copy is being dropped or replaced, so nothing else may begin on it. */
   private boolean replacingStore;
+
+  /** An operator's decision that came while the store's copy was being replaced. */
+  private @Nullable Runnable afterReplacement;
 
   /** The node of the primary that last sent a prepare while this node held no replica. */
   private int inviter;
@@ -148,18 +152,26 @@ public final class Group
   }
 
   public void resolveDivergence(int keptNode, RestorePoint point, long wallMillis) {
-    if (held == null || replacingStore) {
+    // A snapshot that is on its way may be of the history that is given up.
+    unwanted = receiver;
+    boolean keeps = keptNode == cluster.self.node();
+    if (replacingStore && (held == null || keeps)) {
+      afterReplacement = () -> resolveDivergence(keptNode, point, wallMillis);
+      return;
+    }
+    if (held == null) {
       forgetLeavingAfter(point);
       return;
     }
     Replica replica = held.replica;
-    // A replica that has not heard of the loss may hold the other log too.
-    if (replica.provenance().divergence() == null && !awaits(replica, point)) {
+    // A replica that has not heard of the loss may hold the other log too. One that is installing
+    // a snapshot hears nothing, and may still follow the primary that has stopped.
+    if (replica.provenance().divergence() == null && !replacingStore && !awaits(replica, point)) {
       return;
     }
     // Every member jumps from the kept log's epoch, whichever history it had.
     long restoreView = RestoreViews.after((long) point.epoch() << Integer.SIZE, wallMillis);
-    if (keptNode == cluster.self.node()) {
+    if (keeps) {
       LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
       held.restore(restoreView, point.lastEntry());
     } else {
@@ -304,6 +316,9 @@ public final class Group
 
   @Override
   public boolean wants(Checkpoint checkpoint) {
+    if (unwanted != null && unwanted.equals(receiver)) {
+      return false;
+    }
     if (held == null) {
       // A snapshot of an earlier epoch is unsafe, because this disk dropped the record of its votes
       // in those epochs along with its replica.
@@ -320,8 +335,10 @@ public final class Group
         () -> install.commit(checkpoint),
         () -> {
           if (before != null) {
-            replacingStore = false;
-            before.onSnapshotInstalled(checkpoint);
+            // If the replica was dropped meanwhile, the store's copy is about to be.
+            if (before.equals(held)) {
+              endReplacement(() -> before.onSnapshotInstalled(checkpoint));
+            }
             return;
           }
           StoredReplica stored = StoredReplica.of(checkpoint);
@@ -330,11 +347,20 @@ public final class Group
           executor.write(
               arriving,
               _ -> {
-                replacingStore = false;
                 arriving = null;
-                hold(stored);
+                endReplacement(() -> hold(stored));
               });
         });
+  }
+
+  private void endReplacement(Runnable lastStep) {
+    replacingStore = false;
+    lastStep.run();
+    Runnable waiting = afterReplacement;
+    afterReplacement = null;
+    if (waiting != null) {
+      waiting.run();
+    }
   }
 
   @Override
@@ -357,7 +383,7 @@ public final class Group
     replacingStore = true;
     executor.write(
         new Left(number, members),
-        _ -> storeQueue.add(() -> store.drop(number), () -> replacingStore = false));
+        _ -> storeQueue.add(() -> store.drop(number), () -> endReplacement(() -> {})));
     setProvenance(afterwards);
   }
 

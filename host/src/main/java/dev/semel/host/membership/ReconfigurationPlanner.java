@@ -33,23 +33,32 @@ public record ReconfigurationPlanner(
   }
 
   /**
-   * The next step toward the assignment, among nodes that are up. It waits while the learner's
-   * release is too old for the group's feature level.
+   * The next step toward the assignment, among nodes that are up and whose releases support the
+   * group's feature level.
    */
   public @Nullable Reconfiguration nextReconfiguration(int featureLevel) {
-    Reconfiguration next = nextStep();
-    return next == null || clusterHealth.featureLevelOf(next.learner()) < featureLevel
-        ? null
-        : next;
+    // A learner with no room may never catch up, so it waits for all that have some. Of two
+    // repairs, the one under way goes on, or each would keep undoing the other's copy.
+    return Stream.concat(rejoinings(), replacements())
+        .filter(step -> clusterHealth.featureLevelOf(step.learner()) >= featureLevel)
+        .min(
+            Comparator.comparing((Reconfiguration it) -> lacksRoom(it.learner()))
+                .thenComparing(it -> !(isRepair(it) && it.learner().equals(primaryRole.learner()))))
+        .orElse(null);
   }
 
-  private @Nullable Reconfiguration nextStep() {
-    for (Member member : members.slots()) {
-      ClusterHealth.Node node = clusterHealth.up().get(member.node());
-      if (node != null && !node.member().equals(member) && assigned().contains(member.node())) {
-        return new Reconfiguration(member, node.member()); // It is back with another disk.
-      }
-    }
+  /** The steps for members that are back with another disk. */
+  private Stream<Reconfiguration> rejoinings() {
+    return members.slots().stream()
+        .filter(member -> assigned().contains(member.node()) && clusterHealth.of(member) == null)
+        .flatMap(
+            member ->
+                Stream.ofNullable(clusterHealth.up().get(member.node()))
+                    .map(node -> new Reconfiguration(member, node.member())));
+  }
+
+  /** The steps for members that are not assigned, the best first. */
+  private Stream<Reconfiguration> replacements() {
     // Replace members that are down first, and this primary last. Whether a member has caught up
     // changes often, so it only chooses among the steps of one learner, whose copy then goes on.
     List<Member> learners = learners();
@@ -57,12 +66,20 @@ public record ReconfigurationPlanner(
         .filter(member -> !assigned().contains(member.node()))
         .flatMap(leaver -> learners.stream().map(learner -> new Reconfiguration(leaver, learner)))
         .filter(this::respectsZones)
-        .min(
-            Comparator.comparing((Reconfiguration it) -> clusterHealth.of(it.leaver()) != null)
+        .sorted(
+            Comparator.comparing((Reconfiguration it) -> !isRepair(it))
                 .thenComparing(it -> it.leaver().equals(clusterHealth.self()))
                 .thenComparingInt(it -> learners.indexOf(it.learner()))
-                .thenComparing(it -> primaryRole.isCaughtUp(it.leaver())))
-        .orElse(null);
+                .thenComparing(it -> primaryRole.isCaughtUp(it.leaver())));
+  }
+
+  private boolean isRepair(Reconfiguration step) {
+    return clusterHealth.of(step.leaver()) == null;
+  }
+
+  private boolean lacksRoom(Member learner) {
+    ClusterHealth.Node node = clusterHealth.of(learner);
+    return node != null && node.nodeHealth().disk().isShort();
   }
 
   /**

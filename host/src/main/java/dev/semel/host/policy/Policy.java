@@ -113,6 +113,12 @@ public interface Policy {
      * may therefore double about every two seconds.
      */
     long SERVED_FOR_EACH_MORE = 3;
+
+    /**
+     * How long a node shows no room for a group as heavy as one that it could not serve. Only
+     * leading shows whether it can again, and each such try pauses the group.
+     */
+    Backoff TOO_HEAVY_REST = Backoff.exponential(Duration.ofMinutes(1), Duration.ofMinutes(16));
   }
 
   /** Which groups move to other nodes, and when. */
@@ -210,6 +216,12 @@ public interface Policy {
      * more.
      */
     long WORSE_REACH_NANOS = SECONDS.toNanos(1);
+
+    /**
+     * How long a node refuses every command for want of a checkpoint before it hands over. Under
+     * overload each round ends such a spell sooner.
+     */
+    long CHECKPOINT_STUCK_NANOS = SECONDS.toNanos(3);
 
     /** A node that fills a machine of one core by itself measures a little under 1. */
     double LEAST_CORES = 0.9;

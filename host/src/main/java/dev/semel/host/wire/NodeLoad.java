@@ -19,8 +19,8 @@ public record NodeLoad(int groups, long offered, long capacity, long warmFor) {
     return new NodeLoad(groups + moreGroups, offered + moreOffered, capacity, warmFor);
   }
 
-  public NodeLoad withoutCapacity() {
-    return new NodeLoad(groups, offered, 0, warmFor);
+  public NodeLoad withCapacityAtMost(long most) {
+    return new NodeLoad(groups, offered, Math.min(capacity, most), warmFor);
   }
 
   void writeTo(ByteWriter out) {

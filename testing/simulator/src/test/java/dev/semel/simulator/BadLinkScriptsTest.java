@@ -14,6 +14,7 @@ import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,29 @@ class BadLinkScriptsTest {
       }
       semel.run(SECOND);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrimaryDoesNotBlameItsNetworkWhileItsBackupsCannotRecover(boolean asCopies) {
+    ScriptedCluster semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS);
+    Machine primary = semel.primary(0);
+    List<Machine> backups =
+        semel.cluster.machines().stream().filter(it -> !it.equals(primary)).toList();
+    backups.forEach(Machine::kill);
+    byte[] length = "10".getBytes(StandardCharsets.UTF_8);
+    semel.ask(primary, 0, new GroupRequest.Command("ballast", "key", "store", "open", length, 0));
+    if (asCopies) {
+      backups.subList(0, 2).forEach(it -> it.putBack(it.data().copy(), /* old= */ false));
+      backups.get(1).start();
+    }
+    backups.getFirst().start();
+    semel.run(15 * SECOND);
+
+    backups.forEach(Machine::start);
+    semel.await("the group is whole", () -> semel.isWhole(0));
+    semel.run(SECOND);
+    assertThat(primary.process().host().status().nodeHealth().canLead()).isTrue();
   }
 
   /** A full chunk would take 13 s. A large record cannot be split, and takes 5 s. */

@@ -120,6 +120,31 @@ class FullDiskScriptsTest {
     semel.await("the group is whole", () -> semel.isWhole(0));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anEmptiedNodeWithNoRoomHoldsUpNoOtherRepair(int whichIsFull) {
+    storeTwiceTheReserve();
+    Machine primary = semel.primary(0);
+    List<Machine> emptied = all.stream().filter(it -> !it.equals(primary)).limit(2).toList();
+    emptied.forEach(Machine::wipe);
+    emptied.get(whichIsFull).drive().fill(RESERVE_BYTES);
+    emptied.forEach(Machine::start);
+    semel.run(SECOND);
+
+    semel.await("the other is a member again", () -> semel.isWhole(0, 4));
+  }
+
+  @Test
+  void aPrimaryWhoseCheckpointsAreStuckHandsOver() {
+    Machine stuck = semel.primary(0);
+    stuck.process().stallWriters(60 * SECOND);
+    while (!isRefused(store("store"))) {
+      semel.run(20 * MILLI);
+    }
+    semel.run(5 * SECOND);
+    assertThat(store("store")).isInstanceOf(GroupReply.Done.class);
+  }
+
   /** Random seeds allow this halt. */
   @Test
   @ExpectedToFail("Known issue: full-disk-needs-an-operator")

@@ -12,7 +12,6 @@ import dev.semel.simulator.ScriptedLoad.Tally;
 import dev.semel.simulator.cluster.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Admission, balance and health on whole hosts whose tasks cost time, in simulated time. */
 class LoadScriptsTest {
@@ -114,7 +113,6 @@ class LoadScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: hot-group-goes-round")
   void aGroupThatNoNodeCanServeStopsMoving() {
     load.sendOnlyTo(0);
     semel.cluster.machines().stream()

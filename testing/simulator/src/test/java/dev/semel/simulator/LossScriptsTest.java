@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults beyond what is promised, in which commits are lost: what whole hosts then do. */
 class LossScriptsTest {
@@ -69,12 +70,7 @@ class LossScriptsTest {
     semel.run(10 * SECOND);
     assertThat(states(nodes(1, 2, 4, 5))).containsOnly(State.DIVERGED);
 
-    long now = node(1).wallMillis();
-    RestorePoint log = recover.logs().endOf(kept);
-    all.stream().filter(it -> it.node() != kept).forEach(it -> keep(it, kept, log, now));
-    semel.run(SECOND);
-    keep(node(kept), kept, log, now);
-    semel.await("the group is whole", () -> semel.isWhole(0));
+    keepLogOf(kept);
     assertThat(semel.count(0)).isEqualTo(expected + 1);
     assertThat(semel.restores()).isPositive();
   }
@@ -140,6 +136,47 @@ class LossScriptsTest {
 
     assertThat(states(all)).containsOnly(State.DIVERGED);
     assertThat(all.stream().map(Machine::member)).containsExactlyElementsOf(members);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatIsInstallingTheOtherHistoryDropsItToo(boolean emptied) {
+    List<Machine> four = nodes(1, 2, 3, 4);
+    List<FakeDataFolder> copies = four.stream().map(machine -> machine.data().copy()).toList();
+    count(10);
+    semel.run(2 * SECOND);
+    node(5).kill();
+    putBack(four, copies);
+    semel.run(5 * SECOND);
+    acceptCopies(four);
+    semel.run(3 * SECOND);
+    if (emptied) {
+      node(4).wipe();
+    }
+    node(4).kill();
+    semel.run(SECOND);
+    count(30);
+    semel.run(3 * SECOND);
+    node(4).start();
+    node(4).process().stallWriters(12 * SECOND);
+    semel.run(5 * SECOND);
+    node(5).start();
+    semel.run(5 * SECOND);
+    assertThat(states(nodes(1, 2, 3, 5))).containsOnly(State.DIVERGED);
+
+    keepLogOf(5);
+    semel.run(5 * SECOND);
+    assertThat(states(all)).containsOnly(State.PRIMARY, State.BACKUP);
+    assertThat(semel.count(0)).isEqualTo(11);
+  }
+
+  private void keepLogOf(int kept) {
+    long now = node(1).wallMillis();
+    RestorePoint log = recover.logs().endOf(kept);
+    all.stream().filter(it -> it.node() != kept).forEach(it -> keep(it, kept, log, now));
+    semel.run(SECOND);
+    keep(node(kept), kept, log, now);
+    semel.await("the group is whole", () -> semel.isWhole(0));
   }
 
   private void putBack(List<Machine> machines, List<FakeDataFolder> copies) {

@@ -125,9 +125,12 @@ final class BackupProgress {
    * packets pass. To be called at each tick.
    */
   boolean isStalled() {
+    // A replica that is recovering answers no prepare, and its node says that it cannot lead.
+    Health least =
+        wasHeardWithin(ReplicaTimeouts.SILENCE_NANOS) ? Health.CANNOT_LEAD : Health.HEALTHY;
     if (outOfReach
         || acknowledgedOp >= state.log.lastOp()
-        || !state.looksAtLeast(Health.CANNOT_LEAD, backup)
+        || !state.looksAtLeast(least, backup)
         || state.host.isShortOfRoom(backup)) {
       progressNanos = state.now();
     }

@@ -66,6 +66,8 @@ public final class NodeProcess {
   /** The latest identity that the supervisor has drawn for blank files. */
   private @Nullable Long drawnDisk;
 
+  private long writersStalledUntilNanos;
+
   NodeProcess(Machine machine) {
     this.machine = machine;
     cluster = machine.cluster;
@@ -123,6 +125,11 @@ public final class NodeProcess {
   public void slowDown(long taskNanos, long nanos) {
     fakeProcess.slowDown(taskNanos, nanos);
     cluster.history.record(new Event.Paused(machine.node(), fakeProcess.hinderedUntilNanos()));
+  }
+
+  /** For so long the store takes no checkpoint and installs no snapshot, while the log is quick. */
+  public void stallWriters(long nanos) {
+    writersStalledUntilNanos = world.now() + nanos;
   }
 
   /** See {@link FakeProcess#chargeCpu}. */
@@ -216,8 +223,8 @@ public final class NodeProcess {
         senders,
         newLoop(),
         newPool(),
-        newPool(),
-        newPool(),
+        stallable(newPool()),
+        stallable(newPool()),
         newPool(),
         this::send,
         new SharedLog.Ports(
@@ -260,6 +267,16 @@ public final class NodeProcess {
     List<WorkerLoop> threads =
         Stream.generate(() -> fakeProcess.thread(machine.drive()::syncNanos)).limit(3).toList();
     return task -> prng.pick(threads).execute(task);
+  }
+
+  private Executor stallable(Executor pool) {
+    return task -> {
+      if (world.now() < writersStalledUntilNanos) {
+        world.after(writersStalledUntilNanos - world.now(), () -> pool.execute(task));
+      } else {
+        pool.execute(task);
+      }
+    };
   }
 
   private final class MapOwner implements MapKeeper.Owner {
