@@ -3,8 +3,6 @@ package dev.semel.engine.outbox;
 import dev.semel.base.Invariant;
 import dev.semel.engine.entry.AppliedDestination;
 import dev.semel.engine.entry.EffectProgress;
-import dev.semel.engine.entry.Nonce;
-import dev.semel.engine.entry.RestoreRecord;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.entry.StoredEffect;
 import dev.semel.engine.outbox.close.KeptRefusals;
@@ -21,12 +19,10 @@ import dev.semel.engine.outbox.schedule.InheritedEffects;
 import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.outbox.send.TakeOver;
-import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
-import dev.semel.engine.state.GroupClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,9 +51,6 @@ final class EffectLoader {
   private final PrimaryPorts ports;
   private final Limits limits;
   private final DecisionLog log;
-  private final GroupClock clock;
-  private final Destination declared;
-  private final boolean undeclared;
   private final Sequences sequences;
   private final DestinationState destinationState;
   private final EffectTable table;
@@ -69,6 +62,7 @@ final class EffectLoader {
   private final KeptRefusals refusals;
   private final Scheduler scheduler;
   private final TakeOver takeOver;
+  private final InheritedMarks marks;
   private final Kind kind;
 
   private long inheritedOpen;
@@ -86,9 +80,6 @@ final class EffectLoader {
     ports = parts.ports;
     limits = parts.limits;
     log = parts.log;
-    clock = parts.clock;
-    declared = parts.declared;
-    undeclared = parts.undeclared;
     sequences = parts.sequences;
     destinationState = parts.destinationState;
     table = parts.table;
@@ -100,7 +91,8 @@ final class EffectLoader {
     refusals = parts.refusals;
     scheduler = parts.scheduler;
     takeOver = parts.takeOver;
-    this.kind = declared.kind();
+    marks = new InheritedMarks(parts);
+    this.kind = parts.declared.kind();
     this.inheritedOpen = sequences.open();
     this.stepDueNanos = ports.nanos();
   }
@@ -343,8 +335,7 @@ final class EffectLoader {
       } else if (stored.row().progress() instanceof EffectProgress.Marked) {
         effect.attempts = 1; // Its next call is a retry, whose failure shows no outage.
       }
-      markIfRestored(effect);
-      updateKey(effect);
+      marks.update(effect);
       switch (effect.row.progress()) {
         case EffectProgress.Plain _ when kind == Kind.FENCED -> toCheck.add(effect);
         case EffectProgress.Plain _ -> scheduler.queueInherited(effect);
@@ -359,43 +350,5 @@ final class EffectLoader {
       }
     }
     takeOver.add(toCheck);
-  }
-
-  /**
-   * Logs what this node's settings say about a marked effect's key. Its lifetime can only shrink.
-   * Format 1 stored no address in a mark, so such a mark gets the present one.
-   */
-  private void updateKey(OpenEffect effect) {
-    if (!undeclared && effect.row.progress() instanceof EffectProgress.Marked mark) {
-      EffectProgress next =
-          mark.withKey(
-              mark.address().isEmpty() ? destinationState.channel().address() : mark.address(),
-              Math.min(mark.keyLifetimeMillis(), declared.keyLifetime().toMillis()));
-      if (!next.equals(mark)) {
-        progress.amend(effect, next);
-      }
-    }
-  }
-
-  /**
-   * Marks a third party's effect that was open in a restored copy of the log. Its call may have
-   * been made after the copy was taken, so it is in doubt from the time of its emission.
-   */
-  private void markIfRestored(OpenEffect effect) {
-    RestoreRecord restore = destinationState.record().restore();
-    if (kind == Kind.FENCED || effect.sequence > restore.through()) {
-      return;
-    }
-    if (effect.row.progress() instanceof EffectProgress.Plain) {
-      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
-      progress.amend(
-          effect, new EffectProgress.Marked(emittedMillis, clock.millis(), restore.origin()));
-    } else if (effect.row.progress() instanceof EffectProgress.Marked mark && mark.rejected()) {
-      progress.amend(effect, mark.reopened());
-    } else if (effect.row.progress() instanceof EffectProgress.Marked mark
-        && mark.address().isEmpty()) {
-      progress.amend(effect, mark.withKey(restore.origin(), mark.keyLifetimeMillis()));
-    }
-    effect.addDoubt(Doubt.UNANSWERED);
   }
 }

@@ -1,0 +1,72 @@
+package dev.semel.engine.outbox;
+
+import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.Nonce;
+import dev.semel.engine.entry.RestoreRecord;
+import dev.semel.engine.outbox.effect.DestinationState;
+import dev.semel.engine.outbox.effect.OpenEffect;
+import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
+import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.state.GroupClock;
+
+/** Brings the mark of a third party's inherited effect up to date as the effect is loaded. */
+final class InheritedMarks {
+  private final GroupClock clock;
+  private final Destination declared;
+  private final boolean undeclared;
+  private final DestinationState destinationState;
+  private final ProgressLog progress;
+
+  InheritedMarks(QueueParts parts) {
+    clock = parts.clock;
+    declared = parts.declared;
+    undeclared = parts.undeclared;
+    destinationState = parts.destinationState;
+    progress = parts.progress;
+  }
+
+  void update(OpenEffect effect) {
+    markIfRestored(effect);
+    updateKey(effect);
+  }
+
+  /**
+   * Logs what this node's settings say about a marked effect's key. Its lifetime can only shrink.
+   * Format 1 stored no address in a mark, so such a mark gets the present one.
+   */
+  private void updateKey(OpenEffect effect) {
+    if (!undeclared && effect.row.progress() instanceof EffectProgress.Marked mark) {
+      EffectProgress next =
+          mark.withKey(
+              mark.address().isEmpty() ? destinationState.channel().address() : mark.address(),
+              Math.min(mark.keyLifetimeMillis(), declared.keyLifetime().toMillis()));
+      if (!next.equals(mark)) {
+        progress.amend(effect, next);
+      }
+    }
+  }
+
+  /**
+   * Marks a third party's effect that was open in a restored copy of the log. Its call may have
+   * been made after the copy was taken, so it is in doubt from the time of its emission.
+   */
+  private void markIfRestored(OpenEffect effect) {
+    RestoreRecord restore = destinationState.record().restore();
+    if (declared.kind() == Kind.FENCED || effect.sequence > restore.through()) {
+      return;
+    }
+    if (effect.row.progress() instanceof EffectProgress.Plain) {
+      long emittedMillis = Nonce.wallMillis(effect.row.nonce());
+      progress.amend(
+          effect, new EffectProgress.Marked(emittedMillis, clock.millis(), restore.origin()));
+    } else if (effect.row.progress() instanceof EffectProgress.Marked mark && mark.rejected()) {
+      progress.amend(effect, mark.reopened());
+    } else if (effect.row.progress() instanceof EffectProgress.Marked mark
+        && mark.address().isEmpty()) {
+      progress.amend(effect, mark.withKey(restore.origin(), mark.keyLifetimeMillis()));
+    }
+    effect.addDoubt(Doubt.UNANSWERED);
+  }
+}
