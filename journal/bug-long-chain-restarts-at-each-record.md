@@ -10,7 +10,7 @@
 ticks, and for one read more. The same test now takes under fifty runs. Stopping a handler interrupts its thread, so a read that fails for that
 reason only abandons the run.
 
-**Cost.** Such a handler holds its loop while it waits. If one read stalls for a second, the handler is stopped as if it hung. The time still grows
+**Cost.** Such a handler holds its loop while it waits. That wait [is not charged to it](bug-hung-disk-bars-a-sound-handler.md). The time still grows
 with the square, divided by the rows that one run can read.
 
 **Tried and failed.** Telling the handler that the rows are absent, to learn its next names, was ruled out without being built: in a linked list each

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.api.Transaction;
+import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.request.GroupReply.Problem;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -120,6 +121,28 @@ class RestartedRunsTest {
 
     assertThat(body(group.ask(app.query((records, _) -> walkChain(records))))).isEqualTo("100");
     assertThat(readsInRuns).hasSize(1);
+  }
+
+  @Test
+  void aRunSaysWhenItWaitsForTheDiskSoThatItsHandlerIsNotBlamed() {
+    storeChain(100);
+    List<Boolean> duringReads = new ArrayList<>();
+    var query =
+        app.query(
+            (records, _) -> {
+              WriteSet<?> run = (WriteSet<?>) records;
+              group.rows.beforeRead =
+                  () -> {
+                    if (walking) {
+                      duringReads.add(run.isInTheStore());
+                    }
+                  };
+              walkChain(records);
+              return run.isInTheStore();
+            });
+
+    assertThat(body(group.ask(query))).isEqualTo("false");
+    assertThat(duringReads).containsOnly(true);
   }
 
   @Test

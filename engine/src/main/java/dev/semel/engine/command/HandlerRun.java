@@ -83,6 +83,7 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private int rowsReadAtOnce;
   private boolean wasAbandoned;
+  private volatile boolean inTheStore;
   private @Nullable RuntimeException storeFailure;
   private @Nullable String whyNotReady;
 
@@ -251,6 +252,11 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   @Override
+  public boolean isInTheStore() {
+    return inTheStore;
+  }
+
+  @Override
   protected boolean hasDestination(String name) {
     return primary.outbox.queue(name) != null;
   }
@@ -311,12 +317,15 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   /** A damaged store must fail the node, not the handler. So must a look-up that was cut short. */
   private <T extends @Nullable Object> T fromStore(Supplier<T> lookUp) {
+    inTheStore = true;
     try {
       return lookUp.get();
     } catch (RuntimeException failure) {
       storeFailure = failure;
     } catch (Error failure) {
       storeFailure = new IllegalStateException("a row's look-up failed", failure);
+    } finally {
+      inTheStore = false;
     }
     throw new Abandoned();
   }

@@ -106,6 +106,11 @@ public abstract class WriteSet<R> implements Transaction {
   /** Applies the owner's own rules to an effect for a destination that it has. */
   protected void admit(String destination, boolean choosesKey) {}
 
+  /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
+  public boolean isInTheStore() {
+    return false;
+  }
+
   /** Runs the handler, and returns its reply as JSON. */
   public final byte[] decide(Function<Transaction, Object> handler) {
     try {

@@ -117,6 +117,11 @@ final class Guard {
     }
 
     @Override
+    public boolean isInTheStore() {
+      return records.isInTheStore();
+    }
+
+    @Override
     public void onStage(RunTimer.Stage stage, Thread runner) {
       switch (stage) {
         case RUNNING -> {}

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Times one thread's handler runs, and escalates while a run goes on. A run is charged the
  * processor time that it uses, and one tick for each tick that finds it blocked. So it is charged
- * nothing while it waits for a processor, and one tick at most for a pause of the whole process.
+ * nothing while it waits for a processor or for the store, and one tick at most for a pause of the
+ * whole process.
  *
  * <p>The lock keeps an interrupt from landing after the run has ended.
  */
@@ -37,6 +38,11 @@ final class RunTimer {
   /** Hears of each stage after the first, on the watchdog's thread and before the run can end. */
   interface Listener {
     void onStage(Stage stage, Thread runner);
+
+    /** Whether the run is reading the node's disk, whose delays are no fault of the handler's. */
+    default boolean isInTheStore() {
+      return false;
+    }
   }
 
   private final Thread owner;
@@ -83,7 +89,7 @@ final class RunTimer {
       sampled = running;
     }
     if (sampled != null) {
-      charge(sampled, clock.cpuNanos(), clock.isBlocked());
+      charge(sampled, clock.cpuNanos(), clock.isBlocked() && !sampled.isInTheStore());
     }
   }
 

@@ -51,6 +51,27 @@ class RunTimerTest implements ThreadClock {
   }
 
   @Test
+  void aRunThatWaitsForTheStoreIsChargedOnlyForItsComputing() {
+    timer.enter(
+        new RunTimer.Listener() {
+          @Override
+          public void onStage(RunTimer.Stage stage, Thread runner) {
+            stages.add(stage);
+          }
+
+          @Override
+          public boolean isInTheStore() {
+            return true;
+          }
+        });
+    blocked = true;
+    tick(3_600 * TICKS_A_SECOND, 0);
+    assertThat(stages).isEmpty();
+    tick(TICKS_A_SECOND, TICK_NANOS);
+    assertThat(stages).containsExactly(TOLD_TO_STOP);
+  }
+
+  @Test
   void aRunThatGetsNoProcessorIsNeverBlamed() {
     tick(3_600 * TICKS_A_SECOND, 0);
     assertThat(stages).isEmpty();
