@@ -1,6 +1,9 @@
 package dev.semel.engine.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.JsonNode;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -139,30 +142,52 @@ final class Likeness {
       return true;
     } else if (all instanceof SequencedCollection && copies instanceof SequencedCollection) {
       return false;
-    } else if (all instanceof Set && eachHoldsInItsEqual(all, copies, format)) {
-      return true;
     }
-    List<?> left = new ArrayList<>(copies);
-    for (Object each : all) {
-      int match = 0;
-      while (match < left.size() && !holds(each, left.get(match), format)) {
-        match++;
-      }
-      if (match == left.size()) {
-        return false;
-      }
-      left.remove(match);
+    // Likely pairs are tried first, since a search of all the copies takes quadratic time.
+    Map<Integer, List<Object>> left = new HashMap<>();
+    for (Object copy : copies) {
+      left.computeIfAbsent(fingerprint(copy), _ -> new ArrayList<>()).add(copy);
     }
-    return true;
+    return all.stream()
+        .allMatch(
+            each ->
+                takeCopy(each, left.getOrDefault(fingerprint(each), List.of()), format)
+                    || left.values().stream().anyMatch(some -> takeCopy(each, some, format)));
   }
 
-  /** A short cut for sets. An {@code equals} method finds each copy, but may look only at an ID. */
-  private boolean eachHoldsInItsEqual(
-      Collection<?> all, Collection<?> copies, @Nullable JsonFormat format) {
-    Map<Object, Object> equal = new HashMap<>();
-    copies.forEach(copy -> equal.put(copy, copy));
-    return all.stream()
-        .allMatch(each -> equal.containsKey(each) && holds(each, equal.remove(each), format));
+  private boolean takeCopy(
+      @Nullable Object value, List<Object> copies, @Nullable JsonFormat format) {
+    for (int i = copies.size() - 1; i >= 0; i--) {
+      if (holds(value, copies.get(i), format)) {
+        copies.remove(i);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A number that a value and its copy nearly always share. A map's entry has its key's. */
+  private static int fingerprint(@Nullable Object element) {
+    Object value = element instanceof Map.Entry<?, ?> entry ? entry.getKey() : element;
+    if (value instanceof String || value instanceof Long || value instanceof Integer) {
+      return value.toString().hashCode();
+    }
+    try {
+      return hashInAnyOrder(Trees.parse(Mappers.RECORDS.write(value)));
+    } catch (IOException _) {
+      return 0; // It can be written only as a part of its record.
+    }
+  }
+
+  private static int hashInAnyOrder(JsonNode json) {
+    int hash = json.asText().hashCode();
+    for (Map.Entry<String, JsonNode> field : json.properties()) {
+      hash += HashCommon.murmurHash3(field.getKey().hashCode() ^ hashInAnyOrder(field.getValue()));
+    }
+    for (int i = 0; json.isArray() && i < json.size(); i++) {
+      hash += HashCommon.murmurHash3(hashInAnyOrder(json.get(i)));
+    }
+    return hash;
   }
 
   /** For two unequal values of one of the JDK's classes. A format may round a time. */

@@ -8,9 +8,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +47,27 @@ final class RoundTrip {
         throw new IOException(
             "a " + value.getClass().getName() + " would lose its comparator or its own fields");
       }
+      if (value instanceof Map<?, ?> map) {
+        checkNamesDiffer(map.keySet());
+      }
       for (Object element : elements) {
         checkErased(element);
       }
     } else if (!(value instanceof String || value instanceof Long) && !typesOf(value).isEmpty()) {
       checkObject(value, Mappers.RECORDS.write(value));
       checkOneKind(typesOf(value));
+    }
+  }
+
+  /** A bare map's keys read back as text, so 42 and "42" would become one. */
+  private static void checkNamesDiffer(Set<?> keys) throws IOException {
+    if (!keys.stream().allMatch(String.class::isInstance)) {
+      IdentityHashMap<Object, Integer> names = new IdentityHashMap<>();
+      keys.forEach(key -> names.put(key, 0));
+      if (Trees.parse(Mappers.RECORDS.write(names)).size() < keys.size()) {
+        throw new IOException(
+            "two keys of a map have the same name, and a bare map's keys are read as strings; put the map in a record's field");
+      }
     }
   }
 
