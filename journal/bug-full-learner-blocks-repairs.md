@@ -1,6 +1,6 @@
 # A learner with a full disk held up every other repair of its group
 
-**Found by** a model, reading the code.
+**Found by** a model, reading the code; and another, testing from outside.
 
 **How it showed.** In the simulator, two members came back on empty disks, one of which had no room. The other was never taken on, and the group
 stayed at three members.

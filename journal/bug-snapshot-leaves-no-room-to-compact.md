@@ -13,6 +13,6 @@ back until the disk had room for all its input, dead half included, which only t
 - RocksDB cannot drop files of level 0. So on a tight disk it is merged early, at half the space that a compaction would leave to spare.
 - A compaction is abandoned when the free space really falls to 256 MiB, not when its input says that it might. It is tried again after 10 s, and then ever more rarely. That also frees deleted records.
 
-**Cost.** A store has at least one file for each group. A tight disk compacts more often. A compaction that cannot fit is found out by trying it.
+**Cost.** A store has at least one file for each group, [if it has the descriptors](bug-many-groups-use-up-descriptors.md). A tight disk compacts more often. A compaction that cannot fit is found out by trying it.
 
 **Test.** `RocksOrderedStoreTest`: `rowsThatASnapshotReplacesGiveTheirSpaceBackOnATightDisk` and `filesOfDeletedRowsAreDropped...`.

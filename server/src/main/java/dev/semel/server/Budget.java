@@ -33,6 +33,9 @@ record Budget(long heapBytes, long files) {
   /** With the default heap. A connection's own buffers take up to about 128 KiB. */
   private static final int CONNECTIONS = 10_000;
 
+  /** A group's rows lie in up to two levels of the store, and twice over during a compaction. */
+  private static final int TABLES_A_GROUP = 4;
+
   static Budget ofThisProcess() {
     return new Budget(Runtime.getRuntime().maxMemory(), Transport.maxOpenFiles());
   }
@@ -64,6 +67,11 @@ record Budget(long heapBytes, long files) {
    */
   int connections() {
     return (int) Math.min(shrunk(CONNECTIONS), files / 8 * 3);
+  }
+
+  /** Whether the store can keep tables open for each group, within an eighth of the descriptors. */
+  boolean allowsTablePerGroup(int groups) {
+    return (long) groups * TABLES_A_GROUP <= files / 8;
   }
 
   /** For what is better the larger it is, such as a cache. */

@@ -56,14 +56,19 @@ final class OpenDisk implements Closeable {
   final Executor highPriority = pool("store-high-priority", HIGH_PRIORITY, Thread.NORM_PRIORITY);
   final Executor copiers = pool("store-copier", COPIERS, Thread.MIN_PRIORITY);
 
-  OpenDisk(DataFolder folder, long cluster, BlockStore.Settings settings, Ports ports)
+  OpenDisk(
+      DataFolder folder,
+      long cluster,
+      BlockStore.Settings settings,
+      boolean tablePerGroup,
+      Ports ports)
       throws DamagedDisk, IOException {
     this.folder = folder;
     folder.ballast().releaseIfShort(folder.freeBytes());
     folder.sync();
     folder.bindTo(HexFormat.of().toHexDigits(cluster, CLUSTER_DIGITS));
     origin = FolderFingerprint.read(folder.log());
-    storeFolder = StoreFolder.open(folder.store(), settings);
+    storeFolder = StoreFolder.open(folder.store(), settings, tablePerGroup);
     store = ports.store(storeFolder.store());
     files = new FileDisk(folder.log());
     log =

@@ -82,6 +82,7 @@ final class RealHostFolder implements HostFolder {
             parts.folder(),
             cluster,
             parts.budget().fit(BlockStore.Settings.DEFAULT),
+            parts.budget().allowsTablePerGroup(assignment.groups().size()),
             parts.ports());
     disk = opened;
     Host host =

@@ -50,4 +50,12 @@ class BudgetTest {
     assertThat(new Budget(4L << 30, 1024).connections()).isEqualTo(384);
     assertThat(new Budget(1L << 30, FILES).connections()).isEqualTo(2000);
   }
+
+  @Test
+  void groupsGetTablesOfTheirOwnOnlyIfDescriptorsAreToSpare() {
+    assertThat(new Budget(4L << 30, 1024).allowsTablePerGroup(1024)).isFalse();
+    assertThat(new Budget(4L << 30, 4096).allowsTablePerGroup(1024)).isFalse();
+    assertThat(new Budget(4L << 30, 4096).allowsTablePerGroup(64)).isTrue();
+    assertThat(new Budget(4L << 30, 65_536).allowsTablePerGroup(1024)).isTrue();
+  }
 }

@@ -54,7 +54,7 @@ class OpenDiskTest {
 
   private static void open(Path root, long cluster) throws Exception {
     try (DataFolder data = DataFolder.open(root)) {
-      new OpenDisk(data, cluster, BlockStore.Settings.DEFAULT, Ports.REAL).close();
+      new OpenDisk(data, cluster, BlockStore.Settings.DEFAULT, true, Ports.REAL).close();
     }
   }
 }

@@ -89,11 +89,6 @@ final class RocksOrderedStore implements OrderedStore {
     deleted = new DeletedRanges(db);
   }
 
-  static RocksOrderedStore open(Path folder, boolean isNew, LongSupplier freeBytes)
-      throws RocksDBException {
-    return open(folder, isNew, freeBytes, new RocksTuning());
-  }
-
   /** The store closes {@code tuning}. */
   @SuppressWarnings("FutureReturnValueIgnored") // The task keeps its own failure.
   static RocksOrderedStore open(

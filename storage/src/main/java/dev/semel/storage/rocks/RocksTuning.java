@@ -86,8 +86,6 @@ final class RocksTuning implements AutoCloseable {
           .setMaxBytesForLevelBase(BASE_BYTES)
           .setMaxCompactionBytes(COMPACTION_BYTES)
           .setTargetFileSizeBase(COMPACTION_BYTES / 16)
-          // A compaction gives each group's rows files of their own, which can be dropped whole.
-          .setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(Integer.BYTES)))
           // A stalled checkpoint would refuse commands, where more files only slow some reads.
           .setLevel0SlowdownWritesTrigger(NEVER)
           .setLevel0StopWritesTrigger(NEVER)
@@ -116,6 +114,16 @@ final class RocksTuning implements AutoCloseable {
 
   final FlushOptions flushes =
       own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
+
+  /**
+   * @param tablePerGroup whether a compaction gives each group's rows files of their own, which can
+   *     be dropped whole, but each take a file descriptor
+   */
+  RocksTuning(boolean tablePerGroup) {
+    if (tablePerGroup) {
+      options.setSstPartitionerFactory(own(new SstPartitionerFixedPrefixFactory(Integer.BYTES)));
+    }
+  }
 
   @Override
   public void close() {

@@ -49,7 +49,7 @@ public final class StoreFolder implements Closeable {
   private final Thread maintainer =
       Thread.ofPlatform().name("store-maintainer").daemon().unstarted(this::maintain);
 
-  private StoreFolder(Path folder, BlockStore.Settings settings)
+  private StoreFolder(Path folder, BlockStore.Settings settings, boolean tablePerGroup)
       throws DamagedDisk, IOException, RocksDBException {
     boolean isNew = !Files.exists(flushRecord(folder));
     if (!isNew && !Files.exists(folder.resolve(PERMANENT).resolve("CURRENT"))) {
@@ -58,7 +58,11 @@ public final class StoreFolder implements Closeable {
     Folders.create(folder.resolve(PERMANENT));
     disk = new FileDisk(folder.resolve(BLOCKS), MOST_OPEN_FILES);
     ordered =
-        RocksOrderedStore.open(folder.resolve(PERMANENT), isNew, folder.toFile()::getUsableSpace);
+        RocksOrderedStore.open(
+            folder.resolve(PERMANENT),
+            isNew,
+            folder.toFile()::getUsableSpace,
+            new RocksTuning(tablePerGroup));
     try {
       store = BlockStore.open(disk, ordered, settings);
     } catch (DamagedDisk | IOException | RuntimeException failure) {
@@ -78,8 +82,19 @@ public final class StoreFolder implements Closeable {
    */
   public static StoreFolder open(Path folder, BlockStore.Settings settings)
       throws DamagedDisk, IOException {
+    return open(folder, settings, /* tablePerGroup= */ true);
+  }
+
+  /**
+   * Like {@link #open(Path, BlockStore.Settings)}.
+   *
+   * @param tablePerGroup whether each group's permanent rows get files of their own. That frees
+   *     their space sooner, but keeps a few files open for each group.
+   */
+  public static StoreFolder open(Path folder, BlockStore.Settings settings, boolean tablePerGroup)
+      throws DamagedDisk, IOException {
     try {
-      StoreFolder opened = prepareAndOpen(folder, settings);
+      StoreFolder opened = prepareAndOpen(folder, settings, tablePerGroup);
       opened.maintainer.start();
       return opened;
     } catch (CorruptStore failure) {
@@ -125,11 +140,12 @@ public final class StoreFolder implements Closeable {
     disk.close();
   }
 
-  private static StoreFolder prepareAndOpen(Path folder, BlockStore.Settings settings)
+  private static StoreFolder prepareAndOpen(
+      Path folder, BlockStore.Settings settings, boolean tablePerGroup)
       throws DamagedDisk, IOException {
     try {
       prepare(folder, settings);
-      return new StoreFolder(folder, settings);
+      return new StoreFolder(folder, settings, tablePerGroup);
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }
@@ -163,7 +179,7 @@ public final class StoreFolder implements Closeable {
       throws DamagedDisk, IOException, RocksDBException {
     deleteAll(folder, List.of(BLOCKS, PERMANENT));
     Migration.checkSpace(folder, folder.toFile().getUsableSpace());
-    try (StoreFolder target = new StoreFolder(folder, settings)) {
+    try (StoreFolder target = new StoreFolder(folder, settings, /* tablePerGroup= */ false)) {
       Migration.copy(folder, old, target.store);
     }
     writeCatalog(folder);

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,7 @@ class RocksOrderedStoreTest {
   void batchesThatDeleteARangeAndPutRowsCanBeWrittenAtOnce() throws Exception {
     int writers = 6;
     int rounds = 500;
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE)) {
+    try (RocksOrderedStore store = open(true, () -> Long.MAX_VALUE)) {
       IntStream.range(0, writers)
           .mapToObj(
               writer ->
@@ -54,7 +55,7 @@ class RocksOrderedStoreTest {
   /** RocksDB fails a read that names a timestamp, since this store keeps none. */
   @Test
   void aPeekThatFailsIsNotTakenForAnAbsentRow() throws Exception {
-    RocksTuning tuning = new RocksTuning();
+    RocksTuning tuning = new RocksTuning(true);
     try (Slice timestamp = new Slice(new byte[Long.BYTES]);
         RocksOrderedStore store =
             RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE, tuning)) {
@@ -67,9 +68,23 @@ class RocksOrderedStoreTest {
   }
 
   @Test
+  void aThousandSmallGroupsCanShareOneTable() throws Exception {
+    try (RocksOrderedStore store =
+        RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE, new RocksTuning(false))) {
+      for (int file = 0; file < RocksTuning.LEVEL_0_FILES; file++) {
+        OrderedStore.Batch batch = store.newBatch();
+        IntStream.range(0, 1024).forEach(group -> batch.put(key(group, 0), new byte[1]));
+        batch.commit();
+        store.sync();
+      }
+      await(() -> store.checks().size() == 1);
+    }
+  }
+
+  @Test
   void aCompactionWaitsForRoomAndThenFreesOldVersions() throws Exception {
     AtomicLong freeBytes = new AtomicLong();
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, freeBytes::get)) {
+    try (RocksOrderedStore store = open(true, freeBytes::get)) {
       rewriteAndSync(store);
       await(() -> store.reservedBytes() > ROW_BYTES);
       Thread.sleep(500);
@@ -91,8 +106,7 @@ class RocksOrderedStoreTest {
     int rows = 3000;
     long copyBytes = (long) rows * ROW_BYTES;
     long diskBytes = 2 * copyBytes + (512 << 20);
-    try (RocksOrderedStore store =
-        RocksOrderedStore.open(folder, true, () -> diskBytes - bytesInFolder())) {
+    try (RocksOrderedStore store = open(true, () -> diskBytes - bytesInFolder())) {
       putNoise(store, 1, rows / 10);
       store.sync();
       putNoise(store, 1, rows);
@@ -111,7 +125,7 @@ class RocksOrderedStoreTest {
   @Test
   void filesOfDeletedRowsAreDroppedWithNoRoomButOnlyOnceTheDeletionIsDurable() throws Exception {
     AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, freeBytes::get)) {
+    try (RocksOrderedStore store = open(true, freeBytes::get)) {
       for (int file = 0; file < RocksTuning.LEVEL_0_FILES; file++) {
         putNoise(store, 1, 4);
         putNoise(store, 2, 1);
@@ -123,7 +137,7 @@ class RocksOrderedStoreTest {
     }
 
     freeBytes.set(0);
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, false, freeBytes::get)) {
+    try (RocksOrderedStore store = open(false, freeBytes::get)) {
       assertThat(store.get(key(1, 0))).hasSize(ROW_BYTES);
       deleteAll(store, 1);
       store.sync();
@@ -136,7 +150,7 @@ class RocksOrderedStoreTest {
   @Test
   void aCompactionOfDeadRowsRunsWithNoRoomForACopyOfItsInput() throws Exception {
     long freeBytes = (long) ROW_BYTES * RocksTuning.LEVEL_0_FILES * 3 / 2;
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> freeBytes)) {
+    try (RocksOrderedStore store = open(true, () -> freeBytes)) {
       for (int i = 1; i < RocksTuning.LEVEL_0_FILES; i++) {
         rewriteAndSync(store);
       }
@@ -150,7 +164,7 @@ class RocksOrderedStoreTest {
   @Test
   void filesDoNotPileUpWhileCompactionsWaitForRoom() throws Exception {
     int rounds = 5 * RocksTuning.LEVEL_0_FILES;
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> 10L * ROW_BYTES)) {
+    try (RocksOrderedStore store = open(true, () -> 10L * ROW_BYTES)) {
       putNoise(store, 1, 20);
       store.sync();
       await(() -> store.reservedBytes() == store.bytesOnDisk());
@@ -172,7 +186,7 @@ class RocksOrderedStoreTest {
 
   @Test
   void rowsThatShrinkInTheLogShrinkHereToo() throws Exception {
-    try (RocksOrderedStore store = RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE)) {
+    try (RocksOrderedStore store = open(true, () -> Long.MAX_VALUE)) {
       IntStream.range(0, 100).forEach(i -> put(store, key(0, i)));
       store.sync();
       assertThat(store.bytesOnDisk()).isLessThan(ROW_BYTES);
@@ -182,7 +196,8 @@ class RocksOrderedStoreTest {
   @Test
   void aFailedFlushFailsEveryLaterCallAndHoldsNoWriter() throws Exception {
     Path lost = folder.resolve("lost");
-    try (RocksOrderedStore store = RocksOrderedStore.open(lost, true, () -> Long.MAX_VALUE)) {
+    try (RocksOrderedStore store =
+        RocksOrderedStore.open(lost, true, () -> Long.MAX_VALUE, new RocksTuning(true))) {
       Folders.delete(lost);
       Files.createFile(lost);
 
@@ -201,12 +216,13 @@ class RocksOrderedStoreTest {
   /** A folder opens as a file does, and then every read of it fails. */
   @Test
   void aFileThatCannotBeReadIsDamageAndIsNamed() throws Exception {
-    RocksOrderedStore.open(folder, true, () -> Long.MAX_VALUE).close();
+    open(true, () -> Long.MAX_VALUE).close();
     Path manifest = folder.resolve(Files.readString(folder.resolve("CURRENT")).strip());
     Files.delete(manifest);
     Files.createDirectory(manifest);
 
-    Throwable failure = catchThrowable(() -> RocksOrderedStore.open(folder, false, () -> 0));
+    Throwable failure =
+        catchThrowable(() -> RocksOrderedStore.open(folder, false, () -> 0, new RocksTuning(true)));
 
     assertThat(RocksFailures.translate((RocksDBException) failure))
         .isInstanceOf(CorruptStore.class)
@@ -232,6 +248,10 @@ class RocksOrderedStoreTest {
     batch.delete(key(0, 1));
     batch.commit();
     store.sync();
+  }
+
+  private RocksOrderedStore open(boolean isNew, LongSupplier freeBytes) throws RocksDBException {
+    return RocksOrderedStore.open(folder, isNew, freeBytes, new RocksTuning(true));
   }
 
   private static void putNoise(OrderedStore store, int generation, int rows) {
