@@ -7,8 +7,7 @@
 **Cause.** Only the disk can say that such a row is absent. The run was abandoned for the fetch, and the next one drew another name. Nothing counted
 the runs.
 
-**Fix.** After two fetches that the next run did not use, the loop reads the missing rows itself, once the handler has ended, and the run commits. A
-handler that reads such a name is told that it is absent; if the disk says otherwise, the run counts for nothing. After sixteen wasted fetches a
+**Fix.** After two fetches that the next run did not use, the run [reads the missing rows in place](bug-queue-on-disk-refuses-a-burst.md), and commits. After sixteen wasted fetches a
 request gets 429, and an outcome is postponed.
 
 **Cost.** Such a handler runs four times, and holds its loop for up to 256 reads. One that draws more names than that cannot commit in such a group.

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** No row is in memory, so a run starts afresh at each record that it has not named before. */
@@ -97,6 +99,24 @@ class RestartedRunsTest {
                   return 0;
                 }));
     assertThat(problem(reply)).isEqualTo(Problem.OVERLOADED);
+  }
+
+  @Test
+  void commandsThatTakeTheNextRecordOfAQueueAllCommit() {
+    storeChain(100);
+    var take = Stream.generate(() -> app.command(RestartedRunsTest::takeNextLink));
+    var replies = take.limit(100).map(group::submit).toList();
+    group.runSeconds(1);
+
+    assertThat(replies.stream().map(reply -> Integer.valueOf(body(reply.getNow(null)))))
+        .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 100).boxed().toList());
+  }
+
+  @Test
+  void aQueryForAnotherStoredRecordAtEachRunEnds() {
+    storeChain(100);
+    var query = app.query((records, _) -> records.get("link/" + ++runs, Integer.class).get());
+    assertThat(body(group.ask(query))).isEqualTo(Integer.toString(runs + 1));
   }
 
   @Test
@@ -197,6 +217,12 @@ class RestartedRunsTest {
     } finally {
       walking = false;
     }
+  }
+
+  private static int takeNextLink(Transaction tx) {
+    int link = tx.get("link/" + tx.get("next", Integer.class).orElse(0), Integer.class).get();
+    tx.put("next", link);
+    return link;
   }
 
   private int book(Transaction tx) {

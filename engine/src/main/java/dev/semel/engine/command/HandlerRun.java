@@ -20,11 +20,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +74,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   private final Factory primary;
   private final Restarts restarts;
 
-  /**
-   * Rows on disk that the handler was told are absent, as one with a fresh name nearly always is.
-   */
-  private final Set<RowRef> guessedAbsent = new LinkedHashSet<>();
-
-  private int rowsReadAtOnce;
+  private int rowsReadInPlace;
   private boolean wasAbandoned;
   private volatile boolean inTheStore;
   private @Nullable RuntimeException storeFailure;
@@ -228,12 +221,8 @@ final class HandlerRun extends WriteSet<RowRef> {
         missing.add(record.row());
       }
     }
-    if (!wasAbandoned && restarts.mayReadInPlace(missing.size())) {
-      for (RowRef guess : guessedAbsent) {
-        if (primary.pending.readFromStore(guess) != null) {
-          return guess;
-        }
-      }
+    // These were written or deleted without being read.
+    if (!wasAbandoned && restarts.mustReadInPlace(rowsReadInPlace + missing.size())) {
       missing.removeIf(primary.pending::tryLoadNow);
     }
     return missing.isEmpty() ? null : missing.getFirst();
@@ -283,14 +272,10 @@ final class HandlerRun extends WriteSet<RowRef> {
       return primary.pending.read(ref);
     } else if (HandlerStack.isInInitialiser()) {
       return fromStore(() -> primary.pending.readFromStore(ref));
-    } else if (restarts.mayReadAtOnce(rowsReadAtOnce + 1) && fromStore(() -> tryLoad(ref))) {
-      rowsReadAtOnce++;
+    } else if (readsInPlace() && fromStore(() -> tryLoad(ref))) {
+      rowsReadInPlace++;
       loadedBytes += ref.valueBytes();
       return primary.pending.read(ref);
-    } else if (restarts.mayReadInPlace(guessedAbsent.size() + 1)) {
-      // The disk is read once the handler has ended, so that a slow one does not count as its hang.
-      guessedAbsent.add(ref);
-      return null;
     }
     wasAbandoned = true;
     throw new Abandoned();
@@ -303,13 +288,18 @@ final class HandlerRun extends WriteSet<RowRef> {
     return ref;
   }
 
+  private boolean readsInPlace() {
+    return restarts.mustReadInPlace(rowsReadInPlace + 1)
+        || (restarts.followsAChain(rowsReadInPlace + 1) && primary.pending.hasTimeToWaitForDisk());
+  }
+
   /**
    * Stopping a handler interrupts its thread, which fails a read although the disk is sound. So a
    * failed read is left to the row's fetch, which fails the node if the disk is at fault.
    */
   private boolean tryLoad(RowRef ref) {
     try {
-      return primary.pending.hasTimeToWaitForDisk() && primary.pending.tryLoadNow(ref);
+      return primary.pending.tryLoadNow(ref);
     } catch (UncheckedIOException _) {
       return false;
     }

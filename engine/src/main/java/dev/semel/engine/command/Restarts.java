@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings one request's or outcome's runs to an end. Each starts afresh when the row that the last
- * one lacked has been fetched, which gets nowhere if the handler draws new names each time.
+ * one lacked has been fetched, which gets nowhere if the handler draws new names each time, or
+ * takes them from a record that other commands change meanwhile.
  */
 final class Restarts {
   /** One fetch may be wasted by any handler, if another command changes its records meanwhile. */
@@ -18,7 +19,7 @@ final class Restarts {
   private static final int MOST_ROWS_IN_PLACE = 256;
 
   /** Few handlers need more fetches than this, unless they go through a long chain of records. */
-  private static final int FETCHES_BEFORE_READING_AT_ONCE = 16;
+  private static final int FETCHES_OF_A_LONG_CHAIN = 16;
 
   private @Nullable RowRef awaited;
   private int fetches;
@@ -26,17 +27,17 @@ final class Restarts {
   /** How many runs did not use the row that was fetched for them. */
   private int wasted;
 
-  /** Whether this many rows may be read on the loop, so that the run need not start afresh. */
-  boolean mayReadInPlace(int rows) {
+  /** Whether a run can end only by reading this many rows in place, holding up the loop. */
+  boolean mustReadInPlace(int rows) {
     return wasted >= WASTED_BEFORE_READING_IN_PLACE && rows <= MOST_ROWS_IN_PLACE;
   }
 
   /**
-   * Whether a run may read this many rows from the disk as its handler asks for them. Otherwise a
-   * chain of n records takes n runs, and n * n / 2 reads.
+   * Whether reading this many rows in place would shorten a long chain. Without that, a chain of n
+   * records takes n runs, and n * n / 2 reads.
    */
-  boolean mayReadAtOnce(int rows) {
-    return fetches - wasted >= FETCHES_BEFORE_READING_AT_ONCE && rows <= MOST_ROWS_IN_PLACE;
+  boolean followsAChain(int rows) {
+    return fetches - wasted >= FETCHES_OF_A_LONG_CHAIN && rows <= MOST_ROWS_IN_PLACE;
   }
 
   /** Notes a run that used these rows and lacked one. Returns whether another may follow. */

@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * What one run of a handler has decided so far, and the rules that it is held to. A primary and the
  * test kit each lay it over their own records, so a handler meets the same rules in both.
  *
- * <p>Only the thread that runs the handler may use the records. Each use holds this object's lock
- * and runs none of the application's code, so once {@link #decide} has returned, a run that goes on
- * elsewhere can reach neither the owner's rows nor a later run.
+ * <p>Only the thread that runs the handler may use the records. Each use holds a lock and runs none
+ * of the application's code, so once {@link #decide} has returned, a run that goes on elsewhere can
+ * reach neither the owner's rows nor a later run.
  *
  * @param <R> how the owner finds a record again, when it applies the writes
  */
@@ -58,6 +58,9 @@ public abstract class WriteSet<R> implements Transaction {
       boolean isWritten,
       byte @Nullable [] value,
       @Nullable Duration lifetime) {}
+
+  /** The handler has this object, and could hang while it holds its monitor. */
+  private final Object lock = new Object();
 
   final AppKey appKey;
   private final byte[] input;
@@ -126,8 +129,10 @@ public abstract class WriteSet<R> implements Transaction {
    * Makes any use of the records fail the run, unless it passes this test. The engine knows no
    * threads, so whoever runs an application's handler calls this first.
    */
-  public final synchronized void confine(BooleanSupplier isOnHandlersThread) {
-    isOnOwnThread = isOnHandlersThread;
+  public final void confine(BooleanSupplier isOnHandlersThread) {
+    synchronized (lock) {
+      isOnOwnThread = isOnHandlersThread;
+    }
   }
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
@@ -145,8 +150,10 @@ public abstract class WriteSet<R> implements Transaction {
     return value;
   }
 
-  private synchronized boolean isOnOwnThread() {
-    return isOnOwnThread.getAsBoolean();
+  private boolean isOnOwnThread() {
+    synchronized (lock) {
+      return isOnOwnThread.getAsBoolean();
+    }
   }
 
   public final List<Touched<R>> records() {
@@ -199,48 +206,54 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   @Override
-  public final synchronized void check(Effect effect) {
-    HandlerStack.requireRoom();
-    checkRunning();
-    String destination = effect.destination();
-    if (!hasDestination(destination)) {
-      throw new IllegalArgumentException("the cluster has no destination named " + destination);
+  public final void check(Effect effect) {
+    synchronized (lock) {
+      HandlerStack.requireRoom();
+      checkRunning();
+      String destination = effect.destination();
+      if (!hasDestination(destination)) {
+        throw new IllegalArgumentException("the cluster has no destination named " + destination);
+      }
+      if (allowedDestinations != null && !allowedDestinations.contains(destination)) {
+        throw new IllegalArgumentException(
+            "the command does not declare the destination " + destination);
+      }
+      admit(destination, effect.idempotencyKey() != null);
     }
-    if (allowedDestinations != null && !allowedDestinations.contains(destination)) {
-      throw new IllegalArgumentException(
-          "the command does not declare the destination " + destination);
-    }
-    admit(destination, effect.idempotencyKey() != null);
   }
 
-  private synchronized void add(Effect effect, byte[] json) {
-    check(effect);
-    int most = Limits.EFFECTS_PER_HANDLER;
-    if (emitted.size() == most) {
-      throw violated(new OverLimit("a handler may emit at most " + most + " effects"));
+  private void add(Effect effect, byte[] json) {
+    synchronized (lock) {
+      check(effect);
+      int most = Limits.EFFECTS_PER_HANDLER;
+      if (emitted.size() == most) {
+        throw violated(new OverLimit("a handler may emit at most " + most + " effects"));
+      }
+      String handler = Objects.requireNonNullElse(effect.handler(), "");
+      byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
+      String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
+      Intent intent = new Intent(handler, effect.context(), effect.path(), body, key);
+      spend(
+          utf8Length("an outcome handler's name", handler)
+              + utf8Length("an effect's context", intent.context())
+              + intent.path().length()
+              + key.length()
+              + intent.body().length);
+      if (emitted.isEmpty()) {
+        emitted = new ArrayList<>(USUAL_EFFECTS);
+      }
+      emitted.add(new Emitted(effect.destination(), intent));
     }
-    String handler = Objects.requireNonNullElse(effect.handler(), "");
-    byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
-    String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
-    Intent intent = new Intent(handler, effect.context(), effect.path(), body, key);
-    spend(
-        utf8Length("an outcome handler's name", handler)
-            + utf8Length("an effect's context", intent.context())
-            + intent.path().length()
-            + key.length()
-            + intent.body().length);
-    if (emitted.isEmpty()) {
-      emitted = new ArrayList<>(USUAL_EFFECTS);
-    }
-    emitted.add(new Emitted(effect.destination(), intent));
   }
 
   @Override
-  public final synchronized byte[] rawInput() {
-    if (rawInput == null) {
-      rawInput = input.clone();
+  public final byte[] rawInput() {
+    synchronized (lock) {
+      if (rawInput == null) {
+        rawInput = input.clone();
+      }
+      return rawInput;
     }
-    return rawInput;
   }
 
   @Override
@@ -261,19 +274,22 @@ public abstract class WriteSet<R> implements Transaction {
     return last != null && Arrays.equals(body, last) ? last : body.clone();
   }
 
-  private synchronized byte @Nullable [] copyOf(String name) {
-    Touched<R> record = records.get(touch(name));
-    if (!record.isWritten) {
-      return read(record.row);
+  private byte @Nullable [] copyOf(String name) {
+    synchronized (lock) {
+      Touched<R> record = records.get(touch(name));
+      if (!record.isWritten) {
+        return read(record.row);
+      }
+      return record.value == null ? null : record.value.clone();
     }
-    return record.value == null ? null : record.value.clone();
   }
 
-  private synchronized void write(
-      String name, byte @Nullable [] value, @Nullable Duration lifetime) {
-    int index = touch(name);
-    spend(value == null ? 0 : value.length);
-    records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
+  private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
+    synchronized (lock) {
+      int index = touch(name);
+      spend(value == null ? 0 : value.length);
+      records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
+    }
   }
 
   /** Returns the record's place in {@link #records}. */
@@ -318,14 +334,16 @@ public abstract class WriteSet<R> implements Transaction {
     }
   }
 
-  private synchronized void checkRunning() {
-    if (ended) {
-      throw new IllegalStateException("a handler's records cannot be used after it has returned");
-    } else if (!isOnOwnThread.getAsBoolean()) {
-      throw violated(
-          new IllegalStateException(
-              "a handler's records can be used only on its own thread, not in a parallel stream"
-                  + " or another task"));
+  private void checkRunning() {
+    synchronized (lock) {
+      if (ended) {
+        throw new IllegalStateException("a handler's records cannot be used after it has returned");
+      } else if (!isOnOwnThread.getAsBoolean()) {
+        throw violated(
+            new IllegalStateException(
+                "a handler's records can be used only on its own thread, not in a parallel stream"
+                    + " or another task"));
+      }
     }
   }
 
@@ -338,10 +356,12 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   /** Refuses every later use of the records, on whichever thread the handler may still run. */
-  private synchronized void endAndCheck() {
-    ended = true;
-    if (violation != null) {
-      throw violation;
+  private void endAndCheck() {
+    synchronized (lock) {
+      ended = true;
+      if (violation != null) {
+        throw violation;
+      }
     }
   }
 }

@@ -132,12 +132,13 @@ public final class PendingState {
     return row == null || clock.hasExpired(row.bucket()) ? null : row.value().clone();
   }
 
-  /** Loads a row, waiting for the disk, unless its fetch has begun or other work waits for it. */
+  /** Loads a row, waiting for the disk, unless there is no memory for it. */
   public boolean tryLoadNow(RowRef ref) {
-    if (index.hasRoomForStored() && fetcher.tryCancel(ref)) {
+    if (index.hasRoomForStored()) {
       long beganNanos = ports.nanos();
       index.putStored(ref, source().get(ref.key));
       ref.loaded = true;
+      fetcher.onLoaded(ref);
       waitedNanos += ports.nanos() - beganNanos;
     }
     return ref.loaded;

@@ -52,11 +52,12 @@ final class RowFetcher {
   /** Work that starts afresh once its row is loaded. Only a client's can be given up. */
   private record Wait(Runnable again, RowIndex.Pin pin, @Nullable Consumer<GroupReply> client) {}
 
-  /** A row on its way from the disk, which nothing writes meanwhile. */
+  /** A row on its way from the disk, which nothing writes until the fetch has ended. */
   private static final class Fetch {
     final RowRef ref;
     final List<Wait> waits = new ArrayList<>(2);
     boolean started;
+    boolean ended;
 
     Fetch(RowRef wanted) {
       ref = new RowRef(wanted.key, wanted.hash);
@@ -74,7 +75,7 @@ final class RowFetcher {
 
   private final Map<RowRef, Fetch> fetching = new LinkedHashMap<>();
 
-  // A fetch may be in both queues, and is passed over once it has started.
+  // A fetch may be in both queues, and is passed over once it has started or ended.
   private final ArrayDeque<Fetch> awaited = new ArrayDeque<>();
   private final ArrayDeque<Fetch> ahead = new ArrayDeque<>();
 
@@ -111,14 +112,14 @@ final class RowFetcher {
     }
   }
 
-  /** Takes back a row's fetch if it can, and returns whether none is left. */
-  boolean tryCancel(RowRef ref) {
-    Fetch fetch = fetching.get(ref);
-    if (fetch != null && !fetch.started && fetch.waits.isEmpty()) {
-      fetch.started = true; // So the queues pass it over.
-      fetching.remove(ref);
+  /** A row is in the index. Any fetch of it ends, since the row may be written from now on. */
+  void onLoaded(RowRef ref) {
+    Fetch fetch = fetching.remove(ref);
+    if (fetch != null) {
+      fetch.ended = true;
+      fetch.waits.forEach(wait -> index.extend(wait.pin, ref));
+      ready.addAll(fetch.waits);
     }
-    return !isFetching(ref);
   }
 
   int waitingClients() {
@@ -239,7 +240,7 @@ final class RowFetcher {
   private static void take(ArrayDeque<Fetch> queue, List<Fetch> batch) {
     while (!queue.isEmpty() && batch.size() < ROWS_PER_BATCH) {
       Fetch fetch = queue.remove();
-      if (!fetch.started) {
+      if (!fetch.started && !fetch.ended) {
         fetch.started = true;
         batch.add(fetch);
       }
@@ -267,12 +268,12 @@ final class RowFetcher {
     long bytes = 0;
     for (int i = 0; i < rows.size(); i++) {
       Fetch fetch = batch.get(i);
-      Invariant.check(!index.find(fetch.ref), "nothing sets a row while it is being fetched");
-      index.putStored(fetch.ref, rows.get(i));
       bytes += bytesOf(rows.get(i));
-      fetching.remove(fetch.ref);
-      fetch.waits.forEach(wait -> index.extend(wait.pin, fetch.ref));
-      ready.addAll(fetch.waits);
+      if (!fetch.ended) {
+        Invariant.check(!index.find(fetch.ref), "nothing sets a row while it is being fetched");
+        index.putStored(fetch.ref, rows.get(i));
+        onLoaded(fetch.ref);
+      }
     }
     inTransit.release(bytes);
     for (Fetch unread : batch.subList(rows.size(), batch.size()).reversed()) {

@@ -1,5 +1,6 @@
 package dev.semel.server.apps;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -127,14 +128,14 @@ class ApplicationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"write", "lock", "join", "initialize"})
+  @ValueSource(strings = {"write", "lock", "join", "initialize", "lock-records"})
   void aRunThatCannotBeStoppedIsBarredAndLeftBehind(String command) throws IOException {
     Sandbox semel = blockerAfter(command, GOOD_RUNS);
 
     synchronized (Blocker.LOCK) {
       CompletableFuture<?> run =
           CompletableFuture.runAsync(() -> semel.command("key", command, "\"late\""));
-      assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
+      assertThatThrownBy(() -> run.get(1, MINUTES)).hasMessageContaining("ran for too long");
       assertThat(bars.find("command " + command + " of blocker", "key")).isNotNull();
     }
 
