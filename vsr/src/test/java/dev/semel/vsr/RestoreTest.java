@@ -17,11 +17,12 @@ import dev.semel.vsr.recovery.RestoreViews;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator lets a group go on from copies of different ages, or from one of two histories. */
 class RestoreTest extends Script {
-  private static final long RESTORE_VIEW =
-      RestoreViews.after(0, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli());
+  private static final long RESTORE_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+  private static final long RESTORE_VIEW = RestoreViews.after(0, RESTORE_MILLIS);
 
   private final List<ScriptedNode> five = List.of(a, b, c, d, e);
 
@@ -148,6 +149,17 @@ class RestoreTest extends Script {
   }
 
   @Test
+  void aSecondRestoreInTheSameEpochIsProvedByALogThatHasGoneOnToTheNext() {
+    assertThat(provesASecondRestore(1, 1_000)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: left-out-node-undoes-a-second-restore")
+  void aSecondRestoreInTheNextEpochIsProvedByALogThatHasLeftThatToo() {
+    assertThat(provesASecondRestore(2, 1 << 20)).isTrue();
+  }
+
+  @Test
   void aStoppedReplicaTellsANonMemberThatShowsItsCommits() {
     ScriptedNode stray = addNode();
     a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));
@@ -186,6 +198,29 @@ class RestoreTest extends Script {
     assertThatThrownBy(
             () -> logsOf(List.of(a, e, early)).longestWithHistoryOf(early.self.node(), proof))
         .hasMessageContaining("name one of them");
+  }
+
+  /** A restored log replaces members, forgets its entries, and hears of a rival's last commit. */
+  private boolean provesASecondRestore(int replacements, long millisLater) {
+    five.forEach(ScriptedNode::restartAsCopy);
+    acceptCopies(five, five);
+    runMillis(3_000);
+    long op = 0;
+    for (ScriptedNode leaver :
+        five.stream().filter(it -> it != primary()).limit(replacements).toList()) {
+      op = primary().append("given up by the second restore");
+      ScriptedNode learner = addNode();
+      primary().replica.primaryRole().setLearner(learner.self);
+      runMillis(500);
+      primary().replica.primaryRole().replaceMember(leaver.self, learner.self);
+      runMillis(500);
+    }
+    ScriptedNode leftOut = primary();
+    leftOut.forgetThrough(leftOut.append("in the last epoch"));
+
+    long view = RestoreViews.after(0, RESTORE_MILLIS + millisLater);
+    leftOut.replica.onMessage(addNode().self, new CommitPoint(view, op, view));
+    return leftOut.replica.provenance().divergence() != null;
   }
 
   /** Leaves e down, with commits that the other four have replaced. */

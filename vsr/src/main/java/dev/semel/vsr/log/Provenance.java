@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param restoreView 0, or the view to jump to because an operator has accepted a possible loss
  * @param restoredLog the last entry of the log that the operator accepted, or {@link EntryId#NONE}
  * @param divergence present once a lost commit has been proved, which stops the replica
- * @param riskyViewStarts the latest committed view starts that may have dropped a committed entry
+ * @param riskyViewStarts the latest committed view starts that may have dropped a committed entry,
+ *     and the entries on either side of the end of a restore's epoch
  */
 public record Provenance(
     boolean copy,

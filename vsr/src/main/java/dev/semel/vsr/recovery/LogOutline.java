@@ -63,7 +63,14 @@ public record LogOutline(
     EntryId entry = other.commit;
     return (entry.op() <= commit.op() && other.epoch > epoch)
         || entry.view() < viewAt(Math.min(entry.op(), commit.op()))
-        || (entry.op() <= commit.op() && entry.view() > viewAt(Math.max(entry.op(), base.op())));
+        || (entry.op() <= commit.op() && entry.view() > highestViewAt(entry.op()));
+  }
+
+  private long highestViewAt(long op) {
+    return viewStarts.stream()
+        .filter(start -> start.op() >= op)
+        .mapToLong(EntryId::view)
+        .reduce(viewAt(Math.max(op, base.op())), Math::min);
   }
 
   /** The view of the entry at {@code op}; before {@code base}, the lowest that it can have. */
