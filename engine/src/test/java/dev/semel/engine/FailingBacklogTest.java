@@ -186,18 +186,38 @@ class FailingBacklogTest {
     assertThat(pay.actions).hasSize(5 * GOOD);
   }
 
-  @Test
-  void aBacklogDrainsThoughEveryOtherEffectIsBad() {
+  private void gatherAMixedBacklog(int good, int badForEach) {
     start(Kind.FENCED, 503, 0);
     pause(true);
-    for (int i = 0; i < 3 * BAD; i++) {
-      emit(1, "bad");
+    for (int i = 0; i < good; i++) {
+      emit(badForEach, "bad");
       emit(1, "good");
     }
     pause(false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1800, 1", "200, 15"})
+  void aBacklogDrainsThoughBadEffectsAreSpreadAllOverIt(int good, int badForEach) {
+    gatherAMixedBacklog(good, badForEach);
     runWithCheckpoints(60);
 
-    assertThat(pay.actions).hasSize(3 * BAD);
+    assertThat(pay.actions).hasSize(good);
+  }
+
+  @Test
+  void anOutageStillSlowsABacklogWhoseEffectsAreBlamed() {
+    gatherAMixedBacklog(20_000, 1);
+    for (int ticks = 0; pay.actions.size() < 200 && ticks < 6000; ticks++) {
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(pay.actions).hasSizeBetween(200, 300);
+    pay.instead = _ -> FakeServices.REFUSED;
+    runWithCheckpoints(7);
+    pay.calls.clear();
+    runWithCheckpoints(20);
+
+    assertThat(pay.calls).hasSizeBetween(38, 42);
   }
 
   @Test

@@ -12,8 +12,8 @@ final class RetryRecord {
   private static final int FAILURES = 8;
   private static final long FAILING_NANOS = SECONDS.toNanos(5);
 
-  /** An outage may have begun once no call has succeeded for this long. */
-  private static final long SUCCESS_NANOS = SECONDS.toNanos(1);
+  /** An outage may have begun after so long with no success. Less would lose rare good effects. */
+  private static final long SUCCESS_NANOS = SECONDS.toNanos(5);
 
   private int failuresInRow;
   private long firstFailureNanos;
