@@ -10,6 +10,6 @@ which closes them over 300 ms after its last heartbeat.
 
 **Fix.** A node closes its connections to other nodes before it exits.
 
-**Cost.** None. Nodes that halt or are killed may still close too late, which costs the same wait if they are a majority.
+**Cost.** None. [Nodes that halt or are killed](bug-killed-nodes-count-as-a-partition.md) needed another fix.
 
 **Test.** `RestartTest.membersThatStopCleanlyLeaveTheOneThatKeepsRunningAbleToVouch`.

@@ -156,6 +156,11 @@ public final class ScriptedNode implements ReplicaHost {
   }
 
   @Override
+  public boolean hasClosedLate(Member member) {
+    return false;
+  }
+
+  @Override
   public boolean isShortOfRoom(Member member) {
     return false;
   }

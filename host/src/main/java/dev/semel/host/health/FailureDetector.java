@@ -39,6 +39,13 @@ public final class FailureDetector {
    */
   private static final long SILENCE_FOR_EACH_OF_LAG = 40;
 
+  /**
+   * Linux frees a dying process's memory before it closes its sockets, which can take a second. A
+   * close arrives behind all that was sent, so it shows that no heartbeat was missed. A later one
+   * may come from a connection that its sender had given up.
+   */
+  private static final long LATE_CLOSE_NANOS = MILLISECONDS.toNanos(2_000);
+
   private static final class Peer {
     /**
      * The disk, boot and position in the node's last heartbeat, whether or not that boot is
@@ -56,6 +63,7 @@ public final class FailureDetector {
 
     boolean wantsReplies;
     long silentAfterNanos;
+    long lateCloseEndNanos;
   }
 
   private final KnownCluster cluster;
@@ -156,6 +164,9 @@ public final class FailureDetector {
     Peer peer = peers.get(node);
     if (peer != null) {
       noteIfSilent(node, peer);
+      if (cluster.hasFallenSilent(node) && clock.nanos() < peer.lateCloseEndNanos) {
+        cluster.setClosedLate(node);
+      }
       peer.silentAfterNanos = 0;
       loseTouch(peer);
     }
@@ -220,6 +231,7 @@ public final class FailureDetector {
   private void noteIfSilent(int node, Peer peer) {
     if (peer.inTouch && !isHeard(peer)) {
       cluster.setSilent(node, true);
+      peer.lateCloseEndNanos = clock.nanos() + LATE_CLOSE_NANOS;
       loseTouch(peer);
     }
   }

@@ -54,6 +54,11 @@ record ReplicaPorts(
   }
 
   @Override
+  public boolean hasClosedLate(Member member) {
+    return cluster.hasClosedLate(member.node());
+  }
+
+  @Override
   public boolean isShortOfRoom(Member member) {
     ClusterHealth.Node node = cluster.health().of(member);
     return node != null && node.nodeHealth().shortOfRoom();

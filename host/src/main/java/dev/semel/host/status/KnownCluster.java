@@ -27,6 +27,7 @@ public final class KnownCluster {
 
   private final AtomicIntegerArray primaries;
   private final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> closedLateNodes = ConcurrentHashMap.newKeySet();
   private volatile Assignment assignment;
   private volatile ClusterHealth health;
 
@@ -70,8 +71,20 @@ public final class KnownCluster {
     return silentNodes.contains(node);
   }
 
+  /** Whether a node's last silence has proved to be the end of its process. */
+  public boolean hasClosedLate(int node) {
+    return closedLateNodes.contains(node);
+  }
+
+  /** From the control loop. */
+  public void setClosedLate(int node) {
+    silentNodes.remove(node);
+    closedLateNodes.add(node);
+  }
+
   /** From the control loop. */
   public void setSilent(int node, boolean silent) {
+    closedLateNodes.remove(node);
     if (silent) {
       silentNodes.add(node);
     } else {

@@ -176,6 +176,33 @@ class OldDiskScriptsTest {
   }
 
   @Test
+  void norDoThoseThatSawTheConnectionsCloseASecondLate() {
+    Machine restarted = restartPrimaryOfThreeThatDiedAfterSilence(SECOND);
+    semel.run(3 * SECOND);
+    assertThat(states(restarted.node())).containsAnyOf(State.PRIMARY, State.BACKUP);
+    assertThat(semel.count(0)).isEqualTo(11);
+  }
+
+  @Test
+  void aCloseAfterALongSilenceProvesNothing() {
+    Machine restarted = restartPrimaryOfThreeThatDiedAfterSilence(3 * SECOND);
+    semel.run(50 * SECOND);
+    assertThat(states(restarted.node())).containsOnly(State.WAITING);
+  }
+
+  private Machine restartPrimaryOfThreeThatDiedAfterSilence(long nanos) {
+    count(10);
+    int primary = semel.primary(0).node();
+    List<Machine> dying = nodes(primary, primary % 5 + 1, (primary + 1) % 5 + 1);
+    dying.forEach(it -> requireNonNull(it.process()).pause(2 * nanos));
+    semel.run(nanos);
+    dying.forEach(Machine::kill);
+    semel.run(2 * SECOND);
+    node(primary).start();
+    return node(primary);
+  }
+
+  @Test
   void aPeerThatHasMissedOverAThousandBootsCostsNoDiskItsIdentity() {
     Machine looping = node(2);
     Member identity = looping.member();

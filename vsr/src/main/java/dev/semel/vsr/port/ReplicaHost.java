@@ -36,6 +36,12 @@ public interface ReplicaHost {
    */
   boolean hasFallenSilent(Member member);
 
+  /**
+   * Whether the member's connection closed just after it fell silent, and it has not been heard
+   * since. It had then stopped, and was not running unheard.
+   */
+  boolean hasClosedLate(Member member);
+
   /** Whether the member's node is up, and may refuse entries for want of memory or disk. */
   boolean isShortOfRoom(Member member);
 

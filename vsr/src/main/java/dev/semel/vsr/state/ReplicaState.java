@@ -36,11 +36,7 @@ public final class ReplicaState {
 
   private boolean hasCaughtUp;
 
-  /**
-   * Whether, since this replica was last up to date, a majority may have committed entries without
-   * it, and one of their disks was not heard.
-   */
-  private boolean wasCutOff;
+  private final CutOffDetector cutOffs;
 
   /** The last view that this replica was in while it was cut off. */
   private long cutOffView;
@@ -61,6 +57,7 @@ public final class ReplicaState {
     this.self = self;
     this.host = host;
     this.settings = settings;
+    cutOffs = new CutOffDetector(self, host);
     log = new ReplicaLog(host, events, stored, provenance.riskyViewStarts());
     members = log.members();
     view = stored.view();
@@ -115,12 +112,12 @@ public final class ReplicaState {
    * touch. Its node would then notice if a disk that held a commit had gone back in time.
    */
   public boolean isWitness() {
-    return hasCaughtUp && !wasCutOff;
+    return hasCaughtUp && !cutOffs.wasCutOff();
   }
 
   /** Whether this replica can speak for its own disk, but no longer for the others'. */
   public boolean isFormerWitness() {
-    return hasCaughtUp && wasCutOff;
+    return hasCaughtUp && cutOffs.wasCutOff();
   }
 
   public long cutOffView() {
@@ -134,20 +131,7 @@ public final class ReplicaState {
    * @param lags whether this replica knows of commits that it lacks
    */
   public void noteIfCutOff(boolean lags) {
-    int silent = 0;
-    int othersRunning = 0;
-    for (Member member : members.slots()) {
-      if (host.hasFallenSilent(member)) {
-        silent++;
-        othersRunning++;
-      } else if (!member.equals(self) && looksAtLeast(Health.SLOW_DISK, member)) {
-        othersRunning++;
-      }
-    }
-    boolean missesEntries = lags || host.hasFallenSilent(primary());
-    if (silent >= members.majority()
-        || (silent > 0 && missesEntries && othersRunning >= members.majority())) {
-      wasCutOff = true;
+    if (cutOffs.tick(members, primary(), lags)) {
       cutOffView = view;
       recoveredNanos = now();
     }
@@ -155,7 +139,7 @@ public final class ReplicaState {
 
   /** A message has just shown this replica to be up to date with its group. */
   public void onInTouch() {
-    wasCutOff = false;
+    cutOffs.onInTouch();
   }
 
   /** The view that a restore has yet to jump to, or 0. */
