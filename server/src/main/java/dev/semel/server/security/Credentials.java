@@ -2,14 +2,13 @@ package dev.semel.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.base.Digests;
 import dev.semel.http.Tls;
 import dev.semel.server.settings.TextFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -81,12 +80,8 @@ public record Credentials(Path folder) {
   }
 
   public static String nodeTokenOf(String operatorToken) {
-    try {
-      byte[] text = ("semel-node:" + operatorToken).getBytes(UTF_8);
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java has SHA-256", e);
-    }
+    byte[] text = ("semel-node:" + operatorToken).getBytes(UTF_8);
+    return HexFormat.of().formatHex(Digests.sha256().digest(text));
   }
 
   /** Empty if the folder has no such file, as one that release 1.0.0 filled does not. */
