@@ -1,5 +1,8 @@
 package dev.semel.engine;
 
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.engine.port.Destination;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
@@ -26,6 +29,28 @@ class LostHistoryTest {
     group.runSeconds(1);
 
     assertThat(pay.actions).containsExactly("o");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restore-with-an-earlier-url")
+  void anEffectIsNotSentToTheBackupsAddressAfterItWentToALaterOne() {
+    TestGroup keyed = new TestGroup(1).startWithPay(Kind.IDEMPOTENCY_KEY);
+    Service cards = keyed.services.get("pay");
+    List<Destination> backedUp = keyed.destinations;
+    keyed.ask(new GroupRequest.SetPaused("pay", true));
+    keyed.order("o");
+    int copy = keyed.commit;
+    keyed.destinations =
+        List.of(backedUp.getFirst().withAddresses(List.of("elsewhere")), backedUp.getLast());
+    keyed.newView().ask(new GroupRequest.SetPaused("pay", false));
+    keyed.runSeconds(1);
+
+    keyed.destinations = backedUp;
+    keyed.restore(copy);
+    keyed.ask(new GroupRequest.SetPaused("pay", false));
+    keyed.runSeconds(1);
+
+    assertThat(cards.sent).hasSizeLessThan(2);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
+import dev.semel.engine.entry.Applier;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.DiskRoom;
 import dev.semel.engine.port.GroupId;
@@ -99,22 +100,30 @@ final class TestGroup {
 
   /** Starts a view on a copy of the log, as an operator's command would. */
   void restore(int throughOp) {
+    restore(throughOp, throughOp);
+  }
+
+  /** Does the same with a copy whose entries after {@code commonOp} may not have committed. */
+  void restore(int commonOp, int throughOp) {
     commit = throughOp;
-    newView(0, true);
+    List<Entry> unstored = log.subList(Math.min(checkpoint, commonOp), commonOp);
+    byte[] common =
+        commonOp == throughOp ? new byte[0] : Applier.summarize(rows, commonOp, unstored);
+    newView(0, Entry.viewStartAfterRestore(1, view, 0, common).body());
     run(Duration.ofMillis(150));
   }
 
   void newView(int uncommittedEntriesKept) {
-    newView(uncommittedEntriesKept, false);
+    newView(uncommittedEntriesKept, new byte[0]);
   }
 
-  private void newView(int uncommittedEntriesKept, boolean followsRestore) {
+  private void newView(int uncommittedEntriesKept, byte[] viewStart) {
     if (primary != null) {
       primary.close();
     }
     log.subList(Math.min(log.size(), commit + uncommittedEntriesKept), log.size()).clear();
     view++;
-    append(Entry.Kind.VIEW_START, Entry.viewStart(1, view, 0, followsRestore).body());
+    append(Entry.Kind.VIEW_START, viewStart);
     commit = log.size();
     backupsAnswer = true;
     engine =

@@ -65,6 +65,7 @@ class DecoderFuzzTest {
                   false,
                   VIEW,
                   new EntryId(VIEW, 39),
+                  new EntryId(VIEW, 37),
                   new Divergence(40, 1, 300),
                   List.of(new Provenance.ViewStart(7, VIEW)))),
           new LogRecord.Left(63, MEMBERS));

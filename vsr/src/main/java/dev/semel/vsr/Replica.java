@@ -5,7 +5,6 @@ import dev.semel.vsr.commit.Backup;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
-import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
@@ -39,6 +38,7 @@ import dev.semel.vsr.recovery.EpochCatchUp;
 import dev.semel.vsr.recovery.LogOutline;
 import dev.semel.vsr.recovery.Recovery;
 import dev.semel.vsr.recovery.RepairServer;
+import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.Retirement;
 import dev.semel.vsr.recovery.Stopped;
 import dev.semel.vsr.state.ReplicaLog;
@@ -117,11 +117,12 @@ public final class Replica {
 
   /**
    * An operator accepts this log, although it may lack commits. It counts in view changes again.
-   * The group next starts a view from a log that reaches {@code lastEntry}, marks the restore in it
-   * and jumps to {@code restoreView}.
+   * The group next starts a view from a log that reaches the point's last entry, marks the restore
+   * in it and jumps to {@code restoreView}.
    */
-  public void restore(long restoreView, EntryId lastEntry) {
-    state.setProvenance(state.provenance().restoredAt(restoreView, lastEntry));
+  public void restore(long restoreView, RestorePoint point) {
+    state.setProvenance(
+        state.provenance().restoredAt(restoreView, point.lastEntry(), point.commonEntry()));
     roles.recover();
     roles.advance();
   }

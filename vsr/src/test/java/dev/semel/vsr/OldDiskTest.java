@@ -11,6 +11,7 @@ import dev.semel.vsr.message.Message.DoViewChange;
 import dev.semel.vsr.message.Message.Prepare;
 import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.port.ReplicaSettings;
+import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.RestoreViews;
 import dev.semel.vsr.state.ReplicaLog;
 import java.time.Instant;
@@ -231,12 +232,17 @@ class OldDiskTest extends Script {
     assertThat(all).allMatch(node -> node.primaryLog == null);
 
     for (ScriptedNode node : all) {
-      node.replica.restore(RESTORE_VIEW, e.replica.outline().last());
+      node.replica.restore(RESTORE_VIEW, wholeLogOf(e));
       runMillis(3_000);
     }
 
     assertThat(primary().committed()).containsExactly("only in the newest copy");
     assertRestored();
+  }
+
+  private static RestorePoint wholeLogOf(ScriptedNode node) {
+    EntryId last = node.replica.outline().last();
+    return new RestorePoint(node.replica.members().epoch(), last, last);
   }
 
   @Test
@@ -245,7 +251,7 @@ class OldDiskTest extends Script {
       OldDiskTest group = new OldDiskTest();
       int[] left = {delivered};
       group.all.forEach(ScriptedNode::restartAsCopy);
-      EntryId newest = group.a.replica.outline().last();
+      RestorePoint newest = wholeLogOf(group.a);
       group.all.forEach(node -> node.replica.restore(RESTORE_VIEW, newest));
       group.lose(_ -> left[0]-- <= 0);
       group.runMillis(200);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.CommitPoint;
 import dev.semel.vsr.message.Message.Diverged;
@@ -17,6 +19,8 @@ import dev.semel.vsr.recovery.RestoreViews;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator lets a group go on from copies of different ages, or from one of two histories. */
@@ -78,6 +82,26 @@ class RestoreTest extends Script {
     runMillis(5_000);
 
     assertThat(primary().committed()).containsExactly("only in the newest copy");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, true", "5, true"})
+  void aLastEntryIsCommonOnlyIfAMajorityOfTheCopiesHoldIt(int holders, boolean common) {
+    long before = a.append("committed");
+    cutOff(five.subList(0, holders).toArray(ScriptedNode[]::new));
+    a.append("no copy's commit number covers this");
+    five.forEach(ScriptedNode::restartAsCopy);
+    heal();
+    runMillis(1_000);
+
+    acceptCopies(five, five);
+    runMillis(3_000);
+
+    assertThat(primary().committed()).endsWith("no copy's commit number covers this");
+    Entry restore = primary().replica.log().between(before + 1, before + 2).getFirst();
+    assertThat(restore.followsRestore()).isTrue();
+    assertThat(restore.commonState())
+        .isEqualTo(common ? new byte[0] : a.summarize(before, List.of()));
   }
 
   @Test
@@ -185,6 +209,7 @@ class RestoreTest extends Script {
     GroupLogs logs = logsOf(five);
     int kept = logs.longestWithHistoryOf(lagging.self.node(), proof);
     assertThat(logs.endOf(kept).lastEntry().op()).isEqualTo(op);
+    assertThat(logs.endOf(kept).commonEntry()).isEqualTo(EntryId.NONE);
     assertThat(logs.longestWithHistoryOf(e.self.node(), proof)).isEqualTo(e.self.node());
   }
 
@@ -255,10 +280,10 @@ class RestoreTest extends Script {
 
   private static void acceptCopies(List<ScriptedNode> up, List<ScriptedNode> reached) {
     GroupLogs logs = logsOf(up);
-    RestorePoint newest = logs.newestCopy().orElseThrow();
+    RestorePoint newest = logs.newestCopy(5).orElseThrow();
     reached.stream()
         .filter(node -> logs.voters().contains(node.self.node()))
-        .forEach(node -> node.replica.restore(RESTORE_VIEW, newest.lastEntry()));
+        .forEach(node -> node.replica.restore(RESTORE_VIEW, newest));
   }
 
   private static GroupLogs logsOf(List<ScriptedNode> nodes) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,9 @@ public final class AppliedDestination {
 
   /** No row is packed below this index of {@link #emitted}. */
   private int firstPacked;
+
+  /** See {@link #uncertainEffects}. A restore adds at most one range. */
+  final List<Range> uncertain = new ArrayList<>();
 
   private DestinationRecord record;
 
@@ -117,6 +121,27 @@ public final class AppliedDestination {
    */
   void onRestore() {
     record = record.afterRestore(sequences.issued());
+  }
+
+  void markUncertainAbove(long sequence) {
+    if (sequences.open() == 0) {
+      uncertain.clear();
+    } else if (sequence < sequences.issued()) {
+      uncertain.add(new Range(sequence + 1, sequences.issued()));
+    }
+  }
+
+  /**
+   * The sequences that a restore adopted from entries that the lost history may not have had. That
+   * history may then have made the same action under another ID and key, or another action under
+   * the same ID.
+   */
+  public LongPredicate uncertainEffects() {
+    List<Range> ranges = List.copyOf(uncertain);
+    return ranges.isEmpty()
+        ? _ -> false
+        : sequence ->
+            ranges.stream().anyMatch(it -> it.first() <= sequence && sequence <= it.last());
   }
 
   void emit(int rowNumber, boolean hasHandler) {

@@ -1,6 +1,7 @@
 package dev.semel.engine.entry;
 
 import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import dev.semel.engine.entry.AppliedDestination.Wanted;
 import dev.semel.engine.entry.EntryFormat.Step;
@@ -40,8 +41,12 @@ public final class Applier {
 
   /** Starts from what the rows reflect. */
   public Applier(Rows rows) {
+    this(rows, GroupMetadata.read(rows));
+  }
+
+  private Applier(Rows rows, GroupMetadata metadata) {
     this.rows = rows;
-    metadata = GroupMetadata.read(rows);
+    this.metadata = metadata;
   }
 
   /**
@@ -167,6 +172,32 @@ public final class Applier {
     } else if (entry.followsRestore()) {
       metadata.onRestore();
       metadata.destinations.forEach(AppliedDestination::onRestore);
+      noteUncertain(entry.commonState());
+    }
+  }
+
+  /**
+   * Lists the last sequence that each destination had issued as of {@code op}, for a restore's
+   * entry. The list is empty if the rows are past that op, so that every open effect is uncertain.
+   */
+  public static byte[] summarize(Rows rows, long op, List<Entry> entries) {
+    GroupMetadata metadata = GroupMetadata.read(rows);
+    for (Entry entry : entries) {
+      // Each entry gets a new applier, so that only one is unpacked at a time.
+      new Applier(rows, metadata).follow(List.of(entry), new PackedEffects(), _ -> true);
+    }
+    List<AppliedDestination> known = metadata.op == op ? metadata.destinations : List.of();
+    ByteWriter out = new ByteWriter();
+    out.list(known, (each, item) -> item.varint(each.sequences().issued()));
+    return out.toArray();
+  }
+
+  private void noteUncertain(byte[] summary) {
+    if (summary.length > 0) {
+      List<Long> issued = new ByteReader(summary).list(ByteReader::varint);
+      for (int i = 0; i < metadata.destinations.size(); i++) {
+        metadata.destinations.get(i).markUncertainAbove(i < issued.size() ? issued.get(i) : 0);
+      }
     }
   }
 

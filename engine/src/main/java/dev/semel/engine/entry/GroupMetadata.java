@@ -46,6 +46,9 @@ public final class GroupMetadata {
         metadata.rowHash = new RowHash(in.int64(), in.int64());
         metadata.featureLevel = in.varint32();
       }
+      if (in.hasMore()) {
+        metadata.destinations.forEach(it -> it.uncertain.addAll(in.list(SequenceSet::readRange)));
+      }
     }
     return metadata;
   }
@@ -60,6 +63,9 @@ public final class GroupMetadata {
     out.list(destinations, (each, item) -> each.writeTo(item, featureLevel));
     out.varint(restoredCommandId);
     out.int64(rowHash.secret()).int64(rowHash.mask()).varint(featureLevel);
+    if (destinations.stream().anyMatch(each -> !each.uncertain.isEmpty())) {
+      destinations.forEach(each -> out.list(each.uncertain, SequenceSet::writeRange));
+    }
     return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT);
   }
 

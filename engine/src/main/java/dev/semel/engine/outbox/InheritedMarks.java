@@ -1,6 +1,7 @@
 package dev.semel.engine.outbox;
 
 import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.entry.Nonce;
 import dev.semel.engine.entry.RestoreRecord;
 import dev.semel.engine.outbox.effect.DestinationState;
@@ -10,14 +11,16 @@ import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.state.GroupClock;
+import java.util.function.LongPredicate;
 
-/** Brings the mark of a third party's inherited effect up to date as the effect is loaded. */
+/** Brings the logged progress of an inherited effect up to date as the effect is loaded. */
 final class InheritedMarks {
   private final GroupClock clock;
   private final Destination declared;
   private final boolean undeclared;
   private final DestinationState destinationState;
   private final ProgressLog progress;
+  private final LongPredicate isUncertain;
 
   InheritedMarks(QueueParts parts) {
     clock = parts.clock;
@@ -25,11 +28,34 @@ final class InheritedMarks {
     undeclared = parts.undeclared;
     destinationState = parts.destinationState;
     progress = parts.progress;
+    isUncertain = parts.isUncertain;
   }
 
   void update(OpenEffect effect) {
+    makeUnknownIfUncertain(effect);
     markIfRestored(effect);
     updateKey(effect);
+  }
+
+  /**
+   * Neither its ID nor a drawn key protects an uncertain effect. A key that its handler chose does,
+   * and an operator who has had it repeated has looked at the service's records.
+   */
+  private void makeUnknownIfUncertain(OpenEffect effect) {
+    EffectRow row = effect.row;
+    boolean wouldBeSent =
+        row.progress() instanceof EffectProgress.Plain
+            || row.progress() instanceof EffectProgress.Marked;
+    if (isUncertain.test(effect.sequence)
+        && wouldBeSent
+        && row.repeats() == 0
+        && row.intent().idempotencyKey().isEmpty()) {
+      String why =
+          "the history that a restore gave up may have sent it under another ID, or used its ID for"
+              + " another action";
+      progress.amend(effect, new EffectProgress.Unknown(why));
+      effect.addDoubt(Doubt.UNANSWERED);
+    }
   }
 
   /**

@@ -11,7 +11,10 @@ import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.outbox.schedule.Scheduler;
 import dev.semel.engine.outbox.send.Dispatcher;
 import dev.semel.engine.outbox.send.FencedProtocol;
+import dev.semel.engine.outbox.send.TakeOver;
 import dev.semel.engine.port.ServiceAnswer;
+import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ public final class OperatorControls {
   private final Scheduler scheduler;
   private final @Nullable FencedProtocol fence;
   private final Dispatcher dispatcher;
+  private final TakeOver takeOver;
+  private final LongPredicate isUncertain;
 
   OperatorControls(QueueParts parts) {
     destinationState = parts.destinationState;
@@ -38,6 +43,8 @@ public final class OperatorControls {
     scheduler = parts.scheduler;
     fence = parts.fence;
     dispatcher = parts.dispatcher;
+    takeOver = parts.takeOver;
+    isUncertain = parts.isUncertain;
   }
 
   public void setPaused(boolean paused) {
@@ -74,7 +81,11 @@ public final class OperatorControls {
     progress.amend(effect, effect.row.repeated());
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = 0;
-    scheduler.resume(effect);
+    if (fence != null && isUncertain.test(effect.sequence)) {
+      takeOver.add(List.of(effect)); // A call could be answered with another action's outcome.
+    } else {
+      scheduler.resume(effect);
+    }
   }
 
   /** Ends a waiting effect without running its handler. The caller must then close it. */

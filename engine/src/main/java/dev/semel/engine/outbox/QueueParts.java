@@ -42,6 +42,7 @@ import dev.semel.engine.state.MemoryBudget;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,7 @@ public abstract class QueueParts {
   public final UnansweredCalls unanswered;
   final @Nullable FencedProtocol fence;
   final SequenceJump jump;
+  final LongPredicate isUncertain;
   final TakeOver takeOver;
   final CallProtocol protocol;
   final Dispatcher dispatcher;
@@ -120,6 +122,7 @@ public abstract class QueueParts {
     this.number = number;
     this.declared = limiter.destination();
     this.sequences = applied.sequences();
+    this.isUncertain = applied.uncertainEffects();
     this.inheritedThrough = sequences.issued();
 
     GroupId group = common.group;
@@ -183,6 +186,7 @@ public abstract class QueueParts {
             destinationState,
             share,
             scheduler,
+            isUncertain,
             () -> requireNonNull(fence).onInProgress());
     protocol =
         fence != null

@@ -147,7 +147,7 @@ public final class Group
         && replica.members().contains(cluster.self)
         && replica.members().epoch() == point.epoch()) {
       LOG.warn("group {}: going on from a copy at op {}", number, point.lastEntry().op());
-      held.restore(RestoreViews.after(replica.view(), wallMillis), point.lastEntry());
+      held.restore(RestoreViews.after(replica.view(), wallMillis), point);
     }
   }
 
@@ -173,14 +173,14 @@ public final class Group
     long restoreView = RestoreViews.after((long) point.epoch() << Integer.SIZE, wallMillis);
     if (keeps) {
       LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
-      held.restore(restoreView, point.lastEntry());
+      held.restore(restoreView, point);
     } else {
       LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
       // Record epoch 0 as the one left, so that this disk accepts a snapshot of the kept log
       // whatever its epoch.
       drop(
           new Members(0, replica.members().slots()),
-          Provenance.ORIGINAL.restoredAt(restoreView, point.lastEntry()));
+          Provenance.ORIGINAL.restoredAt(restoreView, point.lastEntry(), point.commonEntry()));
     }
   }
 

@@ -24,7 +24,6 @@ import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
-import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
@@ -34,6 +33,7 @@ import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
+import dev.semel.vsr.recovery.RestorePoint;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -125,7 +125,7 @@ public final class HostedReplica {
             provenance,
             executor.random.nextLong(),
             settings,
-            new ReplicaPorts(executor, cluster, logPosition, this::onDurable));
+            new ReplicaPorts(executor, cluster, store, logPosition, this::onDurable));
   }
 
   void submit(GroupRequest request, Consumer<GroupReply> then) {
@@ -195,9 +195,9 @@ public final class HostedReplica {
     afterStep();
   }
 
-  void restore(long restoreView, EntryId lastEntry) {
+  void restore(long restoreView, RestorePoint point) {
     executor.wake();
-    replica.restore(restoreView, lastEntry);
+    replica.restore(restoreView, point);
     afterStep();
   }
 

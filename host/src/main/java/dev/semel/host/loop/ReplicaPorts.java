@@ -1,11 +1,13 @@
 package dev.semel.host.loop;
 
+import dev.semel.engine.entry.Applier;
 import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
@@ -24,6 +26,7 @@ import java.util.function.LongSupplier;
 record ReplicaPorts(
     GroupExecutor executor,
     KnownCluster cluster,
+    StateStore store,
     LongSupplier logPosition,
     LongConsumer whenDurable)
     implements ReplicaHost {
@@ -86,6 +89,11 @@ record ReplicaPorts(
   @Override
   public void storeProvenance(Provenance provenance) {
     executor.write(new Trust(executor.group, provenance), whenDurable);
+  }
+
+  @Override
+  public byte[] summarize(long op, List<Entry> entries) {
+    return Applier.summarize(store.rows(executor.group), op, entries);
   }
 
   @Override

@@ -146,7 +146,7 @@ public final class GroupRecovery {
         continue;
       }
       busy = true;
-      RestorePoint point = logs.newestCopy().orElse(null);
+      RestorePoint point = logs.newestCopy(newest.members().size()).orElse(null);
       List<Integer> members = newest.members().stream().filter(status::isServing).toList();
       for (int node : point == null ? List.<Integer>of() : members) {
         LogOutline log = logs.byNode().get(node);

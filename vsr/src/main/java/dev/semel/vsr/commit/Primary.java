@@ -114,11 +114,7 @@ public final class Primary implements Role, PrimaryLog {
       }
     }
     restoring = restoreView != 0;
-    viewStartOp =
-        log.append(
-            afterRestarts && !restoring
-                ? Entry.viewStartAfterRestarts(log.lastOp() + 1, view, log.lastView())
-                : Entry.viewStart(log.lastOp() + 1, view, log.lastView(), restoring));
+    viewStartOp = log.append(ViewStarts.next(state, restoring, afterRestarts));
     // If the log already ends in a reconfiguration, the next epoch's first primary makes the
     // restore's jump instead.
     if (restoring && reconfigurationOp == NEVER) {

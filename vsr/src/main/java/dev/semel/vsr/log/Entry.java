@@ -2,6 +2,7 @@ package dev.semel.vsr.log;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import java.util.Arrays;
 
 /**
  * One position in a group's log. Two logs that agree on an entry's op and view agree on everything
@@ -18,7 +19,7 @@ public record Entry(long op, long view, long previousView, Kind kind, byte[] bod
   public enum Kind {
     /** A batch of the engine's decisions, opaque to replication. */
     DECISIONS,
-    /** The first entry of each view: empty, or one byte if the view may have lost a commit. */
+    /** The first entry of each view: empty, unless the view may have lost a commit. */
     VIEW_START,
     /** The members of the next epoch. */
     RECONFIGURATION
@@ -29,10 +30,30 @@ public record Entry(long op, long view, long previousView, Kind kind, byte[] bod
   private static final byte FOLLOWS_RESTORE = 1;
   private static final byte FOLLOWS_RESTARTS = 2;
 
-  /** The first entry of a view, marked if an operator let the group go on from copies. */
-  public static Entry viewStart(long op, long view, long previousView, boolean followsRestore) {
-    byte[] body = followsRestore ? new byte[] {FOLLOWS_RESTORE} : new byte[0];
+  /** The first entry of an ordinary view. */
+  public static Entry viewStart(long op, long view, long previousView) {
+    return new Entry(op, view, previousView, Kind.VIEW_START, new byte[0]);
+  }
+
+  /**
+   * The first entry of a view that an operator has let go on from copies.
+   *
+   * @param commonState see {@link #commonState}
+   */
+  public static Entry viewStartAfterRestore(
+      long op, long view, long previousView, byte[] commonState) {
+    byte[] body = new byte[1 + commonState.length];
+    body[0] = FOLLOWS_RESTORE;
+    System.arraycopy(commonState, 0, body, 1, commonState.length);
     return new Entry(op, view, previousView, Kind.VIEW_START, body);
+  }
+
+  /**
+   * For an entry that follows a restore, the host's summary of the last state that the lost history
+   * is sure to have had too. It is empty if that is the state just before this entry.
+   */
+  public byte[] commonState() {
+    return Arrays.copyOfRange(body, 1, body.length);
   }
 
   /**

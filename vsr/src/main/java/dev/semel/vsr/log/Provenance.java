@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     is no part of a view change's majority until a primary has caught it up.
  * @param restoreView 0, or the view to jump to because an operator has accepted a possible loss
  * @param restoredLog the last entry of the log that the operator accepted, or {@link EntryId#NONE}
+ * @param commonEntry the last entry of that log which the lost history is sure to hold too
  * @param divergence present once a lost commit has been proved, which stops the replica
  * @param riskyViewStarts the latest committed view starts that may have dropped a committed entry,
  *     and the entries on either side of the end of a restore's epoch
@@ -21,43 +22,50 @@ public record Provenance(
     boolean copy,
     long restoreView,
     EntryId restoredLog,
+    EntryId commonEntry,
     @Nullable Divergence divergence,
     List<ViewStart> riskyViewStarts) {
-  public static final Provenance ORIGINAL = new Provenance(false, 0, EntryId.NONE, null, List.of());
+  public static final Provenance ORIGINAL =
+      new Provenance(false, 0, EntryId.NONE, EntryId.NONE, null, List.of());
 
   private static final int COPY = 1;
   private static final int NAMES_RESTORED_LOG = 2;
+  private static final int NAMES_COMMON_ENTRY = 4;
 
   /** Where a view began in the log. */
   public record ViewStart(long op, long view) {}
 
   public Provenance asCopy() {
-    return new Provenance(true, 0, EntryId.NONE, divergence, riskyViewStarts);
+    return new Provenance(true, 0, EntryId.NONE, EntryId.NONE, divergence, riskyViewStarts);
   }
 
   /** The replica votes again, and the next view that it helps to start follows a restore. */
-  public Provenance restoredAt(long view, EntryId lastEntry) {
-    return new Provenance(false, view, lastEntry, null, riskyViewStarts);
+  public Provenance restoredAt(long view, EntryId lastEntry, EntryId common) {
+    return new Provenance(false, view, lastEntry, common, null, riskyViewStarts);
   }
 
   /** A primary has caught the replica up, so nothing about its files is in question any more. */
   public Provenance caughtUp() {
-    return new Provenance(false, 0, EntryId.NONE, null, riskyViewStarts);
+    return new Provenance(false, 0, EntryId.NONE, EntryId.NONE, null, riskyViewStarts);
   }
 
   public Provenance stoppedBy(Divergence proof) {
-    return new Provenance(copy, 0, EntryId.NONE, proof, riskyViewStarts);
+    return new Provenance(copy, 0, EntryId.NONE, EntryId.NONE, proof, riskyViewStarts);
   }
 
   public Provenance with(List<ViewStart> viewStarts) {
-    return new Provenance(copy, restoreView, restoredLog, divergence, viewStarts);
+    return new Provenance(copy, restoreView, restoredLog, commonEntry, divergence, viewStarts);
   }
 
   public void writeTo(ByteWriter out) {
-    boolean namesLog = !restoredLog.equals(EntryId.NONE);
-    out.int8((copy ? COPY : 0) | (namesLog ? NAMES_RESTORED_LOG : 0)).varint(restoreView);
-    if (namesLog) {
-      out.varint(restoredLog.view()).varint(restoredLog.op());
+    int flags = copy ? COPY : 0;
+    flags |= restoredLog.equals(EntryId.NONE) ? 0 : NAMES_RESTORED_LOG;
+    flags |= commonEntry.equals(EntryId.NONE) ? 0 : NAMES_COMMON_ENTRY;
+    out.int8(flags).varint(restoreView);
+    for (EntryId named : List.of(restoredLog, commonEntry)) {
+      if (!named.equals(EntryId.NONE)) {
+        out.varint(named.view()).varint(named.op());
+      }
     }
     out.bool(divergence != null);
     if (divergence != null) {
@@ -72,6 +80,7 @@ public record Provenance(
         (flags & COPY) != 0,
         in.varint(),
         (flags & NAMES_RESTORED_LOG) == 0 ? EntryId.NONE : new EntryId(in.varint(), in.varint()),
+        (flags & NAMES_COMMON_ENTRY) == 0 ? EntryId.NONE : new EntryId(in.varint(), in.varint()),
         in.bool() ? Divergence.readFrom(in) : null,
         in.list(item -> new ViewStart(item.varint(), item.varint())));
   }

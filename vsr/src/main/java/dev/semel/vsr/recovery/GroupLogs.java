@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
 import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.log.EntryId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +27,34 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
   /**
    * The newest log of the latest epoch's members. It is absent until one of them has fetched all
    * that any other replica has committed.
+   *
+   * @param memberCount how many members the group has, up or not
    */
-  public Optional<RestorePoint> newestCopy() {
+  public Optional<RestorePoint> newestCopy(int memberCount) {
     LogOutline furthest = logOf(mostCommitted());
     return voters().stream()
         .map(node -> logOf(node).last())
         .max(Comparator.naturalOrder())
         .filter(last -> last.compareTo(furthest.commit()) >= 0)
-        .map(last -> new RestorePoint(furthest.epoch(), last));
+        .map(last -> new RestorePoint(furthest.epoch(), last, lastCommitted(last, memberCount)));
+  }
+
+  /**
+   * The last entry of the newest log that is known to have committed. Stored commit numbers lag, so
+   * an entry of that log's last view also counts if a majority holds it. A replica that is being
+   * restored is no part of that majority, since the restore itself may have given it the entry.
+   */
+  private EntryId lastCommitted(EntryId newest, int memberCount) {
+    EntryId commit = logOf(mostCommitted()).commit();
+    return voters().stream()
+        .map(this::logOf)
+        .filter(log -> !log.restoring() && log.last().view() == newest.view())
+        .map(LogOutline::last)
+        .sorted(Comparator.reverseOrder())
+        .skip(memberCount / 2)
+        .findFirst()
+        .filter(held -> held.compareTo(commit) > 0)
+        .orElse(commit);
   }
 
   /** The members that have reached the latest epoch. */
@@ -83,9 +104,12 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
     return longest;
   }
 
-  /** The restore that goes on from this node's log. */
+  /**
+   * The restore that keeps this node's history and gives up another. Where the two parted is not
+   * known, and each has committed entries since, so no entry counts as common.
+   */
   public RestorePoint endOf(int node) {
-    return new RestorePoint(logOf(node).epoch(), logOf(node).last());
+    return new RestorePoint(logOf(node).epoch(), logOf(node).last(), EntryId.NONE);
   }
 
   private int newest(List<Integer> nodes, Comparator<LogOutline> inOneEpoch) {

@@ -2,17 +2,22 @@ package dev.semel.vsr.recovery;
 
 import dev.semel.vsr.log.EntryId;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The log that an operator's restore goes on from.
  *
  * @param epoch only the members of this epoch take part in the restore
  * @param lastEntry no view starts from a log that is older than this
+ * @param commonEntry the last entry of that log which the lost history is sure to hold too. It may
+ *     have replaced later ones, and decided their commands again.
  */
-public record RestorePoint(int epoch, EntryId lastEntry) {
+public record RestorePoint(int epoch, EntryId lastEntry, EntryId commonEntry) {
   public RestorePoint {
     Objects.requireNonNull(lastEntry, "a log has no last entry");
-    if (epoch < 0 || lastEntry.view() < 0 || lastEntry.op() < 0) {
+    Objects.requireNonNull(commonEntry, "a log has no common entry");
+    if (epoch < 0
+        || Stream.of(lastEntry, commonEntry).anyMatch(it -> it.view() < 0 || it.op() < 0)) {
       throw new IllegalArgumentException("a log's epoch, view and op cannot be negative");
     }
   }

@@ -42,13 +42,11 @@ public final class OpenEffect {
       return switch (before) {
         case NEW -> this != CLOSED && this != IN_FLIGHT && this != RECOVERED;
         case QUEUED -> this == MARKING || this == IN_FLIGHT || isSetAside() || this == HANDLING;
-        case CHECKING ->
-            this == QUEUED || this == RECOVERED || this == HANDLING || this == BACKING_OFF;
+        case CHECKING -> this == QUEUED || this == RECOVERED || this == HANDLING || isSetAside();
         case RECOVERED -> this == HANDLING;
         case MARKING -> this == IN_FLIGHT || this == QUEUED || isSetAside();
         case IN_FLIGHT -> this == HANDLING || isSetAside();
-        case BACKING_OFF -> this == QUEUED || this == HANDLING || this == CHECKING;
-        case PARKED -> this == QUEUED || this == HANDLING;
+        case BACKING_OFF, PARKED -> this == QUEUED || this == HANDLING || this == CHECKING;
         case HANDLING -> this == CLOSED || this == BACKING_OFF;
         case CLOSED -> false;
       };

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -45,6 +46,7 @@ public final class TakeOver {
   private final DestinationState destinationState;
   private final MemoryShare memory;
   private final Scheduler scheduler;
+  private final LongPredicate isUncertain;
   private final Runnable onInProgress;
 
   private final List<Question> questions = new ArrayList<>();
@@ -70,12 +72,14 @@ public final class TakeOver {
       DestinationState destinationState,
       MemoryShare memory,
       Scheduler scheduler,
+      LongPredicate isUncertain,
       Runnable onInProgress) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
     this.memory = memory;
     this.scheduler = scheduler;
+    this.isUncertain = isUncertain;
     this.onInProgress = onInProgress;
   }
 
@@ -215,6 +219,10 @@ public final class TakeOver {
       } else if (!isTaken) {
         count(question.again(), -1);
         scheduler.queueInherited(effect);
+      } else if (isUncertain.test(effect.sequence)) {
+        count(question.again(), -1);
+        scheduler.makeUnknown(
+            effect, "the receiver has taken its ID, which since a restore may be another action's");
       } else if (answer != null) {
         count(question.again(), -1);
         effect.moveTo(Stage.RECOVERED);

@@ -23,9 +23,9 @@ public record RecoverCommands(Cluster cluster, int group) {
       return;
     }
     GroupLogs logs = logs();
-    RestorePoint point = logs.newestCopy().orElse(null);
     GroupStatus newest = requireNonNull(replicas.get(logs.mostCommitted()));
     List<Integer> members = newest.members().stream().map(Member::node).toList();
+    RestorePoint point = logs.newestCopy(members.size()).orElse(null);
     if (point == null || !logs.needsRestore(members)) {
       return;
     }

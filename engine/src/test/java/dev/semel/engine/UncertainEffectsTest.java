@@ -1,0 +1,167 @@
+package dev.semel.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.EffectId;
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.vsr.log.Entry;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A restore adopts entries that the lost history may have dropped, and decided again. */
+class UncertainEffectsTest {
+  private final TestGroup group = new TestGroup(1);
+  private final Service pay = group.services.get("pay");
+
+  private int common;
+  private List<Entry> copy = List.of();
+
+  /** Copies the log with an order that has not committed, and goes on without that order. */
+  private EffectId copyAndDrop(String order) {
+    common = group.commit;
+    group.backupsAnswer = false;
+    group.order(order);
+    copy = List.copyOf(group.log);
+    group.newView();
+    return EffectId.parse("000000c0ffee-0-1-1");
+  }
+
+  private void restoreTheCopy() {
+    group.log.clear();
+    group.log.addAll(copy);
+    group.restore(common, copy.size());
+    group.runSeconds(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void anEffectWhoseCommandRanAgainIsNotSent(Kind kind) {
+    group.startWithPay(kind);
+    pay.instead = body -> body.equals("other") ? FakeServices.REFUSED : null;
+    copyAndDrop("o");
+    group.order("other");
+    group.order("o");
+    assertThat(pay.actions).containsExactly("o");
+    pay.calls.clear();
+
+    restoreTheCopy();
+
+    assertThat(pay.calls).isEmpty();
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
+  @Test
+  void aFencedEffectNeverGetsTheOutcomeOfAnotherWithItsId() {
+    group.startWithPay(Kind.FENCED);
+    EffectId id = copyAndDrop("alice");
+    pay.withholdsAnswers = true;
+    group.order("bob");
+    pay.withholdsAnswers = false;
+
+    restoreTheCopy();
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+    repeat(id);
+    group.runSeconds(3);
+
+    assertThat(group.read("alice")).isNotEqualTo("\"paid\"");
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+    assertThat(pay.actions).containsExactly("bob");
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void anOperatorCanHaveItSentEvenAcrossAFailOver(Kind kind) {
+    group.startWithPay(kind);
+    EffectId id = copyAndDrop("o");
+    restoreTheCopy();
+    assertThat(pay.actions).isEmpty();
+
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    repeat(id);
+    group.checkpoint();
+    group.newView().ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(3);
+
+    assertThat(pay.actions).containsExactly("o");
+    assertThat(group.read("o")).isEqualTo("\"paid\"");
+  }
+
+  @Test
+  void aKeyThatTheHandlerChoseNeedsNoOperator() {
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    common = group.commit;
+    group.backupsAnswer = false;
+    group.ask(group.command("order-by-number", "\"7\""));
+    copy = List.copyOf(group.log);
+
+    restoreTheCopy();
+
+    assertThat(group.read("7")).isEqualTo("\"paid\"");
+  }
+
+  private void repeat(EffectId id) {
+    group.runSeconds(40);
+    assertThat(group.ask(new GroupRequest.RepeatEffect(id, 0)))
+        .isInstanceOf(GroupReply.Effects.class);
+  }
+
+  /** A checkpoint may end anywhere, and the first primary may go before it has read an effect. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "4, 0", "4, 1", "4, 2"})
+  void onlyTheEffectsAfterTheCommonEntryAreUnknown(int level, int entriesStored) {
+    group.featureLevel = level;
+    group.startWithPay(Kind.FENCED);
+    pay.down = true;
+    group.order("common");
+    copyAndDrop("uncertain");
+    group.log.clear();
+    group.log.addAll(copy);
+    group.restore(common, copy.size());
+    group.commit = copy.size() + 1;
+    group.newView(0);
+    group.checkpoint(common + entriesStored);
+    pay.down = false;
+
+    group.newView(0);
+    group.runSeconds(3);
+    group.order("new");
+
+    assertThat(pay.actions).containsExactly("common", "new");
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
+  @Test
+  void whatBothHistoriesEmittedIsNotSentByTheOneThatIsKept() {
+    Service ship = group.services.get("ship");
+    group.destinations =
+        List.of(
+            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)));
+    pay.down = true;
+    group.newView().order("o");
+    int fork = group.commit;
+    pay.down = false;
+    ship.down = true;
+    group.newView().runSeconds(3);
+    copy = List.copyOf(group.log);
+    group.commit = fork;
+    ship.down = false;
+    group.newView().runSeconds(3);
+    assertThat(ship.actions).containsExactly("o");
+    ship.calls.clear();
+
+    common = 0;
+    restoreTheCopy();
+
+    assertThat(ship.calls).isEmpty();
+    assertThat(group.report("ship").unknown()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.semel.vsr.commit;
+
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.EntryId;
+import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.state.ReplicaLog;
+import dev.semel.vsr.state.ReplicaState;
+import java.util.List;
+
+/** Makes the first entry of a view, which says what the log before it may lack. */
+final class ViewStarts {
+  private ViewStarts() {}
+
+  static Entry next(ReplicaState state, boolean restoring, boolean afterRestarts) {
+    ReplicaLog log = state.log;
+    long op = log.lastOp() + 1;
+    if (restoring) {
+      return Entry.viewStartAfterRestore(op, state.view(), log.lastView(), commonState(state));
+    }
+    return afterRestarts
+        ? Entry.viewStartAfterRestarts(op, state.view(), log.lastView())
+        : Entry.viewStart(op, state.view(), log.lastView());
+  }
+
+  /** An op would not do, since a backup may checkpoint past it before it gets this entry. */
+  private static byte[] commonState(ReplicaState state) {
+    ReplicaLog log = state.log;
+    long common = commonOp(state.provenance(), log);
+    long stored = Math.min(common, log.checkpoint().op());
+    return common == log.lastOp()
+        ? new byte[0]
+        : state.host.summarize(common, stored == common ? List.of() : log.between(stored, common));
+  }
+
+  /** The operator's command may not have reached this replica, or have named another log. */
+  private static long commonOp(Provenance provenance, ReplicaLog log) {
+    EntryId named = provenance.commonEntry();
+    return provenance.restoreView() != 0 && log.holds(named.op(), named.view())
+        ? named.op()
+        : log.commit();
+  }
+}
