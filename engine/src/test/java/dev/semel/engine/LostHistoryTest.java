@@ -1,12 +1,12 @@
 package dev.semel.engine;
 
-import dev.semel.engine.request.GroupRequest;
-import dev.semel.engine.port.Destination;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.request.GroupRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -33,6 +33,7 @@ public final class RestoredCluster implements Checker {
 
   private final World world;
   private final ExactlyOnce atMostOnce = new ExactlyOnce();
+  private final DroppedEffects dropped;
   private final Set<Integer> owed = new LinkedHashSet<>();
 
   /** The intents that have acted, or that an operator resolved before the restore. */
@@ -54,11 +55,17 @@ public final class RestoredCluster implements Checker {
 
   public RestoredCluster(World world) {
     this.world = world;
+    dropped = new DroppedEffects(world);
   }
 
   @Override
   public void observe(Event event) {
     atMostOnce.observe(event);
+    if (phase == Phase.RESTORED) {
+      dropped.afterRestore(event);
+    } else {
+      dropped.beforeRestore(event);
+    }
     switch (event) {
       case Event.ClusterBackedUp _ -> phase = Phase.TO_BE_LOST;
       case Event.ClusterRestored _ -> phase = Phase.RESTORED;

@@ -130,6 +130,10 @@ public final class Nemesis {
     long lostNanos = prng.millis(100, spare ? 10_000 : 3_000);
     serviceFaults.degradeAllCalls(backupNanos + lostNanos);
     clients.burst(prng.between(10, 40));
+    if (prng.chance(0.4)) {
+      context.after(
+          Math.max(0, backupNanos - prng.millis(10, 100)), () -> cutOffAPrimary(lostNanos));
+    }
     context.after(
         backupNanos,
         () -> {
@@ -139,6 +143,18 @@ public final class Nemesis {
               lostNanos + prng.millis(6_000, 8_000),
               () -> serviceFaults.cutOffAService(prng.millis(1_000, 5_000)));
         });
+  }
+
+  /** Its backup then holds entries that the others drop, and whose commands they run again. */
+  private void cutOffAPrimary(long nanos) {
+    List<Machine> primaries =
+        context.cluster.machines().stream()
+            .filter(it -> Cluster.statusOf(it).stream().anyMatch(group -> group.report() != null))
+            .toList();
+    if (!primaries.isEmpty()) {
+      context.split(List.of(prng.pick(primaries)), nanos);
+      clients.burst(prng.between(10, 40));
+    }
   }
 
   private void continueLater() {
