@@ -236,8 +236,8 @@ paths:
         - name: expect
           in: query
           description: >-
-            Its state as the operator saw it. In any other, the answer is 409. Without this, the effect must be
-            unknown, or else be resolved as refused after every attempt was turned away.
+            Its state as the operator saw it. In any other, the answer is 409. Without this, a success needs it
+            to be unknown, and a refusal needs every attempt to have been turned away.
           schema: { type: string, enum: [waiting, backing-off, in-doubt, unknown] }
         - $ref: "#/components/parameters/Repeats"
       requestBody:

@@ -9,6 +9,6 @@
 **Fix.** Such a wait now fails as maybe applied. A forwarding node or the Java client repeats the command at the new primary, which waits
 on.
 
-**Cost.** Other clients get 503 and must repeat the request. The repeat waits for the whole timeout again.
+**Cost.** Other clients get 503 and must repeat the request.
 
 **Test.** `EffectFateTest.aHandOverDoesNotSayThatAWaitHasTimedOut`.

@@ -56,12 +56,6 @@ final class DestinationsCommand {
       Map<Integer, String> failures,
       Map<Integer, String> alarms) {}
 
-  private record Discarded(
-      String destination,
-      List<JsonNode> discarded,
-      Map<Integer, String> failures,
-      Map<String, String> failedEffects) {}
-
   @Command(
       name = "pause",
       description =
@@ -161,7 +155,7 @@ final class DestinationsCommand {
       throws IOException {
     try (GroupRequests primaries = new GroupRequests(config.read())) {
       List<Integer> groups = primaries.groups(chosen);
-      Discarded result = new Discarded(name, new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
+      DiscardReport report = new DiscardReport(name, output);
       String query = "/effects?stuck=true&limit=" + PAGE + "&destination=" + escape(name);
       Map<Integer, String> cursors = new TreeMap<>();
       groups.forEach(group -> cursors.put(group, ""));
@@ -170,44 +164,34 @@ final class DestinationsCommand {
             primaries.askEach(
                 cursors.keySet(),
                 group -> Request.get("/v1/groups/" + group + query + cursors.get(group)));
-        if (result.discarded.isEmpty()) {
+        if (report.isEmpty()) {
           pages.throwIfAllRefused();
         }
-        result.failures.putAll(pages.withoutAbsent().failures());
+        report.failedInGroups(pages.withoutAbsent().failures());
         cursors.clear();
         for (var page : pages.answers().entrySet()) {
           JsonNode effects = page.getValue().path("effects");
-          discardAmong(primaries, effects, result);
+          discardAmong(primaries, effects, report);
           if (effects.size() == PAGE) {
             cursors.put(page.getKey(), "&after=" + effects.path(PAGE - 1).path("id").asText());
           }
         }
       }
-      String text =
-          "%s\nDiscarded %d refusals of %s.%s%s"
-              .formatted(
-                  EffectText.table(result.discarded),
-                  result.discarded.size(),
-                  name,
-                  GroupRequests.describeFailures("in groups", result.failures),
-                  GroupRequests.describeFailures("for effects", result.failedEffects));
-      output.result(result, text.strip());
-      return result.failures.isEmpty() && result.failedEffects.isEmpty() ? 0 : 1;
+      return report.finish();
     }
   }
 
-  private static void discardAmong(GroupRequests primaries, JsonNode effects, Discarded result) {
+  private static void discardAmong(GroupRequests primaries, JsonNode effects, DiscardReport report)
+      throws IOException {
     List<JsonNode> refusals =
         effects.valueStream().filter(it -> it.path("state").asText().equals("refused")).toList();
+    report.list(refusals);
     GroupRequests.Round<String> round =
         primaries.askEach(
             refusals.stream().map(it -> it.path("id").asText()).toList(),
             id -> Request.post("/v1/effects/" + id + "/discard?expect=refused"));
     // Another operator may have discarded one since it was listed.
-    result.failedEffects.putAll(round.withoutAbsent().failures());
-    refusals.stream()
-        .filter(it -> round.answers().containsKey(it.path("id").asText()))
-        .forEach(result.discarded::add);
+    report.discarded(round.answers().size(), round.withoutAbsent().failures());
   }
 
   private static String path(String name, int group, String verb) {

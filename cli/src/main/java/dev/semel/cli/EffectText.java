@@ -60,7 +60,7 @@ final class EffectText {
       case "unknown" -> {
         commands.add(resolve + " --succeeded" + repeats, "if the service's records have it");
         commands.add("  semel effects repeat " + id + repeats, "if they do not: send it again");
-        commands.add(resolve + " --refused" + repeats, "if they do not: give it up");
+        commands.add(resolve + " --refused" + expect + repeats, "if they do not: give it up");
       }
       case "waiting", "backing-off", "in-doubt" -> {
         if (!state.equals("waiting")) {

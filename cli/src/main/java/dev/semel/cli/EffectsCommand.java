@@ -203,8 +203,8 @@ final class EffectsCommand {
         names = "--expect",
         paramLabel = "STATE",
         description =
-            "Its state as you saw it. Not needed if it is unknown, or to give up one whose every"
-                + " attempt was turned away.")
+            "Its state as you saw it. Without it, --succeeded applies only to an unknown effect,"
+                + " and --refused only to one whose every attempt was turned away.")
     private @Nullable String expected;
 
     @Option(names = "--repeats", paramLabel = "N", description = REPEATS)

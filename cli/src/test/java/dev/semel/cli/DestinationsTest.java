@@ -19,12 +19,15 @@ import dev.semel.http.server.ServerOptions;
 import dev.semel.processes.LocalCluster;
 import dev.semel.receiver.Outcome;
 import dev.semel.receiver.http.FencedHttp;
+import dev.semel.server.Ports;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.config.FreePorts;
 import dev.semel.server.fixtures.FencedService;
 import dev.semel.server.map.StatusJson;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -241,6 +244,26 @@ class DestinationsTest extends ProcessTest {
     }
     eventually(() -> assertThat(status()).containsPattern("sms +the breaker is open: .*502"));
     assertThat(metrics()).contains("semel_destination_breaker_open{destination=\"sms\"} 1.0");
+  }
+
+  @Test
+  void aRefusalIsForgottenOnlyOnceItHasBeenPrinted() throws Exception {
+    smsStatus = 422;
+    String id = command("outbox", "ada", "transact", "{'effects': [{'destination': 'sms'}]}");
+    awaitState(id, "refused");
+    PrintWriter broken = new PrintWriter(Writer.nullWriter());
+    broken.close();
+
+    int exitCode =
+        Semel.commandLine(Ports.REAL)
+            .setOut(broken)
+            .setErr(broken)
+            .execute("destinations", "discard-refusals", "sms", "--config=" + cluster.config());
+
+    assertThat(semel("destinations", "discard-refusals", "sms").succeeded().out())
+        .contains(id, "Discarded 1 refusals");
+    assertThat(exitCode).isEqualTo(1);
+    assertThat(json("destinations", "discard-refusals", "sms").get("discarded")).isEmpty();
   }
 
   @Test

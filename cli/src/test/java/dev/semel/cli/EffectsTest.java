@@ -51,7 +51,18 @@ class EffectsTest extends OnHarness {
     assertThat(
             semel("effects", "resolve", id, "--refused", "--body", "@absent").exitedWith(2).err())
         .contains("absent: there is no such file");
-    semel("effects", "resolve", id, "--refused", "--status=402", "--body", "@" + saved).succeeded();
+    assertThat(semel("effects", "resolve", id, "--refused").exitedWith(2).err())
+        .contains("--refused --expect unknown");
+    semel(
+            "effects",
+            "resolve",
+            id,
+            "--refused",
+            "--expect=unknown",
+            "--status=402",
+            "--body",
+            "@" + saved)
+        .succeeded();
 
     assertThat(nodes.get(2, "/v1/apps/outbox/resolved%1B/outcome?name=it").bodyText())
         .contains("refused", "402", "{\"why\":\"ø\"}");
@@ -79,7 +90,10 @@ class EffectsTest extends OnHarness {
         .containsExactly("unknown", "unknown");
     assertThat(semel("effects", "resolve", list, "--succeeded").succeeded().out())
         .contains("Done for 2 of 2");
-    assertThat(semel("effects", "resolve", list, ids.get(2), "--refused").exitedWith(2).out())
+    assertThat(
+            semel("effects", "resolve", list, ids.get(2), "--refused", "--expect=unknown")
+                .exitedWith(2)
+                .out())
         .contains("Done for 1 of 3", "Failed for [" + ids.get(0));
 
     for (int i = 0; i < 3; i++) {
@@ -103,7 +117,7 @@ class EffectsTest extends OnHarness {
     awaitDecidable(id);
     assertThat(semel("effects", "repeat", id).exitedWith(2).err())
         .contains("semel effects repeat " + id + " --repeats 1");
-    semel("effects", "resolve", id, "--refused").exitedWith(2);
+    semel("effects", "resolve", id, "--refused", "--expect=unknown").exitedWith(2);
     assertThat(Collections.frequency(nodes.calls, "/lost-twice")).isEqualTo(2);
     String resolve = "/v1/effects/" + id + "/resolve?outcome=succeeded&repeats=1";
     HttpRequest request = HttpRequest.post(resolve, nodes.asOperator(), new byte[0]);

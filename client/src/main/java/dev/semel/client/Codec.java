@@ -36,9 +36,6 @@ final class Codec {
       target.append(i == 0 ? '?' : '&').append(escape(parameters[i]));
       target.append('=').append(escape(parameters[i + 1]));
     }
-    if (call.isCommand() && call.settleWithin() != null) {
-      target.append("?wait=settled&timeout=").append(call.settleWithin().toMillis()).append("ms");
-    }
     return target.toString();
   }
 

@@ -12,6 +12,7 @@ import dev.semel.client.routing.RequestRouter;
 import dev.semel.client.routing.Routing;
 import dev.semel.http.Body;
 import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
@@ -76,7 +77,7 @@ final class LoopClient {
     } else if (delivering + awaitingRouting.size() + backingOff.size() >= maxCalls) {
       SemelException full = new SemelException(0, "overloaded", false, "too many calls are open");
       loop.execute(() -> job.fail(full));
-    } else if (job.target.length() > Body.MAX_HEAD_BYTES) {
+    } else if (job.target(loop).length() > Body.MAX_HEAD_BYTES) {
       // A node ends a connection, with all its calls, at a head that is far over the limit.
       String why = "the URL is over the limit of " + Body.MAX_HEAD_BYTES + " bytes";
       loop.execute(() -> job.fail(new SemelException(413, "too-large", false, why)));
@@ -111,7 +112,7 @@ final class LoopClient {
     delivering++;
     node(url)
         .send(
-            Codec.request(job.call, job.target, credentials),
+            Codec.request(job.call, job.target(loop), credentials),
             NANOSECONDS.toMillis(job.deadlineNanos - loop.nanos()),
             new ResponseHandler() {
               @Override
@@ -191,8 +192,13 @@ final class LoopClient {
     private final PendingCall job;
 
     Sending(PendingCall job) {
-      super(Codec.request(job.call, job.target, direct), job.deadlineNanos, job.deadlineNanos);
+      super(job.deadlineNanos, job.deadlineNanos);
       this.job = job;
+    }
+
+    @Override
+    protected HttpRequest request() {
+      return Codec.request(job.call, job.target(loop), direct);
     }
 
     @Override

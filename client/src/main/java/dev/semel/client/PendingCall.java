@@ -1,6 +1,9 @@
 package dev.semel.client;
 
+import dev.semel.client.routing.ClientLoop;
+import dev.semel.client.routing.SettleWait;
 import dev.semel.http.HttpResponse;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,8 +13,9 @@ final class PendingCall {
   private static final Logger LOG = LoggerFactory.getLogger(PendingCall.class);
 
   final Call call;
-  final String target;
   final long deadlineNanos;
+  private final String target;
+  private final @Nullable SettleWait wait;
   private final Callback callback;
 
   /** Whether some attempt may have been applied. A later refusal does not clear it. */
@@ -20,11 +24,18 @@ final class PendingCall {
   /** How often the call has backed off after a 429. */
   int overloads;
 
-  PendingCall(Call call, long deadlineNanos, Callback callback) {
+  PendingCall(Call call, long startNanos, long deadlineNanos, Callback callback) {
     this.call = call;
     this.target = Codec.target(call);
     this.deadlineNanos = deadlineNanos;
     this.callback = callback;
+    Duration within = call.isCommand() ? call.settleWithin() : null;
+    this.wait = within == null ? null : new SettleWait(startNanos, within.toMillis());
+  }
+
+  /** The target of an attempt that starts now. */
+  String target(ClientLoop loop) {
+    return wait == null ? target : wait.target(target, loop.nanos());
   }
 
   void end(HttpResponse response) {

@@ -64,8 +64,9 @@ public final class SemelClient implements AutoCloseable {
     if (limit == null) {
       limit = call.settleWithin() == null ? deadline : deadline.plus(call.settleWithin());
     }
-    long deadlineNanos = parts.get(0).loop.nanos() + limit.toNanos();
-    PendingCall job = new PendingCall(call.snapshot(), deadlineNanos, callback);
+    long nowNanos = parts.get(0).loop.nanos();
+    PendingCall job =
+        new PendingCall(call.snapshot(), nowNanos, nowNanos + limit.toNanos(), callback);
     for (LoopClient part : parts) {
       if (part.loop.isCurrent()) {
         part.send(job);

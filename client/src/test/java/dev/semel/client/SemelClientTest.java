@@ -101,6 +101,20 @@ class SemelClientTest {
   }
 
   @Test
+  void asksANewPrimaryOnlyForWhatIsLeftOfAWait() throws Exception {
+    node(0).held = new LinkedBlockingQueue<>();
+    var answer = client.send(ORDER.awaitSettled(Duration.ofMillis(100)));
+    assertThat(node(0).calls.take().target()).contains("?wait=settled&timeout=");
+    // Probes are at least 40 ms apart, so the wait is over.
+    awaitQuestions(node(0), 10);
+
+    cluster.primary = 1;
+
+    assertThat(answer.join().view()).isEqualTo(1);
+    assertThat(node(1).calls.take().target()).endsWith("?wait=settled&timeout=1ms");
+  }
+
+  @Test
   void waitsForASlowNodeThatStillAnswersProbes() throws Exception {
     BlockingQueue<Runnable> held = new LinkedBlockingQueue<>();
     node(0).held = held;

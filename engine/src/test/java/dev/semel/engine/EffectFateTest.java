@@ -156,9 +156,7 @@ class EffectFateTest {
     assertThat(group.report("pay").unknown()).isOne();
   }
 
-  @ParameterizedTest
-  @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 429", "IDEMPOTENCY_KEY, 503", "AT_MOST_ONCE, 429"})
-  void aNewPrimaryWaitsAsLongAsTheServiceAsked(Kind kind, int status) {
+  private void orderAndBeAskedToWaitAMinute(Kind kind, int status) {
     start(kind == Kind.IDEMPOTENCY_KEY ? KEYED : Destination.of("pay", kind, Duration.ZERO));
     pay.instead =
         _ ->
@@ -167,6 +165,25 @@ class EffectFateTest {
                 : new Result.Response(status, _ -> null, new byte[0], false, 60_000);
     group.order("o");
     pay.instead = _ -> null;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 429", "IDEMPOTENCY_KEY, 503", "AT_MOST_ONCE, 429"})
+  void aWaitThatAnOperatorHasEndedDoesNotComeBackWithANewPrimary(Kind kind, int status) {
+    orderAndBeAskedToWaitAMinute(kind, status);
+    pause(true);
+    group.ask(new GroupRequest.RetryEffect(CHARGE));
+    group.newView();
+    pause(false);
+
+    group.runSeconds(10);
+    assertThat(pay.actions).containsExactly("o");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 429", "IDEMPOTENCY_KEY, 503", "AT_MOST_ONCE, 429"})
+  void aNewPrimaryWaitsAsLongAsTheServiceAsked(Kind kind, int status) {
+    orderAndBeAskedToWaitAMinute(kind, status);
     group.checkpoint();
     group.newView().runSeconds(59);
     assertThat(pay.calls).hasSize(1);

@@ -60,7 +60,7 @@ class OperatorTest {
     group.checkpoint();
     group.newView().runSeconds(40);
     assertConflict(new GroupRequest.RepeatEffect(CHARGE, 0));
-    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
     assertThat(pay.calls).hasSize(2);
     assertThat(group.warnings)
         .filteredOn(line -> line.startsWith("an operator repeated"))
@@ -79,7 +79,7 @@ class OperatorTest {
     assertConflict(new GroupRequest.RepeatEffect(CHARGE, 0));
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
     group.runSeconds(4);
-    assertThat(ask(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0)))
+    assertThat(ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0)))
         .extracting(EffectReport::state)
         .containsExactly(State.CLOSED);
   }
@@ -215,6 +215,22 @@ class OperatorTest {
 
     assertThat(pay.actions).containsExactly("o");
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, seen.state(), 0));
+  }
+
+  @Test
+  void anEffectThatBecameUnknownAfterItWasTurnedAwayIsGivenUpOnlyByNamingThatState() {
+    start(Kind.AT_MOST_ONCE);
+    pay.instead = _ -> response(429, "{}");
+    group.order("o");
+    assertThat(ask(new GroupRequest.ShowEffect(CHARGE)).getFirst().mayHaveActed()).isFalse();
+
+    pay.instead = _ -> null;
+    pay.losesReply = _ -> true;
+    group.runSeconds(40);
+
+    assertThat(pay.actions).containsExactly("o");
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
+    ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
   }
 
   @Test

@@ -181,7 +181,8 @@ class ThirdPartyTest {
   void anOperatorResolvesOnlyAnUnknownEffectAndItsHandlerRunsOnce() {
     start(Kind.IDEMPOTENCY_KEY);
     GroupRequest resolve =
-        new GroupRequest.ResolveEffect(CHARGE, new ServiceAnswer(false, 402, new byte[0]), null, 0);
+        new GroupRequest.ResolveEffect(
+            CHARGE, new ServiceAnswer(false, 402, new byte[0]), State.UNKNOWN, 0);
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.order("o");
     assertThat(CommandsTest.problem(group.ask(resolve))).isEqualTo(Problem.CONFLICT);

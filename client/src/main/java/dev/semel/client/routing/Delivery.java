@@ -9,10 +9,8 @@ import org.jspecify.annotations.Nullable;
  * loop; neither may throw.
  */
 public abstract class Delivery {
-  final HttpRequest request;
-
   /** After this, on the clock of the router's loop, no further attempt starts. */
-  final long patienceNanos;
+  long patienceNanos;
 
   /** After this, even a live node's answer is no longer awaited. */
   final long deadlineNanos;
@@ -22,6 +20,9 @@ public abstract class Delivery {
 
   /** The route's tick at which the latest attempt started. */
   long attemptTick;
+
+  /** The same moment on the loop's clock. */
+  long attemptNanos;
 
   // Its place among the route's sent deliveries.
   boolean listed;
@@ -37,8 +38,7 @@ public abstract class Delivery {
 
   String trouble = "no primary was found";
 
-  protected Delivery(HttpRequest request, long patienceNanos, long deadlineNanos) {
-    this.request = request;
+  protected Delivery(long patienceNanos, long deadlineNanos) {
     this.patienceNanos = patienceNanos;
     this.deadlineNanos = deadlineNanos;
   }
@@ -47,6 +47,22 @@ public abstract class Delivery {
   protected final boolean inDoubt() {
     return inDoubt;
   }
+
+  /** Lets attempts start until then, unless they may already. */
+  protected final void extendPatience(long untilNanos) {
+    if (untilNanos - patienceNanos > 0) {
+      patienceNanos = untilNanos;
+    }
+  }
+
+  /** What to send in an attempt that starts now. */
+  protected abstract HttpRequest request();
+
+  /** The latest attempt got "not the primary" or 503, this long after it began. */
+  protected void onRefused(long heldNanos) {}
+
+  /** The latest attempt is given up unanswered. Its node had it, and was last heard then. */
+  protected void onLost(long heardNanos) {}
 
   /** Whether it may be sent again after an attempt that may have been applied. */
   protected abstract boolean isSafeToRepeat();

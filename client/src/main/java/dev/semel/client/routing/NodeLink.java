@@ -39,6 +39,7 @@ final class NodeLink {
   /** The last response, or the start of the oldest wait for one, whichever is later. */
   private long quietSinceNanos;
 
+  private long heardNanos;
   private long nextProbeNanos;
   private boolean suspect;
   private boolean retired;
@@ -47,11 +48,17 @@ final class NodeLink {
     this.url = url;
     this.loop = loop;
     nextProbeNanos = loop.nanos();
+    heardNanos = nextProbeNanos;
     clients[0] = loop.connect(url, 0);
   }
 
   boolean isSuspect() {
     return suspect || retired;
+  }
+
+  /** The time of the last response, or else of this link's making. */
+  long heardNanos() {
+    return heardNanos;
   }
 
   boolean isBusy() {
@@ -72,6 +79,7 @@ final class NodeLink {
               public void onResponse(HttpResponse response) {
                 outstanding--;
                 quietSinceNanos = loop.nanos();
+                heardNanos = quietSinceNanos;
                 suspect = false;
                 handler.onResponse(response);
               }

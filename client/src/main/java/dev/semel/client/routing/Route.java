@@ -144,6 +144,7 @@ final class Route {
         && isOverdue(oldest)
         && !primary.equals(oldest.link)) {
       oldest.inDoubt = true;
+      noteLoss(oldest);
       if (nowNanos - oldest.patienceNanos >= 0) {
         oldest.refusal = null;
         giveUp(oldest, "the primary changed while it had the request");
@@ -164,6 +165,7 @@ final class Route {
       if (link == null || !link.isSuspect()) {
         continue;
       }
+      noteLoss(delivery);
       if (nowNanos - delivery.patienceNanos >= 0) {
         delivery.inDoubt = true;
         delivery.refusal = null;
@@ -176,6 +178,13 @@ final class Route {
       }
     }
     return waiting;
+  }
+
+  private static void noteLoss(Delivery delivery) {
+    NodeLink link = delivery.link;
+    if (link != null && link.heardNanos() - delivery.attemptNanos > 0) {
+      delivery.onLost(link.heardNanos());
+    }
   }
 
   private void giveUpLate(ArrayDeque<Delivery> waiting, long nowNanos) {
@@ -263,10 +272,11 @@ final class Route {
     }
     delivery.link = link;
     delivery.attemptTick = ticks;
+    delivery.attemptNanos = loop.nanos();
     sent.add(delivery);
-    long millis = TimeUnit.NANOSECONDS.toMillis(delivery.deadlineNanos - loop.nanos());
+    long millis = TimeUnit.NANOSECONDS.toMillis(delivery.deadlineNanos - delivery.attemptNanos);
     link.send(
-        serverLoop, delivery.request, millis, new Attempt(delivery, link, ++delivery.attempts));
+        serverLoop, delivery.request(), millis, new Attempt(delivery, link, ++delivery.attempts));
   }
 
   private void giveUp(Delivery delivery, String why) {
@@ -309,6 +319,7 @@ final class Route {
         delivery.inDoubt |= !ApiNames.NO.equals(response.headers().get(ApiNames.APPLIED));
         delivery.refusal = status == 503 ? response : null;
         delivery.trouble = status == 503 ? "no majority was reached" : "no primary was found";
+        delivery.onRefused(loop.nanos() - delivery.attemptNanos);
         retry(links.primaryNamedIn(response, link));
       }
     }
@@ -319,6 +330,7 @@ final class Route {
         delivery.inDoubt |= failure.maybeSent();
         delivery.refusal = null;
         delivery.trouble = String.valueOf(failure.getMessage());
+        noteLoss(delivery);
         retry(null);
       }
     }

@@ -194,17 +194,24 @@ public final class Operations {
   private @Nullable String objectionToResolving(
       GroupRequest.ResolveEffect resolve, State state, OpenEffect effect) {
     State expected = resolve.expected();
-    boolean givesUpRejected = !resolve.answer().succeeded() && effect.doubt != Doubt.UNANSWERED;
     if (state == State.IN_FLIGHT && effect.stage() != Stage.PARKED) {
       return "try again when its call has ended, and pause the destination if it never rests";
     } else if (state == State.IN_FLIGHT) {
       return unseenCall(effect, resolve.repeats());
     } else if (expected != null && expected != state) {
       return "it was expected to be " + expected.label();
-    } else if (expected == null && state != State.UNKNOWN && !givesUpRejected) {
-      return "to resolve an effect that is still being tried, name the state that you expect";
+    } else if (expected == null && !isImplied(resolve.answer().succeeded(), state, effect)) {
+      return "to resolve it so, name the state that you expect";
     }
     return unseenCall(effect, resolve.repeats());
+  }
+
+  /**
+   * Whether the effect is as a request that names no state implies. A refusal implies only that
+   * every attempt was turned away, because one call can make such an effect unknown.
+   */
+  private static boolean isImplied(boolean succeeded, State state, OpenEffect effect) {
+    return state == State.UNKNOWN ? succeeded : !succeeded && effect.doubt != Doubt.UNANSWERED;
   }
 
   /**

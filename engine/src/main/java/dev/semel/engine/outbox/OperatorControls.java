@@ -64,9 +64,10 @@ public final class OperatorControls {
     }
   }
 
-  /** Ends the back-off of a call or of a handler. */
+  /** Ends the back-off of a call or of a handler, and any wait that the service has asked for. */
   public void retryNow(OpenEffect effect) {
     destinationState.endControlWaits();
+    progress.endWait(effect);
     if (effect.stage() == Stage.BACKING_OFF) {
       scheduler.release(effect);
       scheduler.resume(effect);

@@ -59,8 +59,8 @@ public sealed interface GroupRequest {
   /**
    * Closes an open effect as if the service had given this answer.
    *
-   * @param expected its state as the operator saw it; if null, it must be unknown, or else be
-   *     resolved as refused when every attempt was turned away
+   * @param expected its state as the operator saw it; if null, a success needs it to be unknown,
+   *     and a refusal needs every attempt to have been turned away
    * @param repeats how often the operator knows it to have been repeated
    */
   record ResolveEffect(

@@ -5,6 +5,7 @@ import dev.semel.client.routing.ClientLoop;
 import dev.semel.client.routing.Delivery;
 import dev.semel.client.routing.RequestRouter;
 import dev.semel.client.routing.Routing;
+import dev.semel.client.routing.SettleWait;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.http.Headers;
@@ -109,7 +110,7 @@ final class Gateway {
     if (!direct) {
       int primary = cluster.primary(group);
       if (primary != cluster.self()) {
-        forward(group, primary, request, http, responder, FIND_PRIMARY_NANOS);
+        forward(group, primary, request, http, responder, 0);
         return;
       }
     }
@@ -135,13 +136,16 @@ final class Gateway {
       GroupReply reply,
       long arrivedNanos) {
     if (reply instanceof GroupReply.NotPrimary(int primary)) {
-      // A primary that is cut off holds a request until it notices, and that time counts.
-      long heldNanos = routerOf(responder).nanos() - arrivedNanos;
-      long findNanos = FIND_PRIMARY_NANOS - (heldNanos < REFUSAL_NANOS ? heldNanos : 0);
-      forward(group, primary, request, http, responder, Math.max(findNanos, LEAST_FIND_NANOS));
+      forward(group, primary, request, http, responder, routerOf(responder).nanos() - arrivedNanos);
     } else {
       responder.respond(ReplyJson.response(reply));
     }
+  }
+
+  /** A primary that is cut off holds a request until it notices, and that time counts. */
+  private static long findNanosAfter(long heldNanos) {
+    return Math.max(
+        FIND_PRIMARY_NANOS - (heldNanos < REFUSAL_NANOS ? heldNanos : 0), LEAST_FIND_NANOS);
   }
 
   /** Tells a caller that goes straight to primaries where it should have sent the request. */
@@ -178,7 +182,7 @@ final class Gateway {
       GroupRequest request,
       HttpRequest http,
       Responder responder,
-      long findNanos) {
+      long heldNanos) {
     RequestRouter router = routerOf(responder);
     router.follow(routing());
     router.suggest(group, primary);
@@ -190,9 +194,9 @@ final class Gateway {
         group,
         new Forwarding(
             new HttpRequest(method, http.target(), headers, http.body()),
-            router.nanos(),
-            findNanos,
-            TimeUnit.MILLISECONDS.toNanos(settleMillis),
+            router,
+            findNanosAfter(heldNanos),
+            new SettleWait(router.nanos() - heldNanos, settleMillis),
             responder));
   }
 
@@ -208,16 +212,60 @@ final class Gateway {
   }
 
   private static final class Forwarding extends Delivery {
+    private final HttpRequest request;
+    private final RequestRouter router;
+
+    /** Its length is 0 unless the request is a command that waits for its effects. */
+    private final SettleWait wait;
+
     private final boolean changes;
     private final boolean keyed;
     private final Responder responder;
 
     Forwarding(
-        HttpRequest request, long nowNanos, long findNanos, long settleNanos, Responder responder) {
-      super(request, nowNanos + findNanos, nowNanos + settleNanos + DEADLINE_NANOS);
+        HttpRequest request,
+        RequestRouter router,
+        long findNanos,
+        SettleWait wait,
+        Responder responder) {
+      super(
+          router.nanos() + findNanos,
+          router.nanos() + TimeUnit.MILLISECONDS.toNanos(wait.millis()) + DEADLINE_NANOS);
+      this.request = request;
+      this.router = router;
+      this.wait = wait;
       this.changes = !request.method().equals("GET");
       this.keyed = request.target().startsWith(ApiNames.APPS_PATH);
       this.responder = responder;
+    }
+
+    @Override
+    protected HttpRequest request() {
+      if (wait.millis() == 0) {
+        return request;
+      }
+      String target = wait.target(request.target(), router.nanos());
+      return new HttpRequest(request.method(), target, request.headers(), request.body());
+    }
+
+    /** A prompt refusal is part of the search, which would otherwise never end. */
+    @Override
+    protected void onRefused(long heldNanos) {
+      if (heldNanos >= FIND_PRIMARY_NANOS - LEAST_FIND_NANOS) {
+        searchAgain(router.nanos(), findNanosAfter(heldNanos));
+      }
+    }
+
+    @Override
+    protected void onLost(long heardNanos) {
+      searchAgain(heardNanos, FIND_PRIMARY_NANOS);
+    }
+
+    /** The time that a command spent waiting at a primary was not spent looking for one. */
+    private void searchAgain(long fromNanos, long findNanos) {
+      if (wait.millis() > 0) {
+        extendPatience((fromNanos - wait.endNanos() < 0 ? fromNanos : wait.endNanos()) + findNanos);
+      }
     }
 
     /** An operator's change has no idempotency key, so forwarding it twice could apply it twice. */

@@ -104,6 +104,18 @@ public final class ProgressLog {
         : TimeUnit.MILLISECONDS.toNanos(Math.max(0, dueMillis - clock.millis()));
   }
 
+  /** Takes that wait out of the row, so that neither a later primary nor a spill renews it. */
+  public void endWait(OpenEffect effect) {
+    if (waitNanos(effect) > 0) {
+      long dueMillis = EffectProgress.DUE_AT_ONCE;
+      amend(
+          effect,
+          effect.row.progress() instanceof EffectProgress.Marked mark
+              ? mark.withAttempts(mark.rejected(), mark.firstRefusalMillis(), dueMillis)
+              : new EffectProgress.Plain(dueMillis));
+    }
+  }
+
   public void onClosed(EffectRow row) {
     count(row, -1);
   }
