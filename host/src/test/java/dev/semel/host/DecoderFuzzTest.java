@@ -23,6 +23,7 @@ import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
+import dev.semel.vsr.log.Timeline;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.message.MessageCodec;
 import java.util.Arrays;
@@ -64,10 +65,12 @@ class DecoderFuzzTest {
               new Provenance(
                   false,
                   VIEW,
+                  1_800_000_000_000L,
                   new EntryId(VIEW, 39),
                   new EntryId(VIEW, 37),
                   new Divergence(40, 1, 300),
                   List.of(new Provenance.ViewStart(7, VIEW)))),
+          new LogRecord.Left(62, MEMBERS.restoredIn(70, 1_800_000_000_000L)),
           new LogRecord.Left(63, MEMBERS));
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -83,11 +86,13 @@ class DecoderFuzzTest {
             new Message.PrepareNack(VIEW, end, 1001),
             new Message.StartViewChange(VIEW, VIEW + 2),
             new Message.Announce(VIEW, 0b10110),
-            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4),
+            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4, 0),
+            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4, 1L << 40),
             new Message.Abstain(VIEW),
             new Message.CopyReport(VIEW, 42, VIEW - 1),
             new Message.Vouch(VIEW, -1),
-            new Message.CommitPoint(VIEW, 40, VIEW - 1),
+            new Message.CommitPoint(VIEW, 40, VIEW - 1, Timeline.FIRST),
+            new Message.CommitPoint(VIEW, 40, VIEW - 1, new Timeline(1L << 40, 2)),
             new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
             new Message.GetEntries(VIEW, end),
             new Message.Entries(VIEW, ENTRIES),

@@ -118,24 +118,27 @@ public final class Replica {
   /**
    * An operator accepts this log, although it may lack commits. It counts in view changes again.
    * The group next starts a view from a log that reaches the point's last entry, marks the restore
-   * in it and jumps to {@code restoreView}.
+   * in it and jumps to {@code restoreView}, on the timeline of {@code wallMillis}.
    */
-  public void restore(long restoreView, RestorePoint point) {
+  public void restore(long restoreView, long wallMillis, RestorePoint point) {
     state.setProvenance(
-        state.provenance().restoredAt(restoreView, point.lastEntry(), point.commonEntry()));
+        state
+            .provenance()
+            .restoredAt(restoreView, wallMillis, point.lastEntry(), point.commonEntry()));
     roles.recover();
     roles.advance();
   }
 
   /**
    * Whether a snapshot at this checkpoint would take the log forward. After a restore, a longer log
-   * may be of the history that was given up, and then has an earlier view or epoch.
+   * may be of the history that was given up, and then has an earlier view, epoch or timeline.
    */
   public boolean canInstall(Checkpoint checkpoint) {
     return !(role() instanceof Primary || role() instanceof Stopped)
         && checkpoint.op() > log.commit()
         && checkpoint.view() >= log.commitView()
-        && checkpoint.members().epoch() >= log.members().epoch();
+        && checkpoint.members().epoch() >= log.members().epoch()
+        && !log.members().gaveUp(checkpoint.members());
   }
 
   public boolean isRecovering() {
@@ -357,7 +360,9 @@ public final class Replica {
   }
 
   private void onRecoveryResponse(Member from, RecoveryResponse response) {
-    if (retirement.isGrantedBy(response)) {
+    if (state.members().gaveUp(response.members())) {
+      detector.offerTo(from);
+    } else if (retirement.isGrantedBy(response)) {
       state.events.add(new ReplicaEvent.Retired(response.members()));
     } else if (response.members().epoch() > state.members().epoch()) {
       fetchCommitted(from);

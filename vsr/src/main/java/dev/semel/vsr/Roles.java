@@ -150,7 +150,8 @@ final class Roles {
       long view = state.members().nextViewLedBy(state.self, firstUnusedView);
       enterView(view, "it skips the views that an old disk may have forgotten");
     } else {
-      role = new Primary(state, won.restoreView(), won.restsOnRestartedDisks());
+      role =
+          new Primary(state, won.restoreView(), won.restoreMillis(), won.restsOnRestartedDisks());
     }
   }
 

@@ -232,7 +232,7 @@ class OldDiskTest extends Script {
     assertThat(all).allMatch(node -> node.primaryLog == null);
 
     for (ScriptedNode node : all) {
-      node.replica.restore(RESTORE_VIEW, wholeLogOf(e));
+      node.replica.restore(RESTORE_VIEW, NOW_MILLIS, wholeLogOf(e));
       runMillis(3_000);
     }
 
@@ -252,7 +252,7 @@ class OldDiskTest extends Script {
       int[] left = {delivered};
       group.all.forEach(ScriptedNode::restartAsCopy);
       RestorePoint newest = wholeLogOf(group.a);
-      group.all.forEach(node -> node.replica.restore(RESTORE_VIEW, newest));
+      group.all.forEach(node -> node.replica.restore(RESTORE_VIEW, NOW_MILLIS, newest));
       group.lose(_ -> left[0]-- <= 0);
       group.runMillis(200);
       group.heal();

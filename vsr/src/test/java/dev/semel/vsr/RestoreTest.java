@@ -9,19 +9,21 @@ import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Timeline;
 import dev.semel.vsr.message.Message.CommitPoint;
 import dev.semel.vsr.message.Message.Diverged;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.recovery.GroupLogs;
+import dev.semel.vsr.recovery.LogOutline;
 import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.RestoreViews;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator lets a group go on from copies of different ages, or from one of two histories. */
 class RestoreTest extends Script {
@@ -167,7 +169,8 @@ class RestoreTest extends Script {
     long op = a.append("x");
     a.append("y");
 
-    a.replica.onMessage(b.self, new CommitPoint(RESTORE_VIEW, op, a.replica.view()));
+    a.replica.onMessage(
+        b.self, new CommitPoint(RESTORE_VIEW, op, a.replica.view(), Timeline.FIRST));
 
     assertThat(a.replica.provenance().divergence()).isNotNull();
   }
@@ -178,9 +181,36 @@ class RestoreTest extends Script {
   }
 
   @Test
-  @ExpectedToFail("Known issue: left-out-node-undoes-a-second-restore")
   void aSecondRestoreInTheNextEpochIsProvedByALogThatHasLeftThatToo() {
     assertThat(provesASecondRestore(2, 1 << 20)).isTrue();
+  }
+
+  @Test
+  void aRestoredReplicaTakesNoSnapshotOfAnEarlierRestoreThatReachedALaterEpoch() {
+    Members first =
+        a.replica.members().restoredIn(Members.epochOf(RESTORE_VIEW), RESTORE_MILLIS - 1);
+    Members lost = first.in(first.epoch() + 1);
+    restoreWithoutE();
+    Replica backup = (primary() == a ? b : a).replica;
+
+    assertThat(backup.canInstall(new Checkpoint(100, lost.firstView(), lost))).isFalse();
+  }
+
+  @Test
+  void theLaterRestoresCopyIsTheNewestThoughItsEpochIsLower() {
+    GroupLogs logs =
+        new GroupLogs(
+            Map.of(
+                1,
+                copyOf(RESTORE_MILLIS, 71),
+                2,
+                copyOf(RESTORE_MILLIS + 1, 70),
+                3,
+                copyOf(RESTORE_MILLIS, 70)));
+
+    assertThat(logs.mostCommitted()).isEqualTo(2);
+    assertThat(logs.voters()).containsExactly(2);
+    assertThat(logs.longestWithHistoryOf(2, new Divergence(1, 1, 2))).isEqualTo(2);
   }
 
   @Test
@@ -188,7 +218,7 @@ class RestoreTest extends Script {
     ScriptedNode stray = addNode();
     a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));
 
-    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0));
+    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0, Timeline.FIRST));
     settle();
 
     assertThat(stray.replica.provenance().divergence()).isNotNull();
@@ -244,8 +274,17 @@ class RestoreTest extends Script {
     leftOut.forgetThrough(leftOut.append("in the last epoch"));
 
     long view = RestoreViews.after(0, RESTORE_MILLIS + millisLater);
-    leftOut.replica.onMessage(addNode().self, new CommitPoint(view, op, view));
+    leftOut.replica.onMessage(
+        addNode().self,
+        new CommitPoint(view, op, view, new Timeline(RESTORE_MILLIS + millisLater, 0)));
     return leftOut.replica.provenance().divergence() != null;
+  }
+
+  /** A log that came by snapshot, and is the longer the higher its epoch is. */
+  private static LogOutline copyOf(long restoreMillis, int epoch) {
+    EntryId end = new EntryId((long) epoch << Integer.SIZE, epoch);
+    return new LogOutline(
+        new Timeline(restoreMillis, 0), epoch, true, true, false, end, end, end, List.of());
   }
 
   /** Leaves e down, with commits that the other four have replaced. */
@@ -283,7 +322,7 @@ class RestoreTest extends Script {
     RestorePoint newest = logs.newestCopy(5).orElseThrow();
     reached.stream()
         .filter(node -> logs.voters().contains(node.self.node()))
-        .forEach(node -> node.replica.restore(RESTORE_VIEW, newest));
+        .forEach(node -> node.replica.restore(RESTORE_VIEW, RESTORE_MILLIS, newest));
   }
 
   private static GroupLogs logsOf(List<ScriptedNode> nodes) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -137,7 +138,7 @@ public final class Group
   public void acceptCopy(RestorePoint point, long wallMillis) {
     if (held == null) {
       if (provenance.copy()) {
-        forgetLeavingAfter(point);
+        forgetLeavingIf(left -> left.epoch() > point.epoch());
       }
       return;
     }
@@ -147,7 +148,7 @@ public final class Group
         && replica.members().contains(cluster.self)
         && replica.members().epoch() == point.epoch()) {
       LOG.warn("group {}: going on from a copy at op {}", number, point.lastEntry().op());
-      held.restore(RestoreViews.after(replica.view(), wallMillis), point);
+      held.restore(RestoreViews.after(replica.view(), wallMillis), wallMillis, point);
     }
   }
 
@@ -160,7 +161,7 @@ public final class Group
       return;
     }
     if (held == null) {
-      forgetLeavingAfter(point);
+      forgetLeavingIf(left -> left.epoch() > point.epoch());
       return;
     }
     Replica replica = held.replica;
@@ -173,14 +174,15 @@ public final class Group
     long restoreView = RestoreViews.after((long) point.epoch() << Integer.SIZE, wallMillis);
     if (keeps) {
       LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
-      held.restore(restoreView, point);
+      held.restore(restoreView, wallMillis, point);
     } else {
       LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
       // Record epoch 0 as the one left, so that this disk accepts a snapshot of the kept log
       // whatever its epoch.
       drop(
           new Members(0, replica.members().slots()),
-          Provenance.ORIGINAL.restoredAt(restoreView, point.lastEntry(), point.commonEntry()));
+          Provenance.ORIGINAL.restoredAt(
+              restoreView, wallMillis, point.lastEntry(), point.commonEntry()));
     }
   }
 
@@ -188,8 +190,8 @@ public final class Group
    * This disk may have left the group in the history that a restore gives up. It would then refuse
    * the restored log, and keep sending its members to an epoch that nobody holds.
    */
-  private void forgetLeavingAfter(RestorePoint point) {
-    if (leftTo != null && leftTo.epoch() > point.epoch()) {
+  private void forgetLeavingIf(Predicate<Members> givenUp) {
+    if (leftTo != null && givenUp.test(leftTo)) {
       leftTo = new Members(0, leftTo.slots());
       executor.write(new Left(number, leftTo), _ -> {});
     }
@@ -275,6 +277,9 @@ public final class Group
         held.onMessage(from, message);
       }
       return;
+    }
+    if (message instanceof Message.CommitPoint point) {
+      forgetLeavingIf(left -> point.timeline().gaveUp(left.timeline(), left.epoch()));
     }
     if (message instanceof Message.RecoveryResponse
         || message instanceof Message.CommitPoint

@@ -195,9 +195,9 @@ public final class HostedReplica {
     afterStep();
   }
 
-  void restore(long restoreView, RestorePoint point) {
+  void restore(long restoreView, long wallMillis, RestorePoint point) {
     executor.wake();
-    replica.restore(restoreView, point);
+    replica.restore(restoreView, wallMillis, point);
     afterStep();
   }
 

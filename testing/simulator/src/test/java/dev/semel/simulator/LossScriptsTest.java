@@ -189,7 +189,7 @@ class LossScriptsTest {
     recover.acceptCopies(now, machines::contains);
   }
 
-  private static void keep(Machine machine, int kept, RestorePoint log, long wallMillis) {
+  static void keep(Machine machine, int kept, RestorePoint log, long wallMillis) {
     machine.process().withHost(host -> host.resolveDivergence(0, kept, log, wallMillis));
   }
 

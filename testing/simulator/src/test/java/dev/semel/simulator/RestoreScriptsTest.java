@@ -7,24 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
-import dev.semel.host.status.GroupStatus;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
-import dev.semel.simulator.fault.RecoverCommands;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.FakeServices;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Whole hosts that are restored across a change of members, or more than once. */
-class RestoreScriptsTest {
-  private final ScriptedCluster semel =
-      new ScriptedCluster(
-              6, 1, 1, LossScriptsTest.SETTINGS, 0, List.of(FakeServices.declare(Provider.PAYMENT)))
-          .allowingLoss();
-  private final List<Machine> all = semel.cluster.machines();
-  private final RecoverCommands recover = new RecoverCommands(semel.cluster, 0);
+class RestoreScriptsTest extends RestoreScript {
+  RestoreScriptsTest() {
+    super(6, List.of(FakeServices.declare(Provider.PAYMENT)));
+  }
 
   @Test
   void theOnlyCopyFromAfterAMoveReachesTheOthersByItsSnapshot() {
@@ -78,17 +72,6 @@ class RestoreScriptsTest {
     assertThat(requireNonNull(primary().report()).view()).isGreaterThan(lostView);
   }
 
-  /** Returns the machine that has joined the group. */
-  private Machine moveOneMember() {
-    List<Integer> members = semel.cluster.assignment().groups().getFirst();
-    Machine added = all.stream().filter(it -> !members.contains(it.node())).findAny().orElseThrow();
-    List<Integer> next =
-        members.stream().map(it -> it.equals(members.getLast()) ? added.node() : it).toList();
-    semel.assign(List.of(next), Set.of());
-    semel.await("the move", () -> semel.isWhole(0) && primary().members().contains(added.member()));
-    return added;
-  }
-
   private void pay(String key) {
     semel.run(5 * SECOND);
     byte[] order = "{\"receiptBytes\":1,\"kept\":true}".getBytes(UTF_8);
@@ -96,24 +79,5 @@ class RestoreScriptsTest {
     assertThat(semel.ask(semel.primary(0), 0, command)).isInstanceOf(GroupReply.Done.class);
     semel.run(5 * SECOND);
     assertThat(requireNonNull(primary().report()).destinations().getFirst().open()).isZero();
-  }
-
-  private List<FakeDataFolder> copies() {
-    return all.stream().map(machine -> machine.data().copy()).toList();
-  }
-
-  private void restore(List<FakeDataFolder> copies) {
-    all.forEach(it -> it.putBack(copies.get(it.node() - 1).copy(), /* old= */ false));
-    all.forEach(Machine::start);
-    semel.run(5 * SECOND);
-    long wallMillis = all.getFirst().wallMillis();
-    for (int round = 0; round < 5; round++) {
-      recover.acceptCopies(wallMillis, _ -> true);
-      semel.run(SECOND);
-    }
-  }
-
-  private GroupStatus primary() {
-    return ScriptedCluster.status(semel.primary(0), 0).orElseThrow();
   }
 }

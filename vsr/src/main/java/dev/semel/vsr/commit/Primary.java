@@ -94,9 +94,10 @@ public final class Primary implements Role, PrimaryLog {
   /**
    * @param restoreView if not 0, this view takes no commands, and only moves the group to the epoch
    *     of that view
+   * @param restoreMillis when the operator decided on that restore
    * @param afterRestarts the log was chosen among restarted disks, with a member absent
    */
-  public Primary(ReplicaState state, long restoreView, boolean afterRestarts) {
+  public Primary(ReplicaState state, long restoreView, long restoreMillis, boolean afterRestarts) {
     check(state.isViewDurable(), "a view is durable before it is led");
     this.state = state;
     view = state.view();
@@ -118,7 +119,7 @@ public final class Primary implements Role, PrimaryLog {
     // If the log already ends in a reconfiguration, the next epoch's first primary makes the
     // restore's jump instead.
     if (restoring && reconfigurationOp == NEVER) {
-      reconfigure(state.members().in(Members.epochOf(restoreView)));
+      reconfigure(state.members().restoredIn(Members.epochOf(restoreView), restoreMillis));
     }
     requestRound();
   }

@@ -12,9 +12,13 @@ import java.util.List;
  *
  * @param slots five members, or fewer in a development cluster; the order picks the primaries
  */
-public record Members(int epoch, List<Member> slots) {
+public record Members(int epoch, List<Member> slots, Timeline timeline) {
   public Members {
     slots = List.copyOf(slots);
+  }
+
+  public Members(int epoch, List<Member> slots) {
+    this(epoch, slots, Timeline.FIRST);
   }
 
   public static int epochOf(long view) {
@@ -58,13 +62,24 @@ public record Members(int epoch, List<Member> slots) {
     Invariant.check(contains(leaver) && !contains(learner), "a reconfiguration changes one member");
     List<Member> next = new ArrayList<>(slots);
     next.set(slots.indexOf(leaver), learner);
-    return new Members(epoch + 1, next);
+    return new Members(epoch + 1, next, timeline);
   }
 
-  /** The same members in a later epoch, which a restore jumps to. */
+  /** The same members in a later epoch. */
   public Members in(int laterEpoch) {
     Invariant.check(laterEpoch > epoch, "an epoch only rises");
-    return new Members(laterEpoch, slots);
+    return new Members(laterEpoch, slots, timeline);
+  }
+
+  /** The same members in the epoch that a restore jumps to, which starts a timeline. */
+  public Members restoredIn(int laterEpoch, long restoreMillis) {
+    long rising = Math.max(restoreMillis, timeline.restoreMillis() + 1);
+    return new Members(epoch, slots, new Timeline(rising, epoch)).in(laterEpoch);
+  }
+
+  /** Whether the restore that led to this epoch gave up the other. */
+  public boolean gaveUp(Members other) {
+    return timeline.gaveUp(other.timeline, other.epoch);
   }
 
   /** The members once {@code entry} has committed. */
@@ -75,16 +90,29 @@ public record Members(int epoch, List<Member> slots) {
   }
 
   public void writeTo(ByteWriter out) {
-    out.varint(epoch).varint(slots.size());
+    out.varint(epoch);
+    if (!timeline.equals(Timeline.FIRST)) {
+      timeline.writeTo(out.varint(0)); // No group is empty, so an empty list marks the timeline.
+    }
+    out.varint(slots.size());
     slots.forEach(member -> out.varint(member.node()).int64(member.disk()));
   }
 
   public static Members readFrom(ByteReader in) {
     int epoch = in.varint32();
-    List<Member> slots = in.list(item -> new Member(item.varint32(), item.int64()));
+    Timeline timeline = Timeline.FIRST;
+    List<Member> slots = readSlots(in);
+    if (slots.isEmpty()) {
+      timeline = Timeline.readFrom(in);
+      slots = readSlots(in);
+    }
     if (slots.isEmpty()) {
       throw new ByteReader.Malformed("a group has no members");
     }
-    return new Members(epoch, slots);
+    return new Members(epoch, slots, timeline);
+  }
+
+  private static List<Member> readSlots(ByteReader in) {
+    return in.list(item -> new Member(item.varint32(), item.int64()));
   }
 }

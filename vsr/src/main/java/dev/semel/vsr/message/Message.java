@@ -3,6 +3,7 @@ package dev.semel.vsr.message;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Timeline;
 import java.util.List;
 
 /** What the replicas of one group say to each other. Any may be lost, repeated or overtaken. */
@@ -55,9 +56,16 @@ public sealed interface Message {
    *     off since. Its node has therefore seen the durable positions of the disks that wrote since,
    *     and would have detected a rollback of any of them.
    * @param restoreView the view to jump to if an operator has let the sender go on; otherwise 0
+   * @param restoreMillis when the operator did so, or 0
    */
   record DoViewChange(
-      long view, long op, long lastNormalView, boolean restarted, boolean vouches, long restoreView)
+      long view,
+      long op,
+      long lastNormalView,
+      boolean restarted,
+      boolean vouches,
+      long restoreView,
+      long restoreMillis)
       implements Message {}
 
   /** The sender runs on copied files, so it is no part of a majority of reports. */
@@ -70,7 +78,7 @@ public sealed interface Message {
   record CopyReport(long view, long op, long lastNormalView) implements Message {}
 
   /** The sender's last committed entry, for the recipient to check against its own log. */
-  record CommitPoint(long view, long op, long entryView) implements Message {}
+  record CommitPoint(long view, long op, long entryView, Timeline timeline) implements Message {}
 
   /** The sender has stopped, because a commit was lost. The recipient stops too. */
   record Diverged(long view, Divergence proof) implements Message {}

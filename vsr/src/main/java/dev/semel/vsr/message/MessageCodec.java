@@ -5,6 +5,7 @@ import dev.semel.base.ByteWriter;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Timeline;
 import dev.semel.vsr.message.Message.Abstain;
 import dev.semel.vsr.message.Message.Announce;
 import dev.semel.vsr.message.Message.CommitPoint;
@@ -50,7 +51,9 @@ public final class MessageCodec {
     COMMIT_POINT,
     DIVERGED,
     COPY_REPORT,
-    VOUCH;
+    VOUCH,
+    RESTORING_DO_VIEW_CHANGE,
+    RESTORED_COMMIT_POINT;
 
     ByteWriter start(ByteWriter out) {
       return out.int8(ordinal());
@@ -81,18 +84,18 @@ public final class MessageCodec {
       case PrepareNack m -> writeEnd(m.end(), Tag.PREPARE_NACK.start(out)).varint(m.round());
       case StartViewChange m -> Tag.START_VIEW_CHANGE.start(out).varint(m.wanted());
       case Announce m -> Tag.ANNOUNCE.start(out).varint(m.slots());
+      case DoViewChange m when m.restoreMillis() == 0 ->
+          writeReport(m, Tag.DO_VIEW_CHANGE.start(out));
       case DoViewChange m ->
-          Tag.DO_VIEW_CHANGE
-              .start(out)
-              .varint(m.op())
-              .varint(m.lastNormalView())
-              .bool(m.restarted())
-              .bool(m.vouches())
-              .varint(m.restoreView());
+          writeReport(m, Tag.RESTORING_DO_VIEW_CHANGE.start(out).varint(m.restoreMillis()));
       case Abstain _ -> Tag.ABSTAIN.start(out);
       case CopyReport m -> Tag.COPY_REPORT.start(out).varint(m.op()).varint(m.lastNormalView());
       case Vouch m -> Tag.VOUCH.start(out).int64(m.nonce());
-      case CommitPoint m -> Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView());
+      case CommitPoint m when m.timeline().equals(Timeline.FIRST) ->
+          Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView());
+      case CommitPoint m ->
+          m.timeline()
+              .writeTo(Tag.RESTORED_COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView()));
       case Diverged m -> m.proof().writeTo(Tag.DIVERGED.start(out));
       case GetEntries m -> writeEnd(m.end(), Tag.GET_ENTRIES.start(out));
       case Entries m -> Tag.ENTRIES.start(out).list(m.entries(), Entry::writeTo);
@@ -122,12 +125,14 @@ public final class MessageCodec {
       case PREPARE_NACK -> new PrepareNack(view, readEnd(in), in.varint());
       case START_VIEW_CHANGE -> new StartViewChange(view, in.varint());
       case ANNOUNCE -> new Announce(view, in.varint32());
-      case DO_VIEW_CHANGE ->
-          new DoViewChange(view, in.varint(), in.varint(), in.bool(), in.bool(), in.varint());
+      case DO_VIEW_CHANGE -> readReport(view, 0, in);
+      case RESTORING_DO_VIEW_CHANGE -> readReport(view, in.varint(), in);
       case ABSTAIN -> new Abstain(view);
       case COPY_REPORT -> new CopyReport(view, in.varint(), in.varint());
       case VOUCH -> new Vouch(view, in.int64());
-      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint());
+      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint(), Timeline.FIRST);
+      case RESTORED_COMMIT_POINT ->
+          new CommitPoint(view, in.varint(), in.varint(), Timeline.readFrom(in));
       case DIVERGED -> new Diverged(view, Divergence.readFrom(in));
       case GET_ENTRIES -> new GetEntries(view, readEnd(in));
       case ENTRIES -> new Entries(view, in.list(Entry::readFrom));
@@ -138,6 +143,19 @@ public final class MessageCodec {
       case COMMITTED -> new Committed(view, in.list(Entry::readFrom));
       case FETCH_SNAPSHOT -> new FetchSnapshot(view, in.bool());
     };
+  }
+
+  private static void writeReport(DoViewChange report, ByteWriter out) {
+    out.varint(report.op())
+        .varint(report.lastNormalView())
+        .bool(report.restarted())
+        .bool(report.vouches())
+        .varint(report.restoreView());
+  }
+
+  private static DoViewChange readReport(long view, long restoreMillis, ByteReader in) {
+    return new DoViewChange(
+        view, in.varint(), in.varint(), in.bool(), in.bool(), in.varint(), restoreMillis);
   }
 
   private static Prepare readPrepare(long view, ByteReader in) {

@@ -48,12 +48,17 @@ public final class DivergenceDetector {
   public @Nullable Divergence onCommitPoint(Member from, CommitPoint point) {
     int self = state.self.node();
     long op = Math.min(point.op(), log.commit());
-    if (point.entryView() < log.lowestCommittedViewAt(point.op())) {
+    Members own = state.members();
+    int epoch = Members.epochOf(point.view());
+    if (point.timeline().gaveUp(own.timeline(), own.epoch())) {
+      return new Divergence(op, self, from.node());
+    }
+    if (own.timeline().gaveUp(point.timeline(), epoch)
+        || point.entryView() < log.lowestCommittedViewAt(point.op())) {
       return new Divergence(op, from.node(), self);
     }
     // A restore's jump shows in the sender's epoch before any entry of that epoch has committed.
-    boolean tookOtherEpoch =
-        point.op() <= log.commit() && Members.epochOf(point.view()) > log.members().epoch();
+    boolean tookOtherEpoch = point.op() <= log.commit() && epoch > log.members().epoch();
     if (tookOtherEpoch || point.entryView() > log.highestCommittedViewAt(point.op())) {
       return new Divergence(op, self, from.node());
     }
@@ -90,6 +95,7 @@ public final class DivergenceDetector {
   }
 
   private CommitPoint ownPoint() {
-    return new CommitPoint(state.view(), log.commit(), log.commitView());
+    return new CommitPoint(
+        state.view(), log.commit(), log.commitView(), state.members().timeline());
   }
 }

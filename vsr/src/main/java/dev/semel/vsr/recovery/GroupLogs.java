@@ -1,7 +1,6 @@
 package dev.semel.vsr.recovery;
 
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingInt;
 
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.EntryId;
@@ -19,7 +18,13 @@ import java.util.function.Predicate;
  * @param byNode the logs of all the group's replicas that are up; at least one
  */
 public record GroupLogs(Map<Integer, LogOutline> byNode) {
-  /** The node whose replica knows of the latest epoch, and has committed most in it. */
+  private static final Comparator<LogOutline> BY_EPOCH =
+      comparing(LogOutline::timeline).thenComparingInt(LogOutline::epoch);
+
+  /**
+   * The node whose replica knows of the latest timeline's latest epoch, and has committed most in
+   * it.
+   */
   public int mostCommitted() {
     return newest(nodesWhere(_ -> true), comparing(LogOutline::commit));
   }
@@ -59,8 +64,8 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
 
   /** The members that have reached the latest epoch. */
   public List<Integer> voters() {
-    int epoch = logOf(mostCommitted()).epoch();
-    return nodesWhere(log -> log.votes() && log.epoch() == epoch);
+    LogOutline furthest = logOf(mostCommitted());
+    return nodesWhere(log -> log.votes() && BY_EPOCH.compare(log, furthest) == 0);
   }
 
   /**
@@ -114,7 +119,7 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
 
   private int newest(List<Integer> nodes, Comparator<LogOutline> inOneEpoch) {
     return nodes.stream()
-        .max(comparing(this::logOf, comparingInt(LogOutline::epoch).thenComparing(inOneEpoch)))
+        .max(comparing(this::logOf, BY_EPOCH.thenComparing(inOneEpoch)))
         .orElseThrow();
   }
 

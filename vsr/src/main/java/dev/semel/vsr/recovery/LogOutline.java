@@ -1,10 +1,12 @@
 package dev.semel.vsr.recovery;
 
 import dev.semel.vsr.log.EntryId;
+import dev.semel.vsr.log.Timeline;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Enough about a replica's log to compare it with others, which a restore must do before any of
@@ -18,6 +20,7 @@ import java.util.List;
  *     may have dropped a committed entry
  */
 public record LogOutline(
+    Timeline timeline,
     int epoch,
     boolean votes,
     boolean copy,
@@ -26,6 +29,10 @@ public record LogOutline(
     EntryId commit,
     EntryId last,
     List<EntryId> viewStarts) {
+  public LogOutline {
+    // The status of an earlier release names no timeline.
+    timeline = Objects.requireNonNullElse(timeline, Timeline.FIRST);
+  }
 
   public static LogOutline of(ReplicaState state) {
     ReplicaLog log = state.log;
@@ -39,6 +46,7 @@ public record LogOutline(
       starts.add(entryAt(log, op));
     }
     return new LogOutline(
+        state.members().timeline(),
         state.members().epoch(),
         state.votes(),
         state.isCopy(),
@@ -61,7 +69,8 @@ public record LogOutline(
 
   private boolean contradicts(LogOutline other) {
     EntryId entry = other.commit;
-    return (entry.op() <= commit.op() && other.epoch > epoch)
+    return timeline.gaveUp(other.timeline, other.epoch)
+        || (entry.op() <= commit.op() && other.epoch > epoch)
         || entry.view() < viewAt(Math.min(entry.op(), commit.op()))
         || (entry.op() <= commit.op() && entry.view() > highestViewAt(entry.op()));
   }

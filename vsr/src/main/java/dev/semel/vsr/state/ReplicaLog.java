@@ -31,9 +31,6 @@ public final class ReplicaLog {
    */
   private static final int REMEMBERED_VIEW_STARTS = 16;
 
-  /** An epoch gets this far into its views by a restore's jump, and not by view changes. */
-  private static final long MANY_VIEWS = 1 << 16;
-
   private record TailEntry(Entry entry, long ticket, long bytesThrough) {}
 
   private final ReplicaHost host;
@@ -273,10 +270,6 @@ public final class ReplicaLog {
       members = members.after(entry);
       if (entry.isRiskyViewStart() || Members.followsEpochJump(entry)) {
         remember(new ViewStart(entry.op(), entry.view()));
-      } else if (leavesRestoredEpoch(entry)) {
-        // Another restore may land in that epoch too, at a view between these two.
-        remember(new ViewStart(entry.op() - 1, entry.previousView()));
-        remember(new ViewStart(entry.op(), entry.view()));
       }
       events.add(new ReplicaEvent.EntryCommitted(entry));
     }
@@ -320,11 +313,6 @@ public final class ReplicaLog {
         "an entry follows on from the one before");
     long bytes = bytesThrough(lastOp()) + entry.body().length + ENTRY_OVERHEAD_BYTES;
     tail.add(new TailEntry(entry, ticket, bytes));
-  }
-
-  private boolean leavesRestoredEpoch(Entry entry) {
-    return Members.epochOf(entry.view()) > Members.epochOf(entry.previousView())
-        && Integer.toUnsignedLong((int) entry.previousView()) >= MANY_VIEWS;
   }
 
   private void remember(ViewStart start) {

@@ -84,7 +84,8 @@ public final class NewPrimary {
               report.lastNormalView(),
               /* restarted= */ true,
               /* vouches= */ false,
-              0));
+              /* restoreView= */ 0,
+              /* restoreMillis= */ 0));
     }
     onAbstain(from);
   }
@@ -148,6 +149,11 @@ public final class NewPrimary {
   /** The view to jump to, if an operator has let any of the reporting members go on; else 0. */
   public long restoreView() {
     return reports.values().stream().mapToLong(DoViewChange::restoreView).max().orElse(0);
+  }
+
+  /** When the operator last did so; else 0. */
+  public long restoreMillis() {
+    return reports.values().stream().mapToLong(DoViewChange::restoreMillis).max().orElse(0);
   }
 
   /** Whether an old disk among the reports could hide an entry that an absent member holds. */

@@ -120,7 +120,8 @@ public final class ViewChange implements Role {
             log.lastView(),
             log.lastView() <= bootView && !state.isFormerWitness(),
             state.vouches(),
-            state.pendingRestoreView());
+            state.pendingRestoreView(),
+            state.provenance().restoreMillis());
     if (newPrimary != null) {
       newPrimary.onReport(state.self, report);
     } else if (!state.primary().equals(state.self)) {
