@@ -12,5 +12,6 @@
 **Cost.** A script that gives up unknown effects must add `--expect unknown`.
 
 **Rejected.** Requiring `--expect` for the rejected effect instead: a command typed from habit would still close the unknown one.
+Requiring it for every unknown effect: an at-most-once effect that got only a 403 then needed it too, though a keyed one did not.
 
-**Test.** `OperatorTest.anEffectThatBecameUnknownAfterItWasTurnedAwayIsGivenUpOnlyByNamingThatState`.
+**Test.** `OperatorTest.anEffectThatBecameUnknownAfterItWasTurnedAwayIsGivenUpOnlyByNamingThatState`, and the test after it.

@@ -234,6 +234,17 @@ class OperatorTest {
   }
 
   @Test
+  void oneThatARejectionMadeUnknownIsGivenUpWithoutNamingItsState() {
+    start(Kind.AT_MOST_ONCE);
+    pay.instead = _ -> response(403, "{}");
+    group.order("o");
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+
+    ask(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
+    assertThat(group.report("pay").unknown()).isZero();
+  }
+
+  @Test
   void effectsInQueuesAndOnDiskCanBeGivenUpAndTheRestAreStillSent() {
     group.limits = Limits.DEFAULT.withLittleMemory(3);
     start(Kind.AT_MOST_ONCE);

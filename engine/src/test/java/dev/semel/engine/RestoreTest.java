@@ -161,8 +161,16 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FENCED, 60", "FENCED, -60", "AT_MOST_ONCE, 60", "IDEMPOTENCY_KEY, -60"})
-  void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(Kind kind, int clockStepSeconds) {
+  @CsvSource({
+    "FENCED, 60, 4",
+    "FENCED, -60, 4",
+    "AT_MOST_ONCE, 60, 4",
+    "IDEMPOTENCY_KEY, -60, 4",
+    "AT_MOST_ONCE, 60, 3",
+    "IDEMPOTENCY_KEY, -60, 3"
+  })
+  void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(Kind kind, int clockStepSeconds, int level) {
+    group.featureLevel = level;
     group.startWithPay(kind);
     group.ask(new GroupRequest.SetPaused("pay", true));
     int copy = group.commit;

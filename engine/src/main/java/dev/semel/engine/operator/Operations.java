@@ -208,10 +208,10 @@ public final class Operations {
 
   /**
    * Whether the effect is as a request that names no state implies. A refusal implies only that
-   * every attempt was turned away, because one call can make such an effect unknown.
+   * every attempt was turned away, because one unanswered call can make such an effect unknown.
    */
   private static boolean isImplied(boolean succeeded, State state, OpenEffect effect) {
-    return state == State.UNKNOWN ? succeeded : !succeeded && effect.doubt != Doubt.UNANSWERED;
+    return succeeded ? state == State.UNKNOWN : effect.doubt != Doubt.UNANSWERED;
   }
 
   /**

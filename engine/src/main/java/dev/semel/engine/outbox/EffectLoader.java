@@ -11,6 +11,7 @@ import dev.semel.engine.outbox.effect.EffectTable;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.effect.SequenceJump;
 import dev.semel.engine.outbox.limit.MemoryShare;
 import dev.semel.engine.outbox.schedule.BacklogTrials;
 import dev.semel.engine.outbox.schedule.EffectReader;
@@ -52,6 +53,7 @@ final class EffectLoader {
   private final Limits limits;
   private final DecisionLog log;
   private final Sequences sequences;
+  private final SequenceJump jump;
   private final DestinationState destinationState;
   private final EffectTable table;
   private final EffectReader reader;
@@ -81,6 +83,7 @@ final class EffectLoader {
     limits = parts.limits;
     log = parts.log;
     sequences = parts.sequences;
+    jump = parts.jump;
     destinationState = parts.destinationState;
     table = parts.table;
     reader = parts.reader;
@@ -128,7 +131,7 @@ final class EffectLoader {
     if (kind != Kind.FENCED
         && destinationState.record().restore().isPending()
         && inherited.isSurveyed()) {
-      destinationState.endRestore(); // Every effect of the copy has its mark by now.
+      jump.endRestore(); // Every effect of the copy has its mark by now.
     }
     if (trials.isDue(nowNanos)) {
       chooseTrial(trials.nextPlace(nowNanos));

@@ -4,6 +4,7 @@ import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.DestinationRecord;
 import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.entry.Sequences;
+import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.port.Range;
 import dev.semel.engine.state.DecisionLog;
@@ -51,9 +52,28 @@ public final class SequenceJump {
 
   /** Jumps, if that is still owed since the last restore. */
   public void beforeIssue() {
-    if (wasRestored && !destinationState.record().restore().jumped() && recordsGaps()) {
+    if (isOwed()) {
       jumpAbove(0);
     }
+  }
+
+  /** Ends a third party's restore. Below the fourth level, nothing would then show an owed jump. */
+  public void endRestore() {
+    if (!recordsGaps()) {
+      beforeIssue();
+    }
+    destinationState.endRestore();
+  }
+
+  private boolean isOwed() {
+    DestinationRecord record = destinationState.record();
+    if (recordsGaps()) {
+      return wasRestored && !record.restore().jumped();
+    }
+    // A fenced destination jumps when its receiver has answered, and must excuse the gap.
+    return log.featureLevel() >= FeatureLevel.THIRD
+        && record.kind() != Kind.FENCED
+        && record.restore().through() == sequences.issued();
   }
 
   /**

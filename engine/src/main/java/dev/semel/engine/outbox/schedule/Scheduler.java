@@ -172,7 +172,9 @@ public final class Scheduler {
   /** Logs that an effect needs an operator, and parks it. */
   public void makeUnknown(OpenEffect effect, String why) {
     progress.amend(effect, new EffectProgress.Unknown(why));
-    effect.addDoubt(Doubt.UNANSWERED);
+    if (!effect.isInDoubt()) {
+      effect.addDoubt(Doubt.UNANSWERED);
+    }
     park(effect);
     String name = destinationState.record().name();
     ports.warn("effect " + effect + " for " + name + " is unknown: " + why, null);
