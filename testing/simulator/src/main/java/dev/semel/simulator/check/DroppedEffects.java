@@ -42,7 +42,7 @@ final class DroppedEffects {
   void afterRestore(Event event) {
     switch (event) {
       case Event.Deciding(int intent, GroupRequest.RepeatEffect _) -> repeated.add(intent);
-      case Event.Sent(ObservedCall call) when wasDropped(call) -> {
+      case Event.Sent(ObservedCall call) when wasDropped(call.id().group(), call.intent()) -> {
         if (!repeated.contains(call.intent())
             && EmittedEffect.chosenKey(call.provider(), call.intent()) == null) {
           throw new Violation("P3 a restore sends no effect that was dropped", call.toString());
@@ -53,8 +53,7 @@ final class DroppedEffects {
     }
   }
 
-  private boolean wasDropped(ObservedCall call) {
-    return call.intent() < highestSent.getOrDefault(call.id().group(), 0)
-        && !committed.contains(call.intent());
+  boolean wasDropped(int group, int intent) {
+    return intent < highestSent.getOrDefault(group, 0) && !committed.contains(intent);
   }
 }

@@ -36,7 +36,10 @@ public final class RestoredCluster implements Checker {
   private final DroppedEffects dropped;
   private final Set<Integer> owed = new LinkedHashSet<>();
 
-  /** The intents that have acted, or that an operator resolved before the restore. */
+  /**
+   * The intents that have acted, or that an operator resolved before the restore or after they were
+   * dropped.
+   */
   private final Set<Integer> ended = new HashSet<>();
 
   private final Map<Integer, Provider> providers = new HashMap<>();
@@ -91,6 +94,10 @@ public final class RestoredCluster implements Checker {
           gaveUp.add(new Source(provider, resolve.id().group()));
         }
       }
+      // Its command's repeat is answered from the copy, but another action may have its ID.
+      case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
+          when dropped.wasDropped(resolve.id().group(), intent) ->
+          ended.add(intent);
       case Event.Restored(Provider provider, var _) ->
           gaveUp.stream().filter(source -> source.provider() == provider).forEach(mayAlarm::add);
       case Event.Alarmed(Provider provider, int group, String _)

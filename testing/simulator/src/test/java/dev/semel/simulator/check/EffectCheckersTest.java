@@ -13,6 +13,7 @@ import dev.semel.engine.request.GroupRequest;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.ClientCommand;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
@@ -166,6 +167,23 @@ class EffectCheckersTest {
   }
 
   @Test
+  void afterARestoreOnlyAnEffectThatWasDroppedMayBeGivenUp() {
+    Checker checker =
+        restoredClusterAfter(new Event.Sent(new ObservedCall(2, Provider.PAYMENT, ID, 5, 3)));
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    GroupReply done = new GroupReply.Done(0, 5, 1, 200, new byte[0], List.of(), true, false);
+    for (int intent : List.of(2, 4)) {
+      Decision.Cause cause = new Decision.Command(new ClientCommand(intent, "k", "once"), false);
+      var emitted = List.of(new EmittedEffect(intent, 1, Provider.PAYMENT, true));
+      Decision decision = committed(cause, emitted).decision();
+      checker.observe(new Event.Answered(new Attempt(1, 1, 0, SHOW, null), done, decision));
+      checker.observe(new Event.Deciding(intent, new GroupRequest.ResolveEffect(ID, no, null, 0)));
+    }
+
+    assertThat(checker.unfinished()).isEqualTo("nothing has acted on intent 4");
+  }
+
+  @Test
   void aReceiverThatNobodyFencedMayNotTakeAnOldViewOnceAStatusHasShownANewOne() {
     rejects(fenceAfter(10_000, true), "old view", new Event.Arrived(FENCED), taken());
   }
@@ -219,7 +237,7 @@ class EffectCheckersTest {
     return committed(new Decision.Outcome(CHARGE, status, succeeded, true), List.of());
   }
 
-  private static Event committed(Decision.Cause cause, List<EmittedEffect> intents) {
+  private static Event.Committed committed(Decision.Cause cause, List<EmittedEffect> intents) {
     return new Event.Committed(
         new Decision(1, "k", 0, cause, null, 1, Decision.NONE, Decision.Note.ABSENT, intents));
   }
