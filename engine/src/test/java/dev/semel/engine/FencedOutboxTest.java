@@ -265,6 +265,28 @@ class FencedOutboxTest {
   }
 
   @Test
+  void aPauseHoldsWhileADestinationChangesKindAndChangesBack() {
+    List<Destination> fenced = List.of(Destination.fenced("pay"), Destination.fenced("ship"));
+    List<Destination> changed =
+        List.of(fenced.getFirst(), Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
+    group.newView().ask(new GroupRequest.SetPaused("ship", true));
+    for (List<Destination> declared : List.of(changed, fenced)) {
+      group.destinations = declared;
+      int sent = ship.actions.size();
+      group.newView().order("o" + sent);
+      group.runSeconds(2);
+      assertThat(ship.actions).hasSize(sent);
+
+      group.ask(new GroupRequest.SetPaused("ship", false));
+      group.runSeconds(2);
+      group.newView().runSeconds(2);
+      assertThat(ship.actions).hasSize(sent + 1);
+      assertThat(group.report("ship").paused()).isFalse();
+      group.ask(new GroupRequest.SetPaused("ship", true));
+    }
+  }
+
+  @Test
   void aDestinationThatChangesKindWhenIdleGetsANewNumber() {
     group.newView().order("a");
     group.destinations =

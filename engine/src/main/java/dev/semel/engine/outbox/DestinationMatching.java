@@ -32,6 +32,15 @@ final class DestinationMatching {
     return metadata.restoredCommandId() == CommandId.NONE ? record : record.afterRestore(0);
   }
 
+  /** Whether the latest record of this name is paused. An operator pauses a name, of any kind. */
+  static boolean isPaused(String name, List<AppliedDestination> logged) {
+    return logged.reversed().stream()
+        .map(AppliedDestination::record)
+        .filter(record -> record.name().equals(name))
+        .limit(1)
+        .anyMatch(DestinationRecord::paused);
+  }
+
   /** Describes a destination that has open effects and that this node does not declare. */
   static Destination standIn(DestinationRecord record) {
     return Destination.of(

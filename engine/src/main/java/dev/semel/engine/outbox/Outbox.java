@@ -140,14 +140,16 @@ public final class Outbox {
               common, gate, limiter, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record = queue.destinationState.record();
       long lifetimeMillis = DestinationMatching.keyLifetimeMillis(destination, inherited);
-      if (number == 0 || lifetimeMillis != record.keyLifetimeMillis()) {
-        queue.destinationState.update(record.withKeyLifetime(lifetimeMillis));
+      boolean paused = record.paused() || DestinationMatching.isPaused(record.name(), logged);
+      DestinationRecord matched = record.withKeyLifetime(lifetimeMillis).withPaused(paused);
+      if (number == 0 || !matched.equals(record)) {
+        queue.destinationState.update(matched);
       }
       queuesByNumber[queue.number] = queue;
     }
     for (int number = 1; number <= logged.size(); number++) {
       AppliedDestination inherited = logged.get(number - 1);
-      if (needsQueue(inherited) && queuesByNumber[number] == null) {
+      if (needsQueue(inherited, declared) && queuesByNumber[number] == null) {
         RateLimiter standIn = new RateLimiter(DestinationMatching.standIn(inherited.record()));
 
         queuesByNumber[number] =
@@ -166,12 +168,16 @@ public final class Outbox {
   /**
    * Whether a destination that this node does not declare needs a queue. It does if it has open
    * effects, or if an operator gave up an effect that the receiver could still take under an
-   * earlier view's lease, because the new view must wait for that lease to end.
+   * earlier view's lease, because the new view must wait for that lease to end. It also does while
+   * it is paused and declared with another kind, so that a resume reaches both records.
    */
-  private static boolean needsQueue(AppliedDestination undeclared) {
+  private static boolean needsQueue(
+      AppliedDestination undeclared, Collection<RateLimiter> declared) {
     DestinationRecord record = undeclared.record();
     return undeclared.sequences().open() > 0
-        || (record.receiver().forgivenThrough() > 0 && record.leaseMillis() > 0);
+        || (record.receiver().forgivenThrough() > 0 && record.leaseMillis() > 0)
+        || (record.paused()
+            && declared.stream().anyMatch(it -> it.destination().name().equals(record.name())));
   }
 
   /** The queue for new effects to a destination, or null if this node does not declare it. */
