@@ -92,6 +92,27 @@ class RestoreTest extends CopiedFoldersTest {
   }
 
   @Test
+  void aRestoreThatReusesTheAddressOfAGivenUpNodeAsksForAnotherBeforeItStarts() throws Exception {
+    addOnceAndBackUp(1, 2);
+    putBack(1, 2);
+    String withoutTwo =
+        Files.readString(cluster.config()).replaceAll("\\[\\[nodes]]\nid = 2[^\\[]*", "");
+    Files.writeString(cluster.config(), withoutTwo.replace("id = 3", "id = 2"));
+    start(1, 2);
+    cluster.await(it -> it.isServing(1) && it.isServing(2));
+
+    assertThat(Run.on(cluster, "recover", "copies", "--without", "3").exitedWith(2).err())
+        .contains("list node 3 in the cluster file");
+    assertThat(cluster.node(1).output()).doesNotContain("an operator lets groups");
+    cluster.declare(3, "");
+    Run.on(cluster, "recover", "copies", "--without", "3").succeeded();
+
+    assertThat(add().text()).isEqualTo("2");
+    assertThat(cluster.await(ClusterStatus::serving).map().nodes())
+        .isEqualTo(cluster.file().nodes());
+  }
+
+  @Test
   void aRestoreGoesOnFromANodeThatALaterMapHasForgotten() throws Exception {
     addOnceAndBackUp(1, 2);
     add();

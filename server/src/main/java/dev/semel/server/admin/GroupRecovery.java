@@ -58,6 +58,7 @@ public final class GroupRecovery {
     ClusterStatus now = admin.settledStatus();
     TrialGuard guard = new TrialGuard(admin, now);
     requireEveryNode(guard.check(now));
+    requireOwnAddresses(now);
     boolean mapRenewed = false;
     while (true) {
       List<NodeEntry> forgotten = forgottenMembers(now);
@@ -176,17 +177,39 @@ public final class GroupRecovery {
         || status.groups().get(MapAuthority.groupIn(status.map())).primary() == null) {
       return false;
     }
-    // In a trial of a backup, the map's address of a node that was given up is a live node's.
-    List<NodeEntry> silent =
-        givenUp.stream()
-            .filter(
-                node -> status.map().node(node).isPresent() && !status.answers().containsKey(node))
-            .map(node -> admin.addressOf(node, status.map()))
-            .toList();
+    List<NodeEntry> silent = silentNodes(status);
     List<NodeEntry> listed = new ArrayList<>(admin.runningAsListed(status));
     listed.addAll(silent);
     admin.change(map -> MapChanges.afterRestore(map, restoredMillis, listed), silent);
     return true;
+  }
+
+  /**
+   * The given-up nodes that do not answer, where the cluster file lists them. In a trial of a
+   * backup, the map's address of such a node is a live node's.
+   */
+  private List<NodeEntry> silentNodes(ClusterStatus status) {
+    return givenUp.stream()
+        .filter(node -> status.map().node(node).isPresent() && !status.answers().containsKey(node))
+        .map(node -> admin.addressOf(node, status.map()))
+        .toList();
+  }
+
+  /**
+   * A given-up node stays in the map, which cannot take the new addresses if two nodes share one.
+   */
+  private void requireOwnAddresses(ClusterStatus status) {
+    List<NodeEntry> running = admin.runningAsListed(status);
+    for (NodeEntry silent : silentNodes(status)) {
+      try {
+        NodeEntry.checkDistinct(Stream.concat(running.stream(), Stream.of(silent)).toList());
+      } catch (IllegalArgumentException shared) {
+        throw new IllegalArgumentException(
+            "%s; list node %d in the cluster file at addresses that no node uses"
+                .formatted(shared.getMessage(), silent.id()),
+            shared);
+      }
+    }
   }
 
   private void keepLogs(ClusterStatus status, int keeper, Map<Integer, RestorePoint> points)
