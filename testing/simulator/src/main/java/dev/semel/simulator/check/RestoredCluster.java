@@ -10,6 +10,7 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import dev.semel.vsr.message.Message;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What still holds after a restore that loses commits. No effect happens twice, and no destination
  * halts over what the cluster has lost. Every fenced effect happens that is in the copy, or that a
- * later command emits.
+ * later command emits, unless no copy can show that it committed and an operator resolves it.
  */
 public final class RestoredCluster implements Checker {
   private enum Phase {
@@ -30,6 +31,11 @@ public final class RestoredCluster implements Checker {
   }
 
   private record Source(Provider provider, int group) {}
+
+  private record View(long number, long sinceNanos) {}
+
+  /** A stored commit number covers every entry that is this old. */
+  private static final long COMMIT_LAG_NANOS = 4 * World.SECOND;
 
   private final World world;
   private final ExactlyOnce atMostOnce = new ExactlyOnce();
@@ -54,7 +60,14 @@ public final class RestoredCluster implements Checker {
    */
   private final Set<Source> mayAlarm = new HashSet<>();
 
+  /** By intent, for those that committed before the backup. */
+  private final Map<Integer, Long> committedNanos = new HashMap<>();
+
+  /** By group, the highest view before the restore. */
+  private final Map<Integer, View> lastViews = new HashMap<>();
+
   private Phase phase = Phase.BEFORE_BACKUP;
+  private long backupNanos;
 
   public RestoredCluster(World world) {
     this.world = world;
@@ -70,9 +83,20 @@ public final class RestoredCluster implements Checker {
       dropped.beforeRestore(event);
     }
     switch (event) {
-      case Event.ClusterBackedUp _ -> phase = Phase.TO_BE_LOST;
+      case Event.ClusterBackedUp _ -> {
+        phase = Phase.TO_BE_LOST;
+        backupNanos = world.now();
+      }
+      case Event.MessageSent(var _, int group, Message message) when phase != Phase.RESTORED ->
+          lastViews.merge(
+              group,
+              new View(message.view(), world.now()),
+              (old, seen) -> seen.number() > old.number() ? seen : old);
       case Event.ClusterRestored _ -> phase = Phase.RESTORED;
-      case Event.Committed(Decision decision) when phase == Phase.BEFORE_BACKUP -> owe(decision);
+      case Event.Committed(Decision decision) when phase == Phase.BEFORE_BACKUP -> {
+        owe(decision);
+        decision.intents().forEach(intent -> committedNanos.put(intent.number(), world.now()));
+      }
       case Event.Answered(var _, GroupReply.Done _, Decision decision)
           when phase == Phase.RESTORED
               && decision != null
@@ -98,6 +122,9 @@ public final class RestoredCluster implements Checker {
       case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
           when dropped.wasDropped(resolve.id().group(), intent) ->
           ended.add(intent);
+      case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
+          when mayLookUncommitted(intent, resolve.id().group()) ->
+          ended.add(intent);
       case Event.Restored(Provider provider, var _) ->
           gaveUp.stream().filter(source -> source.provider() == provider).forEach(mayAlarm::add);
       case Event.Alarmed(Provider provider, int group, String _)
@@ -117,6 +144,19 @@ public final class RestoredCluster implements Checker {
         .findFirst()
         .map(intent -> "nothing has acted on intent " + intent)
         .orElse(null);
+  }
+
+  /**
+   * Whether the restore may have had to make this effect unknown. The copies' commit numbers may
+   * not cover it, and that most copies hold it proves nothing once the newest is of a later view.
+   */
+  private boolean mayLookUncommitted(int intent, int group) {
+    Long nanos = committedNanos.get(intent);
+    View last = lastViews.get(group);
+    return nanos != null
+        && last != null
+        && backupNanos - nanos < COMMIT_LAG_NANOS
+        && last.sinceNanos() >= nanos;
   }
 
   private void owe(Decision decision) {

@@ -25,6 +25,7 @@ import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
+import dev.semel.vsr.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -181,6 +182,29 @@ class EffectCheckersTest {
     }
 
     assertThat(checker.unfinished()).isEqualTo("nothing has acted on intent 4");
+  }
+
+  @Test
+  void aRestoredEffectMayBeResolvedOnlyIfItIsRecentAndAViewChangeFollowed() {
+    assertThat(excusesAResolveAfterTheRestore(100, true)).isTrue();
+    assertThat(excusesAResolveAfterTheRestore(100, false)).isFalse();
+    assertThat(excusesAResolveAfterTheRestore(5_000, true)).isFalse();
+  }
+
+  private boolean excusesAResolveAfterTheRestore(long ageMillis, boolean viewChange) {
+    Checker checker = new RestoredCluster(world);
+    checker.observe(
+        committed(new Decision.Read(), List.of(new EmittedEffect(1, 1, Provider.PAYMENT, true))));
+    world.after(ageMillis * World.MILLI, () -> {});
+    world.step();
+    checker.observe(new Event.ClusterBackedUp());
+    if (viewChange) {
+      checker.observe(new Event.MessageSent(new Member(1, 1), 0, new Message.HigherView(6)));
+    }
+    checker.observe(new Event.ClusterRestored());
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    checker.observe(new Event.Deciding(1, new GroupRequest.ResolveEffect(ID, no, null, 0)));
+    return checker.unfinished() == null;
   }
 
   @Test
