@@ -202,6 +202,11 @@ final class LoopClient {
     }
 
     @Override
+    protected boolean isWait() {
+      return job.call.isCommand() && job.call.settleWithin() != null;
+    }
+
+    @Override
     protected boolean isSafeToRepeat() {
       return true;
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore adopts entries that the lost history may have dropped, and decided again. */
 class UncertainEffectsTest {
@@ -56,6 +57,28 @@ class UncertainEffectsTest {
 
     assertThat(pay.calls).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restored-tail-keeps-a-dropped-refusal")
+  void aRefusalThatWasDroppedDoesNotCloseAnEffectThatActedLater() {
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    pay.instead =
+        _ -> {
+          group.backupsAnswer = false;
+          return FakeServices.response(402, "{\"error\":\"declined\"}");
+        };
+    group.order("o");
+    common = group.commit;
+    copy = List.copyOf(group.log);
+    pay.instead = _ -> null;
+    group.newView().runSeconds(20);
+    String outcome = group.read("o");
+
+    restoreTheCopy();
+    group.runSeconds(20);
+
+    assertThat(List.of(outcome, group.read("o"))).containsExactly("\"paid\"", "\"paid\"");
   }
 
   @Test

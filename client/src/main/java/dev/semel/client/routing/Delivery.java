@@ -64,6 +64,9 @@ public abstract class Delivery {
   /** The latest attempt is given up unanswered. Its node had it, and was last heard then. */
   protected void onLost(long heardNanos) {}
 
+  /** Whether a sound primary holds it unanswered, as it does a wait for effects. */
+  protected abstract boolean isWait();
+
   /** Whether it may be sent again after an attempt that may have been applied. */
   protected abstract boolean isSafeToRepeat();
 

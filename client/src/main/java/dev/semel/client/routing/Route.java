@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A delivery is sent twice as a matter of course, since primaries change. After that it is
  * rationed: one such delivery goes each tick, and the rest only when the primary answers, as far as
  * earlier answers have paid for them. A group that refuses everything thus gets few repeats, and
- * one that has recovered gets them all with its first answer.
+ * one that has recovered gets them all with its first answer. A wait has no prompt answer, so a
+ * primary that holds one gets the other waits.
  */
 final class Route {
   private static final int REPEATS_FOR_AN_ANSWER = 2;
@@ -28,6 +29,9 @@ final class Route {
   private static final int OVERDUE_TICKS = 15;
 
   private static final int TICKS_BETWEEN_OVERDUE_QUESTIONS = 5;
+
+  /** A primary that has not refused a wait after this many ticks is taken to have accepted it. */
+  private static final int HELD_TICKS = 5;
 
   private final int group;
   private final NodeLinks links;
@@ -54,6 +58,9 @@ final class Route {
 
   /** How many rationed deliveries have been paid for. */
   private int savedRepeats;
+
+  /** The oldest rationed wait that has been sent and has not failed, if one is known. */
+  private @Nullable Delivery trialWait;
 
   Route(int group, List<NodeLink> members, NodeLinks links, ClientLoop loop) {
     this.group = group;
@@ -107,7 +114,7 @@ final class Route {
     giveUpLate(rationed, nowNanos);
     releaseParked();
     if (primary != null && !rationed.isEmpty()) {
-      release(rationed.remove(), primary);
+      releaseRationed(primary);
     }
     boolean waiting = stranded || !parked.isEmpty() || !rationed.isEmpty();
     if (primary == null ? waiting || isOverdue(sent.oldest()) : shouldDoubtPrimary()) {
@@ -201,6 +208,20 @@ final class Route {
   private void releaseParked() {
     for (int left = parked.size(); left > 0 && primary != null && !parked.isEmpty(); left--) {
       release(parked.remove(), primary);
+    }
+  }
+
+  private void releaseRationed(NodeLink link) {
+    Delivery trial = trialWait;
+    Delivery next = rationed.remove();
+    release(next, link);
+    if (trial == null || trial.ended || !link.equals(trial.link)) {
+      trialWait = next.isWait() ? next : null;
+    } else if (ticks - trial.attemptTick >= HELD_TICKS) {
+      trialWait = null;
+      List<Delivery> waits = rationed.stream().filter(Delivery::isWait).toList();
+      rationed.removeIf(Delivery::isWait);
+      waits.forEach(wait -> release(wait, link));
     }
   }
 

@@ -263,9 +263,14 @@ final class Gateway {
 
     /** The time that a command spent waiting at a primary was not spent looking for one. */
     private void searchAgain(long fromNanos, long findNanos) {
-      if (wait.millis() > 0) {
+      if (isWait()) {
         extendPatience((fromNanos - wait.endNanos() < 0 ? fromNanos : wait.endNanos()) + findNanos);
       }
+    }
+
+    @Override
+    protected boolean isWait() {
+      return wait.millis() > 0;
     }
 
     /** An operator's change has no idempotency key, so forwarding it twice could apply it twice. */

@@ -30,10 +30,14 @@ abstract class ClockedNode implements ClusterAccess, ClientLoop, Responder {
 
   /** Gives the node a request, and lets time pass. */
   void handle(HttpRequest request, int forMillis) {
+    handle(List.of(request), forMillis);
+  }
+
+  void handle(List<HttpRequest> requests, int forMillis) {
     timers.freezeTime();
     Router router = new Router(Tokens.NONE);
     new Api(this, "http", _ -> this).addTo(router);
-    router.handle(request, this);
+    requests.forEach(request -> router.handle(request, this));
 
     for (int millis = 0; millis < forMillis; millis++) {
       nowNanos += MILLISECONDS.toNanos(1);

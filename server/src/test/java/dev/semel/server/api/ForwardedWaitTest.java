@@ -11,7 +11,9 @@ import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
+import java.util.Collections;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +33,8 @@ class ForwardedWaitTest extends ClockedNode {
   }
 
   private End end;
+  private boolean newPrimaryHolds;
+  private int held;
   private long endNanos;
   private long takeOverNanos = Long.MAX_VALUE;
 
@@ -77,6 +81,19 @@ class ForwardedWaitTest extends ClockedNode {
     assertThat(responses).map(HttpResponse::status).containsExactly(503);
   }
 
+  @Test
+  void hundredsOfWaitsGoOnThoughTheNewPrimaryAnswersNone() {
+    end = End.REFUSES;
+    endNanos = MILLISECONDS.toNanos(1500);
+    takeOverNanos = MILLISECONDS.toNanos(1600);
+    newPrimaryHolds = true;
+
+    handle(Collections.nCopies(300, COMMAND), 3000);
+
+    assertThat(responses).isEmpty();
+    assertThat(held).isEqualTo(300);
+  }
+
   @Override
   void onSent(int node, HttpRequest request, ResponseHandler handler) {
     boolean command = request.method().equals("POST");
@@ -84,7 +101,10 @@ class ForwardedWaitTest extends ClockedNode {
       schedule(Math.max(0, endNanos - nanos()), () -> endAttempt(handler));
       return;
     }
-    if (command) {
+    if (command && newPrimaryHolds) {
+      held++;
+      return;
+    } else if (command) {
       String asked = request.target().replaceAll(".*/place\\?wait=settled&timeout=(\\d+)ms", "$1");
       waitEndMillis = NANOSECONDS.toMillis(nanos()) + Long.parseLong(asked);
     }
