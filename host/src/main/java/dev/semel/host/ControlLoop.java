@@ -143,6 +143,15 @@ final class ControlLoop {
         });
   }
 
+  void onConnectionLost(int node) {
+    loop.execute(
+        () -> {
+          ticker.advanceClock();
+          failureDetector.onConnectionLost(node);
+          publishHealth();
+        });
+  }
+
   void onRestore(long wallMillis) {
     loop.execute(() -> failureDetector.onRestore(wallMillis));
   }
@@ -228,6 +237,7 @@ final class ControlLoop {
 
   private void publishHealth() {
     ClusterHealth before = cluster.health();
+    failureDetector.noteSilences();
     Map<Integer, ClusterHealth.Node> up = failureDetector.up();
     long offeredToAPeer = new Peers(up.values()).median(it -> it.load().offered(), 0);
     long offered = led.stream().mapToLong(Balancer.Led::offered).sum();

@@ -158,6 +158,7 @@ public final class Host implements AutoCloseable {
    * @param wallMillis the time of the operator's command, the same for every node
    */
   public void acceptCopy(int group, RestorePoint newest, long wallMillis) {
+    log.shared().raiseVersion(); // Earlier releases cannot read the record of a restore.
     control.onRestore(wallMillis);
     groupLoops.on(group, local -> local.acceptCopy(newest, wallMillis));
   }
@@ -172,6 +173,7 @@ public final class Host implements AutoCloseable {
    * every other node drops its replica and copies that log. Call this on the kept node last.
    */
   public void resolveDivergence(int group, int keptNode, RestorePoint kept, long wallMillis) {
+    log.shared().raiseVersion();
     groupLoops.on(group, local -> local.resolveDivergence(keptNode, kept, wallMillis));
   }
 
@@ -224,10 +226,17 @@ public final class Host implements AutoCloseable {
     }
   }
 
-  /** The connection that carried a node's heartbeats has closed. */
+  /** A node has closed the connection that carried its heartbeats, after the last of them. */
   public void onDisconnected(int node) {
     if (started) {
       control.onDisconnected(node);
+    }
+  }
+
+  /** A node's connection has ended without its close, so its last heartbeats may have been lost. */
+  public void onConnectionLost(int node) {
+    if (started) {
+      control.onConnectionLost(node);
     }
   }
 

@@ -299,6 +299,14 @@ public final class Node {
     }
 
     @Override
+    public void onConnectionLost(int node) {
+      Host host = supervisor.host();
+      if (host != null) {
+        host.onConnectionLost(node);
+      }
+    }
+
+    @Override
     public void store(ClusterMap map) {
       try {
         folder.writeMap(self.id(), map);

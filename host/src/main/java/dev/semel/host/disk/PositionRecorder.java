@@ -35,9 +35,6 @@ public final class PositionRecorder {
 
   private List<DurablePosition> storedPeerChecks = List.of();
 
-  /** Whether the log may hold {@link CheckedOffsets}, which earlier releases cannot read. */
-  private boolean upgraded;
-
   /** Where the log ended after this class last wrote to it. */
   private long recordedEnd;
 
@@ -50,12 +47,11 @@ public final class PositionRecorder {
     checked = new TreeMap<>(replayed);
     writing = Map.copyOf(replayed);
     durable = writing;
-    upgraded = !replayed.isEmpty();
   }
 
   /** This node can no longer go back to a release before feature level 4. */
   public void onUpgraded() {
-    upgraded = true;
+    log.shared().raiseVersion();
   }
 
   /**
@@ -66,7 +62,7 @@ public final class PositionRecorder {
     if (!log.covers(remembered) || rememberedCheck > checked.getOrDefault(node, 0L)) {
       return false;
     }
-    if (upgraded) {
+    if (isUpgraded()) {
       // This class's own records raise nothing, or idle nodes would keep each other writing.
       checked.merge(node, Math.min(log.shared().durable(), workEnd()), Math::max);
     }
@@ -88,7 +84,7 @@ public final class PositionRecorder {
   public void storeIfChanged(List<Long> disks) {
     List<DurablePosition> peerChecks = detector.checksOf(disks);
     if (log.shared().appended() > recordedEnd
-        || (upgraded && !(checked.equals(writing) && peerChecks.equals(storedPeerChecks)))) {
+        || (isUpgraded() && !(checked.equals(writing) && peerChecks.equals(storedPeerChecks)))) {
       storedPeerChecks = peerChecks;
       store(disks);
     }
@@ -120,9 +116,14 @@ public final class PositionRecorder {
 
   private List<LogRecord> recordsOf(List<Long> disks) {
     PeerPositions positions = new PeerPositions(disks.stream().map(detector::positionOf).toList());
-    return upgraded
+    return isUpgraded()
         ? List.of(positions, new CheckedOffsets(checked, detector.checksOf(disks)))
         : List.of(positions);
+  }
+
+  /** Whether the log may hold {@link CheckedOffsets}, which earlier releases cannot read. */
+  private boolean isUpgraded() {
+    return log.shared().hasLatestVersion();
   }
 
   private long workEnd() {

@@ -63,7 +63,15 @@ public final class FailureDetector {
 
     boolean wantsReplies;
     long silentAfterNanos;
+
+    /** When the node last fell silent. */
+    long silentSinceNanos;
+
+    /** Until when a close takes that silence back. */
     long lateCloseEndNanos;
+
+    /** Until when its heartbeats are ignored, because a connection was lost. */
+    long ignoredUntilNanos;
   }
 
   private final KnownCluster cluster;
@@ -131,6 +139,9 @@ public final class FailureDetector {
       return;
     }
     Peer from = peer(envelope.fromNode());
+    if (clock.nanos() < from.ignoredUntilNanos) {
+      return;
+    }
     noteIfSilent(envelope.fromNode(), from);
     boolean wasHeard = isHeard(from);
     DurablePosition vouched = aboutUs ? remembered : DurablePosition.NONE;
@@ -172,9 +183,33 @@ public final class FailureDetector {
     }
   }
 
+  /**
+   * Counts a lost connection as a silence, which lasts at least one timeout. This node may have
+   * been suspended for any time. The replicas must see that silence, and that of any other node
+   * that has gone meanwhile, before they hear a disk that may be old.
+   */
+  public void onConnectionLost(int node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      peer.silentAfterNanos = 0;
+      noteIfSilent(node, peer);
+      peer.lateCloseEndNanos = 0;
+      if (cluster.hasFallenSilent(node)) {
+        peer.ignoredUntilNanos = peer.silentSinceNanos + silenceNanos;
+      }
+    }
+  }
+
+  /**
+   * To be called before {@link #up} is published. A node that is down and not silent passes for one
+   * that has closed its connection.
+   */
+  public void noteSilences() {
+    peers.forEach(this::noteIfSilent);
+  }
+
   /** To be called every {@link #HEARTBEAT_NANOS}. */
   public void sendHeartbeats() {
-    peers.forEach(this::noteIfSilent);
     peers.forEach(this::send);
     if (!wanted.isEmpty() && wanted.stream().map(this::peer).allMatch(this::isUp)) {
       rollbackDetector.onCheckedByAll();
@@ -231,6 +266,7 @@ public final class FailureDetector {
   private void noteIfSilent(int node, Peer peer) {
     if (peer.inTouch && !isHeard(peer)) {
       cluster.setSilent(node, true);
+      peer.silentSinceNanos = clock.nanos();
       peer.lateCloseEndNanos = clock.nanos() + LATE_CLOSE_NANOS;
       loseTouch(peer);
     }

@@ -63,6 +63,11 @@ public final class HealthMonitor {
   private long syncNanos;
   private long readNanos;
   private boolean readsAreStuck;
+
+  /** Which read was the oldest at the last tick, and since when by the loop's clock. */
+  private @Nullable Long oldestRead;
+
+  private long oldestReadSinceNanos;
   private long reachedAsWellNanos;
   private long hadMemoryNanos;
   private long stableFromNanos;
@@ -128,6 +133,11 @@ public final class HealthMonitor {
     syncs.sample(syncNanos, periodNanos);
     lag.sample(lateNanos, periodNanos);
     readNanos = primariesReads.oldestNanos();
+    Long oldest = primariesReads.oldestStartNanos();
+    if (oldest == null || !oldest.equals(oldestRead)) {
+      oldestRead = oldest;
+      oldestReadSinceNanos = clock.nanos();
+    }
     if (readNanos > Health.LATE_SYNC_NANOS && syncNanos == 0 && cluster.health().hasRoom()) {
       // Requests that wait for a read write nothing, so an empty record has to test the disk.
       log.append(List.of(new PeerPositions(List.of())));
@@ -262,6 +272,9 @@ public final class HealthMonitor {
     }
     if (syncs.isLong() && syncs.standsOutFrom(peers, NodeHealth::syncNanos)) {
       return new Exit("this node's disk is slow", false);
+    }
+    if (clock.nanos() - oldestReadSinceNanos > Health.HUNG_READ_NANOS) {
+      return new Exit("a read of this node's disk hangs", false);
     }
     if (starved) {
       return new Exit("this node is short of processor time", false);

@@ -223,6 +223,12 @@ public interface Policy {
      */
     long CHECKPOINT_STUCK_NANOS = SECONDS.toNanos(3);
 
+    /**
+     * How long one read may stay the oldest before its node hands over, however quick its syncs
+     * are. Under overload reads wait in a queue, but the oldest keeps changing.
+     */
+    long HUNG_READ_NANOS = SECONDS.toNanos(5);
+
     /** A node that fills a machine of one core by itself measures a little under 1. */
     double LEAST_CORES = 0.9;
 

@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** An executor that knows how long its oldest unfinished task has taken so far. Thread-safe. */
 public final class TimedTasks implements Executor {
@@ -25,6 +26,11 @@ public final class TimedTasks implements Executor {
           task.run();
           startNanos.remove(start);
         });
+  }
+
+  /** When the oldest unfinished task was handed in, or null if there is none. */
+  public @Nullable Long oldestStartNanos() {
+    return startNanos.peek();
   }
 
   public long oldestNanos() {

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -110,9 +111,18 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     admitted.forEach(
         (_, connection) -> {
           if (callers.test(connection.hello())) {
+            end(connection, inbox::onConnectionLost);
             connection.channel().close();
           }
         });
+  }
+
+  /** Forgets a connection. Only the first cause of its end is reported, and only for heartbeats. */
+  private void end(Connection connection, IntConsumer report) {
+    if (admitted.remove(connection.route(), connection)
+        && connection.hello().channelId() == Network.HEARTBEAT_CHANNEL) {
+      report.accept(connection.hello().from());
+    }
   }
 
   /**
@@ -125,7 +135,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     Connection heartbeats = admitted.get(new Route(node, Network.HEARTBEAT_CHANNEL));
     if (old.hello().channelId() == Network.HEARTBEAT_CHANNEL
         || (heartbeats != null && heartbeats.serial() < old.serial())) {
-      inbox.onDisconnected(node);
+      inbox.onConnectionLost(node);
     }
   }
 
@@ -207,9 +217,8 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     public void channelInactive(ChannelHandlerContext context) {
       if (connection == null) {
         unidentified.remove(channel);
-      } else if (admitted.remove(connection.route(), connection)
-          && connection.hello().channelId() == Network.HEARTBEAT_CHANNEL) {
-        inbox.onDisconnected(connection.hello().from());
+      } else {
+        end(connection, ended ? inbox::onConnectionLost : inbox::onDisconnected);
       }
     }
 

@@ -57,6 +57,7 @@ class PeerNetworkTest {
         new PeerChannels(List.of(threads.next(), threads.next()), threads.next(), threads.next());
     final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> losses = new LinkedBlockingQueue<>();
     final PeerNetwork network;
 
     End(int id, PeerTls tls) throws IOException {
@@ -86,6 +87,11 @@ class PeerNetworkTest {
     @Override
     public void onDisconnected(int node) {
       disconnections.add(node);
+    }
+
+    @Override
+    public void onConnectionLost(int node) {
+      losses.add(node);
     }
   }
 
@@ -248,7 +254,7 @@ class PeerNetworkTest {
     End live = new End(1, null);
     sendUntilHeard(two, 1, live);
     if (copyIsFirst) {
-      assertThat(two.disconnections.poll(30, SECONDS)).isEqualTo(1);
+      assertThat(two.losses.poll(30, SECONDS)).isEqualTo(1);
       two.arrivals.clear();
     }
     sendUntilHeard(live, 2, two);
@@ -261,6 +267,7 @@ class PeerNetworkTest {
     }
     assertThat(two.arrivals).noneMatch(arrival -> arrival.frame()[0] == 7);
     assertThat(two.disconnections).isEmpty();
+    assertThat(two.losses).isEmpty();
   }
 
   @ParameterizedTest
@@ -269,11 +276,22 @@ class PeerNetworkTest {
     End two = new End(2, null);
     try (Socket _ = welcomed(Network.HEARTBEAT_CHANNEL);
         Socket _ = welcomed(0)) {
-      assertThat(two.disconnections).isEmpty();
+      assertThat(two.losses).isEmpty();
       try (Socket _ = welcomed(channelId)) {
-        assertThat(two.disconnections).containsExactly(1);
+        assertThat(two.losses).containsExactly(1);
+        assertThat(two.disconnections).isEmpty();
       }
     }
+  }
+
+  @Test
+  void aResetIsNoClose() throws Exception {
+    End two = new End(2, null);
+    try (Socket socket = welcomed(Network.HEARTBEAT_CHANNEL)) {
+      socket.setSoLinger(true, 0);
+    }
+    assertThat(two.losses.poll(30, SECONDS)).isEqualTo(1);
+    assertThat(two.disconnections).isEmpty();
   }
 
   @Test
@@ -290,7 +308,7 @@ class PeerNetworkTest {
             List.of(List.of(2)),
             Map.of()));
 
-    assertThat(two.disconnections.take()).isEqualTo(1);
+    assertThat(two.losses.take()).isEqualTo(1);
     assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, null, 0).encode())))
         .contains("node 1 is not in the cluster map");
   }

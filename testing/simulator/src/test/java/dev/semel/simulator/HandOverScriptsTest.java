@@ -67,6 +67,22 @@ class HandOverScriptsTest {
   }
 
   @Test
+  void aPrimaryWhoseReadsHangWhileItsWritesAreQuickLeavesAndStaysAway() {
+    semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS, 1);
+    primary = semel.primary(0);
+    semel.store(0, 10);
+    requireNonNull(primary.process()).stallReaders(600 * SECOND);
+    sendAndFind(0);
+    semel.run(2 * SECOND);
+    assertThat(semel.primary(0)).isEqualTo(primary);
+    semel.run(5 * SECOND);
+    for (int second = 0; second < 60; second++) {
+      assertThat(semel.primary(0)).isNotEqualTo(primary);
+      semel.run(SECOND);
+    }
+  }
+
+  @Test
   void whileEveryNodeIsShortOfProcessorTimeAPrimarySitsOutAHiccup() {
     semel = new ScriptedCluster(5, 1, HostSettings.DEFAULTS, 1);
     primary = semel.primary(0);

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -162,6 +163,40 @@ class OldDiskScriptsTest {
 
     nodes(1, 2).forEach(Machine::start);
     assertThat(semel.count(0)).isEqualTo(11);
+  }
+
+  /** Their clocks leave the pause out, so the old disk dials anew before any holder times out. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 150", "0, 280", "1, 0", "1, 150", "1, 280"})
+  void soDoNodesThatWereSuspended(int oldHolder, int redialMillis) {
+    int primary = semel.primary(0).node();
+    List<Machine> all = nodes(IntStream.range(0, 5).map(i -> (primary - 1 + i) % 5 + 1).toArray());
+    List<Machine> holders = all.subList(0, 3);
+    List<Machine> suspended = all.subList(3, 5);
+    Machine putBack = holders.get(oldHolder);
+    count(1);
+    semel.run(SECOND);
+    long redialNanos = semel.world.now() + 20 * SECOND + redialMillis * MILLI;
+    suspended.forEach(it -> requireNonNull(it.process()).pause(20 * SECOND));
+    Hazard apart =
+        Hazard.cut((from, to, _) -> holders.contains(node(from)) != holders.contains(node(to)));
+    Runnable heal = semel.cluster.network().add(apart);
+    semel.run(2 * SECOND);
+    FakeDataFolder old = putBack.data().copy();
+    count(10);
+    holders.forEach(Machine::kill);
+    putBack.tamper(old);
+    putBack.start();
+    semel.run(redialNanos - semel.world.now());
+    for (Machine machine : suspended) {
+      requireNonNull(machine.process()).withHost(host -> host.onConnectionLost(putBack.node()));
+    }
+    heal.run();
+    semel.run(30 * SECOND);
+    assertThat(states(putBack.node())).containsOnly(State.WAITING);
+
+    holders.stream().filter(it -> !it.equals(putBack)).forEach(Machine::start);
+    assertThat(semel.count(0)).isEqualTo(12);
   }
 
   @Test

@@ -186,6 +186,7 @@ final class ScriptedCluster {
             announcedNanos.put(new Replica(sent.member().node(), sent.group()), world.now());
           }
         });
+    cluster.machines().forEach(machine -> machine.startOnEarlierRelease(settings.featureLevel()));
     cluster.machines().forEach(Machine::start);
     run(3 * World.SECOND);
   }

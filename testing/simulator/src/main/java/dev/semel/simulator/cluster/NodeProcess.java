@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ public final class NodeProcess {
   private @Nullable Long drawnDisk;
 
   private long writersStalledUntilNanos;
+  private long readersStalledUntilNanos;
 
   NodeProcess(Machine machine) {
     this.machine = machine;
@@ -130,6 +132,11 @@ public final class NodeProcess {
   /** For so long the store takes no checkpoint and installs no snapshot, while the log is quick. */
   public void stallWriters(long nanos) {
     writersStalledUntilNanos = world.now() + nanos;
+  }
+
+  /** For so long no read of the store returns, while writes are quick. */
+  public void stallReaders(long nanos) {
+    readersStalledUntilNanos = world.now() + nanos;
   }
 
   /** See {@link FakeProcess#chargeCpu}. */
@@ -222,9 +229,9 @@ public final class NodeProcess {
         loops,
         senders,
         newLoop(),
-        newPool(),
-        stallable(newPool()),
-        stallable(newPool()),
+        newPoolStalledUntil(() -> readersStalledUntilNanos),
+        newPoolStalledUntil(() -> writersStalledUntilNanos),
+        newPoolStalledUntil(() -> writersStalledUntilNanos),
         newPool(),
         this::send,
         new SharedLog.Ports(
@@ -269,10 +276,11 @@ public final class NodeProcess {
     return task -> prng.pick(threads).execute(task);
   }
 
-  private Executor stallable(Executor pool) {
+  private Executor newPoolStalledUntil(LongSupplier endNanos) {
+    Executor pool = newPool();
     return task -> {
-      if (world.now() < writersStalledUntilNanos) {
-        world.after(writersStalledUntilNanos - world.now(), () -> pool.execute(task));
+      if (world.now() < endNanos.getAsLong()) {
+        world.after(endNanos.getAsLong() - world.now(), () -> pool.execute(task));
       } else {
         pool.execute(task);
       }
