@@ -9,7 +9,7 @@ under their old names, and so passed to other objects.
 
 **Cause.** Only JSON trees were compared, and in those an object that replaces another in a field looks like that one, edited.
 
-**Fix.** An unknown field belongs to the instance that it was read with, and is written wherever that goes. An object from the input, an outcome or another
+**Fix.** An unknown field belongs to the instance that it was read with, and is written wherever that [moves](bug-narrow-read-copies-the-whole-record.md). An object from the input, an outcome or another
 record takes no fields of the one that it replaces. One that the handler constructs takes those of a stored one that is gone only if it is a copy of it, or has
 its texts and IDs. With weaker signs, `put` throws.
 

@@ -118,6 +118,7 @@ public abstract class WriteSet<R> implements Transaction {
   public final byte[] decide(Function<Transaction, Object> handler) {
     try {
       byte[] reply = ValueJson.write(handler.apply(this));
+      trim(partlyKnown.finish());
       spend(reply.length);
       return reply;
     } finally {
@@ -289,6 +290,17 @@ public abstract class WriteSet<R> implements Transaction {
       int index = touch(name);
       spend(value == null ? 0 : value.length);
       records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
+    }
+  }
+
+  /** Replaces values that were put by parts of them, which have been counted already. */
+  private void trim(Map<String, byte[]> values) {
+    synchronized (lock) {
+      records.replaceAll(
+          it ->
+              values.containsKey(it.name)
+                  ? new Touched<>(it.name, it.row, true, values.get(it.name), it.lifetime)
+                  : it);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class Predecessors {
   private final List<WrittenObject> stored;
   private final List<WrittenObject> made = new ArrayList<>();
   private final Function<WrittenObject, Object> asRead;
+  private final UnaryOperator<Object> firstOf;
   private final Set<WrittenObject> gone;
   private final Map<WrittenObject, WrittenObject> found = new HashMap<>();
   private final Map<Place, WrittenObject> byPlace = new HashMap<>();
@@ -39,15 +41,18 @@ final class Predecessors {
    * Does the search.
    *
    * @param asRead the instance that the handler was given for a stored object
+   * @param firstOf what {@link RepeatedReads} maps an object or a label to
    * @param isForeign whether an instance came from elsewhere, and so continues no stored object
    */
   Predecessors(
       List<WrittenObject> stored,
       Function<WrittenObject, Object> asRead,
       List<WrittenObject> next,
+      UnaryOperator<Object> firstOf,
       Predicate<Object> isForeign) {
     this.stored = stored;
     this.asRead = asRead;
+    this.firstOf = firstOf;
     gone = new LinkedHashSet<>(stored);
     IdentityHashMap<Object, WrittenObject> byInstance = new IdentityHashMap<>();
     for (WrittenObject old : stored) {
@@ -55,9 +60,10 @@ final class Predecessors {
       byPlace.put(new Place(old.owner, old.path, old.type()), old);
     }
     for (WrittenObject object : next) {
-      if (byInstance.containsKey(object.value)) {
-        link(object, byInstance.get(object.value));
-      } else if (!isForeign.test(object.value)) {
+      Object instance = firstOf.apply(object.value);
+      if (byInstance.containsKey(instance)) {
+        link(object, byInstance.get(instance));
+      } else if (!isForeign.test(instance)) {
         made.add(object);
       }
     }
@@ -88,7 +94,7 @@ final class Predecessors {
         holdersOfNew
             .computeIfAbsent(labelledKeyOf(object), _ -> new HashSet<>())
             .add(holderOf(object, found.getOrDefault(object.owner, object.owner)));
-        instances.addAll(Labels.instancesAmong(labelsOf(object).all()));
+        instances.addAll(instancesAmong(labelsOf(object).all()));
       } else if (old.isInAList()) {
         equalElements.add(formOf(old));
       }
@@ -102,7 +108,7 @@ final class Predecessors {
               : holders.size() > (holders.contains(holderOf(old, old.owner)) ? 1 : 0);
       if (hasNamesake
           || displaced.contains(old)
-          || Labels.instancesAmong(Labels.of(asRead.apply(old)).all()).stream()
+          || instancesAmong(Labels.of(asRead.apply(old)).all()).stream()
               .anyMatch(instances::contains)) {
         return old;
       }
@@ -175,7 +181,7 @@ final class Predecessors {
     var sources = byKeyInstance(stored, old -> Labels.of(asRead.apply(old)));
     var heirs = byKeyInstance(made, this::labelsOf);
     return object -> {
-      for (Object instance : Labels.instancesAmong(labelsOf(object).key())) {
+      for (Object instance : instancesAmong(labelsOf(object).key())) {
         WrittenObject old = only(sources.get(instance), object.type(), _ -> true);
         if (old != null
             && gone.contains(old)
@@ -188,11 +194,11 @@ final class Predecessors {
     };
   }
 
-  private static IdentityHashMap<Object, List<WrittenObject>> byKeyInstance(
+  private IdentityHashMap<Object, List<WrittenObject>> byKeyInstance(
       List<WrittenObject> objects, Function<WrittenObject, Labels> labels) {
     IdentityHashMap<Object, List<WrittenObject>> index = new IdentityHashMap<>();
     for (WrittenObject object : objects) {
-      for (Object instance : Labels.instancesAmong(labels.apply(object).key())) {
+      for (Object instance : instancesAmong(labels.apply(object).key())) {
         index.computeIfAbsent(instance, _ -> new ArrayList<>()).add(object);
       }
     }
@@ -207,6 +213,10 @@ final class Predecessors {
             .limit(2)
             .toList();
     return two.size() == 1 ? two.getFirst() : null;
+  }
+
+  private List<Object> instancesAmong(List<@Nullable Object> labels) {
+    return Labels.instancesAmong(labels).stream().map(firstOf).toList();
   }
 
   private Labels labelsOf(WrittenObject object) {

@@ -3,6 +3,7 @@ package dev.semel.engine.json;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -23,6 +24,12 @@ final class StoredRecord<T> {
 
   /** Instances with unknown fields whose places in the record cannot be found. */
   private final List<Object> placeless = new ArrayList<>(0);
+
+  /** For each instance that the handler was given, its object in {@link #unchanged}. */
+  private final IdentityHashMap<Object, WrittenObject> places = new IdentityHashMap<>(0);
+
+  private @Nullable FieldPaths storedPaths;
+  private @Nullable FieldPaths knownPaths;
 
   /** Binds a record. The array must not change afterwards. */
   StoredRecord(byte[] json, Class<T> type) {
@@ -45,6 +52,29 @@ final class StoredRecord<T> {
 
   Map<String, TokenBuffer> unknownFieldsOf(Object instance) {
     return unknown.of(instance);
+  }
+
+  /** Whether both are bindings of the same bytes to the same type. */
+  boolean isRepeatedBy(StoredRecord<?> other) {
+    return type == other.type
+        && Arrays.equals(json, other.json)
+        && objects().size() == other.objects().size();
+  }
+
+  /** Whether another class, as which the record was also read, has an instance's unknown field. */
+  boolean isKnownTo(StoredRecord<?> other, Object instance, String field) throws IOException {
+    unchanged();
+    if (storedPaths == null) {
+      storedPaths = FieldPaths.of(Trees.parse(json));
+    }
+    if (other.knownPaths == null) {
+      other.knownPaths = FieldPaths.of(other.unchanged().json());
+    }
+    WrittenObject place = places.get(instance);
+    // An alias may have given the instance another place than the one in which it is stored.
+    return (place != null && storedPaths.has(place.names(), field))
+        ? other.knownPaths.has(place.names(), field)
+        : other.knownPaths.hasAnywhere(field);
   }
 
   /** Whether {@code next} is a later version of this value, and no value of another kind. */
@@ -71,6 +101,7 @@ final class StoredRecord<T> {
       }
       if (hasUnknownFields()) {
         findCopies(again, unchanged.objects());
+        unchanged.objects().forEach(object -> places.put(instanceOf(object), object));
       }
     }
     return unchanged;
@@ -93,7 +124,7 @@ final class StoredRecord<T> {
       }
     }
     Predecessors copied =
-        new Predecessors(originals, it -> it.value, written, instances::containsKey);
+        new Predecessors(originals, it -> it.value, written, it -> it, instances::containsKey);
     for (WrittenObject copy : written) {
       WrittenObject original = copied.of(copy);
       if (original != null) {

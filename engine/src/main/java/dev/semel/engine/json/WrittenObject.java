@@ -70,6 +70,13 @@ final class WrittenObject {
     return isTheRecord;
   }
 
+  /** The names that lead here from the top of the record. A set's order says nothing. */
+  List<String> names() {
+    List<String> names = owner == null ? new ArrayList<>() : owner.names();
+    path.stream().filter(String.class::isInstance).map(String.class::cast).forEach(names::add);
+    return names;
+  }
+
   boolean isInAList() {
     return !isTheRecord && path.stream().anyMatch(Integer.class::isInstance);
   }

@@ -135,7 +135,7 @@ class PartlyKnownRecordsTest {
     assertThat(rewrite(SHELF, Shelf.class, _ -> new Shelf(input.lines.getFirst())))
         .isEqualTo("{'line':{'item':'tea','count':2}}");
 
-    Line other = records.read("other", json(JAM), Line.class);
+    Line other = records.read("other", json("{'line':" + JAM + "}"), Shelf.class).line;
     records.onDeleted("other");
     assertThat(rewrite(SHELF, Shelf.class, _ -> new Shelf(other)))
         .isEqualTo("{'line':" + JAM + "}");

@@ -1,0 +1,183 @@
+package dev.semel.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import dev.semel.api.Transaction;
+import dev.semel.engine.command.WriteSet;
+import dev.semel.engine.request.GroupReply;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Unknown fields in a run that reads a record twice, or puts its objects in another. In this test's
+ * JSON, ' stands for a quotation mark.
+ */
+class SeveralReadsTest {
+  record Line(String item, int count) {}
+
+  record Order(String status, List<Line> lines) {}
+
+  record Head(String status) {}
+
+  private static final String TEA = "{'item':'tea','count':1,'status':'sent'}";
+  private static final String JAM = "{'item':'jam','count':1,'status':'lost'}";
+  private static final String LINES = "[" + TEA + "," + JAM + "]";
+  private static final String ORDER = "{'status':'open','lines':" + LINES + ",'points':5}";
+
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+
+  SeveralReadsTest() {
+    group.newView();
+    run(tx -> tx.put("order", ORDER.replace('\'', '"').getBytes(UTF_8)));
+  }
+
+  @Test
+  void aRecordThatIsReadTwiceAndMovedKeepsItsFields() {
+    run(
+        tx -> {
+          Order first = order(tx);
+          Order second = order(tx);
+          order(tx);
+          tx.put("first", first);
+          tx.delete("order");
+          tx.put("second", second);
+        });
+    assertThat(List.of(stored("first"), stored("second"))).containsOnly(ORDER);
+  }
+
+  @Test
+  void objectsThatAreBuiltFromSeveralReadsKeepTheirFields() {
+    run(
+        tx -> {
+          Line tea = order(tx).lines.get(0);
+          Line jam = order(tx).lines.get(1);
+          String status = order(tx).status;
+          tx.put("order", new Order(status, List.of(new Line(jam.item, 2), new Line(tea.item, 2))));
+        });
+    assertThat(stored("order"))
+        .isEqualTo(ORDER.replace(LINES, "[" + JAM + "," + TEA + "]").replace(":1", ":2"));
+  }
+
+  @Test
+  void anObjectKeepsItsFieldsWhenItsRecordsNextVersionIsRead() {
+    run(
+        tx -> {
+          List<Line> lines = order(tx).lines;
+          tx.put("order", new Order("empty", List.of()));
+          order(tx);
+          tx.put("sent", lines);
+        });
+    assertThat(stored("sent")).isEqualTo(LINES);
+  }
+
+  @Test
+  void readingAFieldDropsNoNamesakeAtAnotherDepth() {
+    run(
+        tx -> {
+          tx.get("order", Head.class);
+          tx.put("order", order(tx));
+        });
+    assertThat(stored("order")).isEqualTo(ORDER);
+  }
+
+  @Test
+  void anElementsFieldIsMigratedEvenIfItsListIsRenamed() {
+    record Old(List<Head> lines) {}
+    record Renamed(@JsonAlias("lines") List<Line> items) {}
+    for (Class<?> type : List.of(Order.class, Renamed.class)) {
+      run(tx -> tx.put("it", ORDER.replace('\'', '"').getBytes(UTF_8)));
+      run(
+          tx -> {
+            tx.get("it", Old.class);
+            tx.put("it", tx.get("it", type).orElseThrow());
+          });
+      assertThat(stored("it")).contains("'status':'open'", "points").doesNotContain("sent", "lost");
+    }
+  }
+
+  @Test
+  void aRecordThatIsOnlyReadGivesNoUnknownFieldToAnother() {
+    run(
+        tx -> {
+          tx.put("head", tx.get("order", Head.class).orElseThrow());
+          tx.put("lines", order(tx).lines);
+        });
+    assertThat(stored("head")).isEqualTo("{'status':'open'}");
+    assertThat(stored("lines")).isEqualTo("[{'item':'tea','count':1},{'item':'jam','count':1}]");
+    assertThat(stored("order")).isEqualTo(ORDER);
+  }
+
+  @Test
+  void norDoesOneThatWasPutBeforeItWasRead() {
+    run(
+        tx -> {
+          tx.put("new", new Order("new", List.of()));
+          tx.put("head", tx.get("new", Head.class).orElseThrow());
+        });
+    assertThat(stored("head")).isEqualTo("{'status':'new'}");
+  }
+
+  @Test
+  void onlyTheLastWriteOfACopyCounts() {
+    run(
+        tx -> {
+          List.of("a", "b", "c").forEach(name -> tx.put(name, order(tx)));
+          tx.put("a", new Head("new"));
+          tx.put("b", "1".getBytes(UTF_8));
+          tx.delete("c");
+        });
+    assertThat(List.of(stored("a"), stored("b"))).containsExactly("{'status':'new'}", "1");
+    run(tx -> assertThat(tx.get("c", byte[].class)).isEmpty());
+  }
+
+  @Test
+  void aRecordThatIsPutInsideAnotherHasOnlyTheFieldsOfItsClass() {
+    archiveAs(Head.class);
+    assertThat(stored("history")).isEqualTo("[{'status':'open'}]");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: narrow-read-copies-the-whole-record")
+  void aRecordThatAnOlderJarMovesIntoAnotherKeepsItsFields() {
+    archiveAs(Order.class);
+    assertThat(stored("history")).contains("points");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: narrow-read-copies-the-whole-record")
+  void aSmallerClassThatIsMovedToAnotherNameHasOnlyItsOwnFields() {
+    run(
+        tx -> {
+          tx.put("head", tx.get("order", Head.class).orElseThrow());
+          tx.delete("order");
+        });
+    assertThat(stored("head")).isEqualTo("{'status':'open'}");
+  }
+
+  private void archiveAs(Class<?> type) {
+    run(
+        tx -> {
+          tx.put("history", List.of(tx.get("order", type).orElseThrow()));
+          tx.delete("order");
+        });
+  }
+
+  private static Order order(Transaction tx) {
+    return tx.get("order", Order.class).orElseThrow();
+  }
+
+  private void run(Consumer<Transaction> handler) {
+    // A node ends a run on another thread than the handler's.
+    Consumer<Transaction> leave = tx -> ((WriteSet<?>) tx).confine(() -> false);
+    assertThat(app.run(handler.andThen(leave))).isInstanceOf(GroupReply.Done.class);
+  }
+
+  private String stored(String name) {
+    return app.read(name).replace('"', '\'');
+  }
+}
