@@ -272,6 +272,8 @@ class FencedOutboxTest {
     group.newView().ask(new GroupRequest.SetPaused("ship", true));
     for (List<Destination> declared : List.of(changed, fenced)) {
       group.destinations = declared;
+      ship.taken.clear(); // The fake keeps one store for the sequences of both kinds.
+      ship.highest = 0;
       int sent = ship.actions.size();
       group.newView().order("o" + sent);
       group.runSeconds(2);
