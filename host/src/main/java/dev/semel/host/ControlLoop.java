@@ -143,11 +143,11 @@ final class ControlLoop {
         });
   }
 
-  void onConnectionLost(int node) {
+  void onConnectionLost(int node, int channel) {
     loop.execute(
         () -> {
           ticker.advanceClock();
-          failureDetector.onConnectionLost(node);
+          failureDetector.onConnectionLost(node, channel);
           publishHealth();
         });
   }

@@ -233,10 +233,10 @@ public final class Host implements AutoCloseable {
     }
   }
 
-  /** A node's connection has ended without its close, so its last heartbeats may have been lost. */
-  public void onConnectionLost(int node) {
+  /** A node's connection has ended without its close, so its last frames may have been lost. */
+  public void onConnectionLost(int node, int channel) {
     if (started) {
-      control.onConnectionLost(node);
+      control.onConnectionLost(node, channel);
     }
   }
 

@@ -299,10 +299,10 @@ public final class Node {
     }
 
     @Override
-    public void onConnectionLost(int node) {
+    public void onConnectionLost(int node, int channel) {
       Host host = supervisor.host();
       if (host != null) {
-        host.onConnectionLost(node);
+        host.onConnectionLost(node, channel);
       }
     }
 

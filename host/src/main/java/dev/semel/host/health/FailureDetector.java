@@ -184,19 +184,26 @@ public final class FailureDetector {
   }
 
   /**
-   * Counts a lost connection as a silence, which lasts at least one timeout. This node may have
-   * been suspended for any time. The replicas must see that silence, and that of any other node
-   * that has gone meanwhile, before they hear a disk that may be old.
+   * Counts a lost connection for heartbeats as a silence, which lasts at least one timeout. This
+   * node may have been suspended for any time. The replicas must see that silence, and that of any
+   * other node that has gone meanwhile, before they hear a disk that may be old.
    */
-  public void onConnectionLost(int node) {
+  public void onConnectionLost(int node, int channel) {
     Peer peer = peers.get(node);
-    if (peer != null) {
-      peer.silentAfterNanos = 0;
-      noteIfSilent(node, peer);
-      peer.lateCloseEndNanos = 0;
-      if (cluster.hasFallenSilent(node)) {
-        peer.ignoredUntilNanos = peer.silentSinceNanos + silenceNanos;
-      }
+    if (peer == null) {
+      return;
+    }
+    if (channel != Network.HEARTBEAT_CHANNEL) {
+      // The node stays up, or one whose large packets are lost would be deposed before it found
+      // out.
+      rollbackDetector.onLostTouch(peer.lastPosition.disk());
+      return;
+    }
+    peer.silentAfterNanos = 0;
+    noteIfSilent(node, peer);
+    peer.lateCloseEndNanos = 0;
+    if (cluster.hasFallenSilent(node)) {
+      peer.ignoredUntilNanos = peer.silentSinceNanos + silenceNanos;
     }
   }
 

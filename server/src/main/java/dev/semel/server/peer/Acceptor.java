@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,17 +110,21 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     admitted.forEach(
         (_, connection) -> {
           if (callers.test(connection.hello())) {
-            end(connection, inbox::onConnectionLost);
+            end(connection, /* byPeer= */ false);
             connection.channel().close();
           }
         });
   }
 
   /** Forgets a connection. Only the first cause of its end is reported, and only for heartbeats. */
-  private void end(Connection connection, IntConsumer report) {
+  private void end(Connection connection, boolean byPeer) {
     if (admitted.remove(connection.route(), connection)
         && connection.hello().channelId() == Network.HEARTBEAT_CHANNEL) {
-      report.accept(connection.hello().from());
+      if (byPeer) {
+        inbox.onDisconnected(connection.hello().from());
+      } else {
+        inbox.onConnectionLost(connection.hello().from(), Network.HEARTBEAT_CHANNEL);
+      }
     }
   }
 
@@ -135,7 +138,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
     Connection heartbeats = admitted.get(new Route(node, Network.HEARTBEAT_CHANNEL));
     if (old.hello().channelId() == Network.HEARTBEAT_CHANNEL
         || (heartbeats != null && heartbeats.serial() < old.serial())) {
-      inbox.onConnectionLost(node);
+      inbox.onConnectionLost(node, old.hello().channelId());
     }
   }
 
@@ -218,7 +221,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
       if (connection == null) {
         unidentified.remove(channel);
       } else {
-        end(connection, ended ? inbox::onConnectionLost : inbox::onDisconnected);
+        end(connection, /* byPeer= */ !ended);
       }
     }
 

@@ -12,5 +12,5 @@ public interface Inbox {
    * A node's connection has ended in any other way, so its last frames may have been lost: it was
    * reset, this node dropped it, or the node has dialled anew.
    */
-  void onConnectionLost(int node);
+  void onConnectionLost(int node, int channel);
 }

@@ -42,11 +42,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class PeerNetworkTest {
+  private static final Loss HEARTBEATS_LOST = new Loss(1, Network.HEARTBEAT_CHANNEL);
+
   @TempDir Path folder;
 
   private final List<End> ends = new ArrayList<>();
   private List<NodeEntry> nodes;
   private ClusterMap map;
+
+  private record Loss(int node, int channel) {}
 
   private record Arrival(byte[] frame, Thread thread) {}
 
@@ -57,7 +61,7 @@ class PeerNetworkTest {
         new PeerChannels(List.of(threads.next(), threads.next()), threads.next(), threads.next());
     final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> disconnections = new LinkedBlockingQueue<>();
-    final BlockingQueue<Integer> losses = new LinkedBlockingQueue<>();
+    final BlockingQueue<Loss> losses = new LinkedBlockingQueue<>();
     final PeerNetwork network;
 
     End(int id, PeerTls tls) throws IOException {
@@ -90,8 +94,8 @@ class PeerNetworkTest {
     }
 
     @Override
-    public void onConnectionLost(int node) {
-      losses.add(node);
+    public void onConnectionLost(int node, int channel) {
+      losses.add(new Loss(node, channel));
     }
   }
 
@@ -254,7 +258,7 @@ class PeerNetworkTest {
     End live = new End(1, null);
     sendUntilHeard(two, 1, live);
     if (copyIsFirst) {
-      assertThat(two.losses.poll(30, SECONDS)).isEqualTo(1);
+      assertThat(two.losses.poll(30, SECONDS)).isEqualTo(HEARTBEATS_LOST);
       two.arrivals.clear();
     }
     sendUntilHeard(live, 2, two);
@@ -278,7 +282,7 @@ class PeerNetworkTest {
         Socket _ = welcomed(0)) {
       assertThat(two.losses).isEmpty();
       try (Socket _ = welcomed(channelId)) {
-        assertThat(two.losses).containsExactly(1);
+        assertThat(two.losses).containsExactly(new Loss(1, channelId));
         assertThat(two.disconnections).isEmpty();
       }
     }
@@ -290,7 +294,7 @@ class PeerNetworkTest {
     try (Socket socket = welcomed(Network.HEARTBEAT_CHANNEL)) {
       socket.setSoLinger(true, 0);
     }
-    assertThat(two.losses.poll(30, SECONDS)).isEqualTo(1);
+    assertThat(two.losses.poll(30, SECONDS)).isEqualTo(HEARTBEATS_LOST);
     assertThat(two.disconnections).isEmpty();
   }
 
@@ -308,7 +312,7 @@ class PeerNetworkTest {
             List.of(List.of(2)),
             Map.of()));
 
-    assertThat(two.losses.take()).isEqualTo(1);
+    assertThat(two.losses.take()).isEqualTo(HEARTBEATS_LOST);
     assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, null, 0).encode())))
         .contains("node 1 is not in the cluster map");
   }

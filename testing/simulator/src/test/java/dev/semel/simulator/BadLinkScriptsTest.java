@@ -60,6 +60,29 @@ class BadLinkScriptsTest {
     }
   }
 
+  /** On a real network the stuck connection times out every 2 s, and the node dials again. */
+  @Test
+  void suchANodeFindsOutThoughItKeepsDiallingAnew() {
+    ScriptedCluster semel = new ScriptedCluster(3, 1, HostSettings.DEFAULTS);
+    Machine faulty = semel.primary(0);
+    semel.cluster.network().limitFramesFrom(faulty.node(), 1_400);
+    byte[] length = "3000".getBytes(StandardCharsets.UTF_8);
+    faulty.withHandler(
+        handler ->
+            handler.submit(
+                0,
+                new GroupRequest.Command("ballast", "key", "store", "lost", length, 0),
+                _ -> {}));
+    for (int redial = 0; redial < 5; redial++) {
+      semel.run(2 * SECOND);
+      for (Machine peer : semel.cluster.machines()) {
+        peer.process().withHost(host -> host.onConnectionLost(faulty.node(), 0));
+      }
+    }
+    assertThat(semel.primary(0)).isNotEqualTo(faulty);
+    assertThat(faulty.process().host().status().nodeHealth().canLead()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPrimaryDoesNotBlameItsNetworkWhileItsBackupsCannotRecover(boolean asCopies) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.HostSettings;
+import dev.semel.host.port.Network;
 import dev.semel.host.status.GroupStatus.State;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.FakeDataFolder;
@@ -189,7 +190,8 @@ class OldDiskScriptsTest {
     putBack.start();
     semel.run(redialNanos - semel.world.now());
     for (Machine machine : suspended) {
-      requireNonNull(machine.process()).withHost(host -> host.onConnectionLost(putBack.node()));
+      requireNonNull(machine.process())
+          .withHost(host -> host.onConnectionLost(putBack.node(), Network.HEARTBEAT_CHANNEL));
     }
     heal.run();
     semel.run(30 * SECOND);
