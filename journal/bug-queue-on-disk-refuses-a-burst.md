@@ -11,7 +11,7 @@ way out was to guess that a missing row is absent, which never helped a handler 
 **Fix.** The guess is gone. After two wasted fetches a run reads its rows in place, and that also ends any fetch of the same row, so the run cannot be overtaken.
 A handler [is not charged for that wait](bug-hung-disk-bars-a-sound-handler.md), which had been the reason for guessing.
 
-**Cost.** Such a run holds its loop for up to 256 reads, as one with random names did already.
+**Cost.** Such a run [holds its loop](bug-contended-reads-freeze-the-loop.md) while it reads.
 
 **Tried and failed.** Counting no fetch as wasted if the run's records had changed was ruled out on paper: a handler with a random name would never commit on a busy key.
 

@@ -141,15 +141,18 @@ public final class GroupEngine {
 
   private void work(Parts parts, long outcomeSliceNanos, long requestSliceNanos) {
     openIfReady(parts);
-    long outcomesNanos = ports.nanos();
-    parts.runner.runOutcomes(() -> ports.nanos() - outcomesNanos < outcomeSliceNanos);
-
-    long startNanos = ports.nanos();
-    BooleanSupplier hasTime = () -> ports.nanos() - startNanos < requestSliceNanos;
-    parts.pending.resume(hasTime);
+    parts.runner.runOutcomes(slice(outcomeSliceNanos));
+    parts.pending.resume(slice(requestSliceNanos));
+    BooleanSupplier hasTime = slice(requestSliceNanos);
     while (opened && requests.size() > 0 && hasTime.getAsBoolean()) {
       run(parts, requests.waiting.remove());
     }
+  }
+
+  /** Tells whether less than this time has passed since now. */
+  private BooleanSupplier slice(long nanos) {
+    long startNanos = ports.nanos();
+    return () -> ports.nanos() - startNanos < nanos;
   }
 
   private static void run(Parts parts, Waiting next) {

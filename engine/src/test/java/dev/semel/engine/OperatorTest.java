@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator can end any effect, and changes nothing that is not as they saw it. */
 class OperatorTest {
@@ -231,6 +232,20 @@ class OperatorTest {
     assertThat(pay.actions).containsExactly("o");
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
     ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.UNKNOWN, 0));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: give-up-closes-an-unknown-after-403")
+  void soIsOneThatGotARejectionAfterTheOperatorLooked() {
+    start(Kind.AT_MOST_ONCE);
+    pay.instead = _ -> response(429, "{}");
+    group.order("o");
+    ask(new GroupRequest.ShowEffect(CHARGE));
+
+    pay.instead = _ -> response(403, "{}");
+    group.runSeconds(40);
+
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.api.Transaction;
 import dev.semel.engine.command.WriteSet;
+import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -88,17 +89,7 @@ class RestartedRunsTest {
 
   @Test
   void aCommandWithTooManyFreshNamesIsRefusedAndEnds() {
-    var reply =
-        group.ask(
-            app.command(
-                tx -> {
-                  String prefix = freshName();
-                  for (int i = 0; i < 300; i++) {
-                    tx.put(prefix + "/" + i, i);
-                  }
-                  return 0;
-                }));
-    assertThat(problem(reply)).isEqualTo(Problem.OVERLOADED);
+    assertThat(problem(putFreshNames(300))).isEqualTo(Problem.OVERLOADED);
   }
 
   @Test
@@ -110,6 +101,31 @@ class RestartedRunsTest {
 
     assertThat(replies.stream().map(reply -> Integer.valueOf(body(reply.getNow(null)))))
         .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 100).boxed().toList());
+  }
+
+  @Test
+  void suchCommandsOnASlowDiskHoldTheLoopForOneReadEach() {
+    storeChain(400);
+    List<Integer> readsInRuns = new ArrayList<>();
+    group.rows.beforeRead =
+        () -> {
+          if (walking) {
+            readsInRuns.add(runs);
+            group.freeze(Duration.ofMillis(30));
+          }
+        };
+    var take = Stream.generate(() -> app.command(this::takeFiftyLinks));
+    var replies = take.limit(8).map(group::submit).toList();
+    group.runSeconds(5);
+
+    assertThat(replies.stream().map(reply -> body(reply.getNow(null)))).contains("400");
+    assertThat(readsInRuns).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void manyFreshNamesStillCommitOnASlowDisk() {
+    group.rows.beforeRead = () -> group.freeze(Duration.ofMillis(30));
+    assertThat(body(putFreshNames(20))).isEqualTo("0");
   }
 
   @Test
@@ -214,6 +230,26 @@ class RestartedRunsTest {
         link = next.get();
       }
       return link;
+    } finally {
+      walking = false;
+    }
+  }
+
+  private GroupReply putFreshNames(int count) {
+    return app.run(
+        tx -> {
+          String prefix = freshName();
+          for (int i = 0; i < count; i++) {
+            tx.put(prefix + "/" + i, i);
+          }
+        });
+  }
+
+  private int takeFiftyLinks(Transaction tx) {
+    runs++;
+    walking = true;
+    try {
+      return IntStream.range(0, 50).map(_ -> takeNextLink(tx)).max().orElseThrow();
     } finally {
       walking = false;
     }

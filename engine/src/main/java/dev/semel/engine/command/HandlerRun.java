@@ -221,10 +221,9 @@ final class HandlerRun extends WriteSet<RowRef> {
         missing.add(record.row());
       }
     }
-    // These were written or deleted without being read.
-    if (!wasAbandoned && restarts.mustReadInPlace(rowsReadInPlace + missing.size())) {
-      missing.removeIf(primary.pending::tryLoadNow);
-    }
+    // In a run that was not abandoned, these were written or deleted without being read.
+    int rows = rowsReadInPlace + missing.size();
+    missing.removeIf(ref -> !wasAbandoned && readsInPlace(rows) && primary.pending.tryLoadNow(ref));
     return missing.isEmpty() ? null : missing.getFirst();
   }
 
@@ -272,7 +271,7 @@ final class HandlerRun extends WriteSet<RowRef> {
       return primary.pending.read(ref);
     } else if (HandlerStack.isInInitialiser()) {
       return fromStore(() -> primary.pending.readFromStore(ref));
-    } else if (readsInPlace() && fromStore(() -> tryLoad(ref))) {
+    } else if (readsInPlace(rowsReadInPlace + 1) && fromStore(() -> tryLoad(ref))) {
       rowsReadInPlace++;
       loadedBytes += ref.valueBytes();
       return primary.pending.read(ref);
@@ -288,9 +287,9 @@ final class HandlerRun extends WriteSet<RowRef> {
     return ref;
   }
 
-  private boolean readsInPlace() {
-    return restarts.mustReadInPlace(rowsReadInPlace + 1)
-        || (restarts.followsAChain(rowsReadInPlace + 1) && primary.pending.hasTimeToWaitForDisk());
+  private boolean readsInPlace(int rows) {
+    return restarts.shouldReadInPlace(rows)
+        && (restarts.isLastResort() || primary.pending.hasTimeToWaitForDisk());
   }
 
   /**

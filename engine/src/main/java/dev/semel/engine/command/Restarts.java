@@ -13,6 +13,7 @@ final class Restarts {
   /** One fetch may be wasted by any handler, if another command changes its records meanwhile. */
   private static final int WASTED_BEFORE_READING_IN_PLACE = 2;
 
+  private static final int WASTED_BEFORE_LAST_RESORT = 12;
   private static final int MOST_WASTED = 16;
 
   /** Reads in place hold up the loop, for some tens of milliseconds at this number. */
@@ -27,17 +28,18 @@ final class Restarts {
   /** How many runs did not use the row that was fetched for them. */
   private int wasted;
 
-  /** Whether a run can end only by reading this many rows in place, holding up the loop. */
-  boolean mustReadInPlace(int rows) {
-    return wasted >= WASTED_BEFORE_READING_IN_PLACE && rows <= MOST_ROWS_IN_PLACE;
+  /**
+   * Whether a run should read this many rows in place, as far as the loop has time. That keeps it
+   * from being overtaken, and a chain of n records from taking n runs and n * n / 2 reads.
+   */
+  boolean shouldReadInPlace(int rows) {
+    return (wasted >= WASTED_BEFORE_READING_IN_PLACE || fetches - wasted >= FETCHES_OF_A_LONG_CHAIN)
+        && rows <= MOST_ROWS_IN_PLACE;
   }
 
-  /**
-   * Whether reading this many rows in place would shorten a long chain. Without that, a chain of n
-   * records takes n runs, and n * n / 2 reads.
-   */
-  boolean followsAChain(int rows) {
-    return fetches - wasted >= FETCHES_OF_A_LONG_CHAIN && rows <= MOST_ROWS_IN_PLACE;
+  /** Whether it can end only by reading them all, however long that holds up the loop. */
+  boolean isLastResort() {
+    return wasted >= WASTED_BEFORE_LAST_RESORT;
   }
 
   /** Notes a run that used these rows and lacked one. Returns whether another may follow. */
