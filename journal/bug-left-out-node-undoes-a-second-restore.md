@@ -9,7 +9,7 @@ A member that had left between the two, and missed the second, never rejoined.
 **Cause.** A restore's epoch comes from the time in steps of 17 minutes, so the first history had reached a higher epoch than the second restore's.
 Everything that compared logs took the higher epoch for the future of the lower.
 
-**Fix.** An epoch's members name its `Timeline`: the time of the latest restore, and the epoch that it ended. So checkpoints, snapshots and recovery responses
+**Fix.** An epoch's members name its `LogTimeline`: the time of the latest restore, and the epoch that it ended. So checkpoints, snapshots and recovery responses
 carry it, and commit points and log outlines do too. A log of an earlier timeline that is past that epoch was given up. Meeting one stops the group,
 its snapshot is refused, and a disk that left the group in it forgets that. `semel recover` orders logs by timeline first.
 

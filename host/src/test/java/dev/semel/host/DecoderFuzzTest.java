@@ -20,10 +20,10 @@ import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.EntryId;
+import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
-import dev.semel.vsr.log.Timeline;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.message.MessageCodec;
 import java.util.Arrays;
@@ -91,8 +91,8 @@ class DecoderFuzzTest {
             new Message.Abstain(VIEW),
             new Message.CopyReport(VIEW, 42, VIEW - 1),
             new Message.Vouch(VIEW, -1),
-            new Message.CommitPoint(VIEW, 40, VIEW - 1, Timeline.FIRST),
-            new Message.CommitPoint(VIEW, 40, VIEW - 1, new Timeline(1L << 40, 2)),
+            new Message.CommitPoint(VIEW, 40, VIEW - 1, LogTimeline.FIRST),
+            new Message.CommitPoint(VIEW, 40, VIEW - 1, new LogTimeline(1L << 40, 2)),
             new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
             new Message.GetEntries(VIEW, end),
             new Message.Entries(VIEW, ENTRIES),

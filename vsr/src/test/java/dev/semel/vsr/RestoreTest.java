@@ -8,8 +8,8 @@ import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.EntryId;
+import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Members;
-import dev.semel.vsr.log.Timeline;
 import dev.semel.vsr.message.Message.CommitPoint;
 import dev.semel.vsr.message.Message.Diverged;
 import dev.semel.vsr.message.Message.RecoveryRequest;
@@ -170,7 +170,7 @@ class RestoreTest extends Script {
     a.append("y");
 
     a.replica.onMessage(
-        b.self, new CommitPoint(RESTORE_VIEW, op, a.replica.view(), Timeline.FIRST));
+        b.self, new CommitPoint(RESTORE_VIEW, op, a.replica.view(), LogTimeline.FIRST));
 
     assertThat(a.replica.provenance().divergence()).isNotNull();
   }
@@ -218,7 +218,7 @@ class RestoreTest extends Script {
     ScriptedNode stray = addNode();
     a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));
 
-    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0, Timeline.FIRST));
+    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0, LogTimeline.FIRST));
     settle();
 
     assertThat(stray.replica.provenance().divergence()).isNotNull();
@@ -276,7 +276,7 @@ class RestoreTest extends Script {
     long view = RestoreViews.after(0, RESTORE_MILLIS + millisLater);
     leftOut.replica.onMessage(
         addNode().self,
-        new CommitPoint(view, op, view, new Timeline(RESTORE_MILLIS + millisLater, 0)));
+        new CommitPoint(view, op, view, new LogTimeline(RESTORE_MILLIS + millisLater, 0)));
     return leftOut.replica.provenance().divergence() != null;
   }
 
@@ -284,7 +284,7 @@ class RestoreTest extends Script {
   private static LogOutline copyOf(long restoreMillis, int epoch) {
     EntryId end = new EntryId((long) epoch << Integer.SIZE, epoch);
     return new LogOutline(
-        new Timeline(restoreMillis, 0), epoch, true, true, false, end, end, end, List.of());
+        new LogTimeline(restoreMillis, 0), epoch, true, true, false, end, end, end, List.of());
   }
 
   /** Leaves e down, with commits that the other four have replaced. */

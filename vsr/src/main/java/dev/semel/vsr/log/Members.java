@@ -12,13 +12,13 @@ import java.util.List;
  *
  * @param slots five members, or fewer in a development cluster; the order picks the primaries
  */
-public record Members(int epoch, List<Member> slots, Timeline timeline) {
+public record Members(int epoch, List<Member> slots, LogTimeline timeline) {
   public Members {
     slots = List.copyOf(slots);
   }
 
   public Members(int epoch, List<Member> slots) {
-    this(epoch, slots, Timeline.FIRST);
+    this(epoch, slots, LogTimeline.FIRST);
   }
 
   public static int epochOf(long view) {
@@ -74,7 +74,7 @@ public record Members(int epoch, List<Member> slots, Timeline timeline) {
   /** The same members in the epoch that a restore jumps to, which starts a timeline. */
   public Members restoredIn(int laterEpoch, long restoreMillis) {
     long rising = Math.max(restoreMillis, timeline.restoreMillis() + 1);
-    return new Members(epoch, slots, new Timeline(rising, epoch)).in(laterEpoch);
+    return new Members(epoch, slots, new LogTimeline(rising, epoch)).in(laterEpoch);
   }
 
   /** Whether the restore that led to this epoch gave up the other. */
@@ -91,7 +91,7 @@ public record Members(int epoch, List<Member> slots, Timeline timeline) {
 
   public void writeTo(ByteWriter out) {
     out.varint(epoch);
-    if (!timeline.equals(Timeline.FIRST)) {
+    if (!timeline.equals(LogTimeline.FIRST)) {
       timeline.writeTo(out.varint(0)); // No group is empty, so an empty list marks the timeline.
     }
     out.varint(slots.size());
@@ -100,10 +100,10 @@ public record Members(int epoch, List<Member> slots, Timeline timeline) {
 
   public static Members readFrom(ByteReader in) {
     int epoch = in.varint32();
-    Timeline timeline = Timeline.FIRST;
+    LogTimeline timeline = LogTimeline.FIRST;
     List<Member> slots = readSlots(in);
     if (slots.isEmpty()) {
-      timeline = Timeline.readFrom(in);
+      timeline = LogTimeline.readFrom(in);
       slots = readSlots(in);
     }
     if (slots.isEmpty()) {

@@ -2,8 +2,8 @@ package dev.semel.vsr.message;
 
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Members;
-import dev.semel.vsr.log.Timeline;
 import java.util.List;
 
 /** What the replicas of one group say to each other. Any may be lost, repeated or overtaken. */
@@ -78,7 +78,7 @@ public sealed interface Message {
   record CopyReport(long view, long op, long lastNormalView) implements Message {}
 
   /** The sender's last committed entry, for the recipient to check against its own log. */
-  record CommitPoint(long view, long op, long entryView, Timeline timeline) implements Message {}
+  record CommitPoint(long view, long op, long entryView, LogTimeline timeline) implements Message {}
 
   /** The sender has stopped, because a commit was lost. The recipient stops too. */
   record Diverged(long view, Divergence proof) implements Message {}

@@ -4,8 +4,8 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Members;
-import dev.semel.vsr.log.Timeline;
 import dev.semel.vsr.message.Message.Abstain;
 import dev.semel.vsr.message.Message.Announce;
 import dev.semel.vsr.message.Message.CommitPoint;
@@ -91,7 +91,7 @@ public final class MessageCodec {
       case Abstain _ -> Tag.ABSTAIN.start(out);
       case CopyReport m -> Tag.COPY_REPORT.start(out).varint(m.op()).varint(m.lastNormalView());
       case Vouch m -> Tag.VOUCH.start(out).int64(m.nonce());
-      case CommitPoint m when m.timeline().equals(Timeline.FIRST) ->
+      case CommitPoint m when m.timeline().equals(LogTimeline.FIRST) ->
           Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView());
       case CommitPoint m ->
           m.timeline()
@@ -130,9 +130,9 @@ public final class MessageCodec {
       case ABSTAIN -> new Abstain(view);
       case COPY_REPORT -> new CopyReport(view, in.varint(), in.varint());
       case VOUCH -> new Vouch(view, in.int64());
-      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint(), Timeline.FIRST);
+      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint(), LogTimeline.FIRST);
       case RESTORED_COMMIT_POINT ->
-          new CommitPoint(view, in.varint(), in.varint(), Timeline.readFrom(in));
+          new CommitPoint(view, in.varint(), in.varint(), LogTimeline.readFrom(in));
       case DIVERGED -> new Diverged(view, Divergence.readFrom(in));
       case GET_ENTRIES -> new GetEntries(view, readEnd(in));
       case ENTRIES -> new Entries(view, in.list(Entry::readFrom));

@@ -1,7 +1,7 @@
 package dev.semel.vsr.recovery;
 
 import dev.semel.vsr.log.EntryId;
-import dev.semel.vsr.log.Timeline;
+import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import java.util.Objects;
  *     may have dropped a committed entry
  */
 public record LogOutline(
-    Timeline timeline,
+    LogTimeline timeline,
     int epoch,
     boolean votes,
     boolean copy,
@@ -31,7 +31,7 @@ public record LogOutline(
     List<EntryId> viewStarts) {
   public LogOutline {
     // The status of an earlier release names no timeline.
-    timeline = Objects.requireNonNullElse(timeline, Timeline.FIRST);
+    timeline = Objects.requireNonNullElse(timeline, LogTimeline.FIRST);
   }
 
   public static LogOutline of(ReplicaState state) {

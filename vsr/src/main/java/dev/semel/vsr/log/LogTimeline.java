@@ -10,20 +10,20 @@ import dev.semel.base.ByteWriter;
  * @param restoreMillis when the operator decided on the restore, since 1970. It rises along a log.
  * @param parentEpoch the epoch that the restore ended
  */
-public record Timeline(long restoreMillis, int parentEpoch) implements Comparable<Timeline> {
+public record LogTimeline(long restoreMillis, int parentEpoch) implements Comparable<LogTimeline> {
   /** That of a log which has gone through no restore, or only through an earlier release's. */
-  public static final Timeline FIRST = new Timeline(0, 0);
+  public static final LogTimeline FIRST = new LogTimeline(0, 0);
 
   /**
    * Whether this timeline came later than the other, and branched off before {@code otherEpoch}. No
    * log then leads from that epoch to this timeline, or back.
    */
-  public boolean gaveUp(Timeline other, int otherEpoch) {
+  public boolean gaveUp(LogTimeline other, int otherEpoch) {
     return compareTo(other) > 0 && otherEpoch > parentEpoch;
   }
 
   @Override
-  public int compareTo(Timeline other) {
+  public int compareTo(LogTimeline other) {
     int byTime = Long.compare(restoreMillis, other.restoreMillis);
     return byTime != 0 ? byTime : Integer.compare(parentEpoch, other.parentEpoch);
   }
@@ -32,7 +32,7 @@ public record Timeline(long restoreMillis, int parentEpoch) implements Comparabl
     out.varint(restoreMillis).varint(parentEpoch);
   }
 
-  public static Timeline readFrom(ByteReader in) {
-    return new Timeline(in.varint(), in.varint32());
+  public static LogTimeline readFrom(ByteReader in) {
+    return new LogTimeline(in.varint(), in.varint32());
   }
 }
