@@ -12,6 +12,7 @@ import dev.semel.simulator.ScriptedLoad.Tally;
 import dev.semel.simulator.cluster.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Admission, balance and health on whole hosts whose tasks cost time, in simulated time. */
 class LoadScriptsTest {
@@ -42,6 +43,18 @@ class LoadScriptsTest {
     assertThat(away.longestWaitNanos).isLessThan(100 * MILLI);
     assertThat(viewChanges()).isEqualTo(views);
     semel.await("its groups come back", () -> leads(victim) == 2);
+  }
+
+  /** The others lose a quarter of their time, and the starved node three quarters. */
+  @Test
+  @ExpectedToFail("Known issue: scenarios-miss-their-time-limits")
+  void aStarvedNodesGroupsMoveInThreeSecondsThoughItsPeersLagToo() {
+    semel.cluster.machines().stream()
+        .filter(machine -> !machine.equals(victim))
+        .forEach(machine -> pauseInEachPeriod(machine, 5 * SECOND, 60 * MILLI, 15 * MILLI));
+    starve(victim, 5 * SECOND, 20 * MILLI);
+    load.run(3 * SECOND);
+    assertThat(leads(victim)).isZero();
   }
 
   @Test
@@ -159,8 +172,12 @@ class LoadScriptsTest {
 
   /** Lets the machine run for only a quarter of each period. */
   private void starve(Machine machine, long nanos, long periodNanos) {
+    pauseInEachPeriod(machine, nanos, periodNanos, periodNanos / 4 * 3);
+  }
+
+  private void pauseInEachPeriod(Machine machine, long nanos, long periodNanos, long pauseNanos) {
     for (long passed = 0; passed < nanos; passed += periodNanos) {
-      semel.world.after(passed, () -> requireNonNull(machine.process()).pause(periodNanos / 4 * 3));
+      semel.world.after(passed, () -> requireNonNull(machine.process()).pause(pauseNanos));
     }
   }
 
