@@ -7,8 +7,8 @@
 **Cause.** The log had a new kind of record and its old version, and the earlier release takes an unknown record for damage.
 
 **Fix.** A node raises `log.index` to version 3 once it may no longer go back, and writes checked offsets only when that is durable. A restore, whose
-records are new too, also raises it. The earlier release then exits and leaves the files alone.
+records are new too, also raises it. The store's list of checkpoints, which is read before the log, has version 2 once it names a restore. The earlier release then exits and leaves the files alone.
 
 **Cost.** One more write of the index.
 
-**Test.** `UpgradeScriptsTest.theLogsVersionRisesWithTheLastUpgradeAndBeforeAnyNewKindOfRecord`.
+**Test.** `UpgradeScriptsTest.theLogsVersionRisesWithTheLastUpgradeAndBeforeAnyNewKindOfRecord`, and `FlushRecordTest`.

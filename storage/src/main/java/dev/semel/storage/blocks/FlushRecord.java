@@ -8,6 +8,7 @@ import dev.semel.storage.Disk;
 import dev.semel.storage.NewerFormat;
 import dev.semel.storage.SyncedReads;
 import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Timeline;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,10 @@ import java.util.TreeMap;
 public record FlushRecord(List<Flushed> groups) {
   public static final String NAME = "checkpoints";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** The version until a checkpoint names a restore, which earlier releases take for damage. */
+  private static final int VERSION_WITHOUT_TIMELINES = 1;
 
   /** One group at the last flush. */
   public record Flushed(int group, Checkpoint checkpoint) {}
@@ -39,7 +43,11 @@ public record FlushRecord(List<Flushed> groups) {
   }
 
   public byte[] encode() {
-    return ChecksummedFile.wrap(VERSION, out -> out.list(groups, FlushRecord::write));
+    boolean restored =
+        groups.stream().anyMatch(it -> !it.checkpoint.members().timeline().equals(Timeline.FIRST));
+    return ChecksummedFile.wrap(
+        restored ? VERSION : VERSION_WITHOUT_TIMELINES,
+        out -> out.list(groups, FlushRecord::write));
   }
 
   public Map<Integer, Checkpoint> checkpoints() {
