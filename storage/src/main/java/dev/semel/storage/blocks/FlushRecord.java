@@ -8,7 +8,7 @@ import dev.semel.storage.Disk;
 import dev.semel.storage.NewerFormat;
 import dev.semel.storage.SyncedReads;
 import dev.semel.vsr.log.Checkpoint;
-import dev.semel.vsr.log.Timeline;
+import dev.semel.vsr.log.LogTimeline;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +44,8 @@ public record FlushRecord(List<Flushed> groups) {
 
   public byte[] encode() {
     boolean restored =
-        groups.stream().anyMatch(it -> !it.checkpoint.members().timeline().equals(Timeline.FIRST));
+        groups.stream()
+            .anyMatch(it -> !it.checkpoint.members().timeline().equals(LogTimeline.FIRST));
     return ChecksummedFile.wrap(
         restored ? VERSION : VERSION_WITHOUT_TIMELINES,
         out -> out.list(groups, FlushRecord::write));
