@@ -19,10 +19,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key is busy while it has an open effect with a handler, and no record of it expires then. */
 class BusyKeyExpiryTest {
   private static final Duration LIFETIME = Duration.ofSeconds(1);
+  private static final String STUCK = "stuck";
 
   /** A key's open effects, and how often it has fallen idle. */
   record Activity(int open, int spell) {
@@ -36,6 +38,7 @@ class BusyKeyExpiryTest {
 
   BusyKeyExpiryTest() {
     group.services.get("pay").delayMillis = _ -> 1_500;
+    group.services.get("pay").instead = body -> body.contains(STUCK) ? FakeServices.REFUSED : null;
     app.onOutcome =
         (tx, _) -> {
           Activity was = Activity.of(tx);
@@ -73,6 +76,65 @@ class BusyKeyExpiryTest {
     }
     assertThat(copies).as("in a hundred checkpoints").isBetween(1, 3 * papers);
     assertThat(papersOf("ann", papers)).isEqualTo(papers);
+  }
+
+  @Test
+  void copyingItsManyRecordsHoldsUpNoOthers() {
+    group.newView().ask(app.command("bob", tx -> write(tx, 1)));
+    group.ask(app.command(BusyKeyExpiryTest::call));
+    for (int first = 0; first < 60_000; first += 2_000) {
+      int from = first;
+      group.ask(app.command(tx -> write(tx, from, 2_000)));
+    }
+    keepBusy(15);
+    assertThat(papersOf("bob", 1)).isZero();
+    assertThat(papersOf("ann", 2_000)).isEqualTo(2_000);
+  }
+
+  @Test
+  void aShortBusySpellAddsLittleToItsRecordsLives() {
+    group.newView().ask(app.command(tx -> write(tx, 500)));
+    keepBusy(12);
+    assertThat(papersOf("ann", 500)).isEqualTo(500);
+    group.runSeconds(40);
+    assertThat(papersOf("ann", 500)).isZero();
+  }
+
+  /** Another key's stuck effect makes rounds scan the effects. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatIsOftenIdleLosesItsRecordsThoughItIsBusyAtEachCheckpoint(boolean anotherIsStuck) {
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(20));
+    group.newView().ask(app.command("bob", tx -> call(tx, anotherIsStuck ? STUCK : "")));
+    group.ask(app.command(tx -> write(tx, 500)));
+    for (int step = 0; step < 90; step++) {
+      // The group is never idle, and ann is for half a second in every five.
+      group.ask(app.command("other" + step, BusyKeyExpiryTest::call));
+      if (step % 5 < 4) {
+        group.ask(app.command(BusyKeyExpiryTest::call));
+      }
+      if (step % 10 == 2) {
+        group.checkpoint();
+      }
+      group.runSeconds(1);
+    }
+    assertThat(papersOf("ann", 500)).isZero();
+  }
+
+  @Test
+  void anInheritedEffectKeepsItsKeysRecordsWhileNewOnesComeAndGo() {
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(5));
+    group.services.get("pay").delayMillis = _ -> 0;
+    group.newView().ask(app.command(tx -> write(tx, 1) + call(tx, STUCK)));
+    group.newView();
+    for (int step = 0; step < 3_000; step++) {
+      group.ask(app.command(BusyKeyExpiryTest::call));
+      if (step % 100 == 0) {
+        group.checkpoint();
+      }
+      group.run(Duration.ofMillis(10));
+    }
+    assertThat(papersOf("ann", 1)).isOne();
   }
 
   @Test
@@ -143,14 +205,22 @@ class BusyKeyExpiryTest {
   }
 
   private static int write(Transaction tx, int papers) {
-    IntStream.range(0, papers).forEach(i -> tx.put("paper" + i, i, LIFETIME));
+    return write(tx, 0, papers);
+  }
+
+  private static int write(Transaction tx, int first, int papers) {
+    IntStream.range(first, first + papers).forEach(i -> tx.put("paper" + i, i, LIFETIME));
     return 0;
   }
 
   private static int call(Transaction tx) {
+    return call(tx, "");
+  }
+
+  private static int call(Transaction tx, String body) {
     Activity was = Activity.of(tx);
     tx.put("activity", new Activity(was.open + 1, was.spell));
-    tx.emit(Effect.call("pay", "", 0).then(Scripted.OUTCOME, ""));
+    tx.emit(Effect.call("pay", "", body).then(Scripted.OUTCOME, ""));
     return 0;
   }
 }

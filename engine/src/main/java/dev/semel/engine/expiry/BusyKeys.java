@@ -1,8 +1,10 @@
 package dev.semel.engine.expiry;
 
 import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.CommandId;
+import dev.semel.engine.entry.EffectRow;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
  * Counts open effects by their app keys, in bounded memory. Keys may share a count, so an idle key
@@ -11,7 +13,12 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 final class BusyKeys {
   private static final int COUNTS = 1 << 16;
 
-  private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
+  private static final int COUNT_BITS = 28;
+  private static final long COUNT_MASK = (1L << COUNT_BITS) - 1;
+
+  /** The bits above each count hold the second in which it rose from zero. */
+  private final Int2LongOpenHashMap counts = new Int2LongOpenHashMap();
+
   private final long salt;
 
   /** Another {@code salt} makes other keys share their counts. */
@@ -19,15 +26,27 @@ final class BusyKeys {
     this.salt = salt;
   }
 
-  void add(AppKey appKey) {
-    counts.addTo(placeOf(appKey), 1);
+  void add(EffectRow effect) {
+    int place = placeOf(effect.appKey());
+    if (counts.addTo(place, 1) == 0) {
+      counts.addTo(place, CommandId.seconds(effect.commandId()) << COUNT_BITS);
+    }
   }
 
-  void remove(AppKey appKey) {
+  /** Returns true only if the key has no counted effect left. */
+  boolean remove(AppKey appKey) {
     int place = placeOf(appKey);
-    if (counts.addTo(place, -1) <= 1) {
+    boolean wasLast = (counts.addTo(place, -1) & COUNT_MASK) <= 1;
+    if (wasLast) {
       counts.remove(place);
     }
+    return wasLast;
+  }
+
+  /** The second since which the key has been busy, or {@link Long#MAX_VALUE} if it is idle. */
+  long sinceSeconds(AppKey appKey) {
+    long count = counts.get(placeOf(appKey));
+    return count == 0 ? Long.MAX_VALUE : count >>> COUNT_BITS;
   }
 
   boolean mayContain(AppKey appKey) {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * other due records past the goal:
  *
  * <ul>
- *   <li>all those of a key that had a later command's effect open when an earlier one closed;
+ *   <li>all those of a key that had a later command's effect open when an earlier one closed,
+ *       unless it falls idle before they are found;
  *   <li>each one that a handler reads while its key has a later command's effect open.
  * </ul>
  *
@@ -71,6 +72,7 @@ public final class ExpiryWatermark {
   private final LongSupplier heldAtSeconds;
   private final LongSupplier openEffects;
   private final long retentionSeconds;
+  private final BusySpells spells;
 
   private @Nullable Round round;
 
@@ -97,6 +99,7 @@ public final class ExpiryWatermark {
     this.heldAtSeconds = heldAtSeconds;
     this.openEffects = openEffects;
     this.retentionSeconds = limits.idempotencyRetention().toSeconds();
+    this.spells = new BusySpells(clock.lastCommandId());
     this.dueNanos = ports.nanos();
   }
 
@@ -109,20 +112,30 @@ public final class ExpiryWatermark {
     if (effect.intent().hasHandler()) {
       // What was allowed to expire while no effect was open must not be seen under this one.
       clock.advanceWatermark();
+      spells.onEmitted(effect);
       if (round != null && round.isLater(effect)) {
-        round.busy.add(effect.appKey());
+        round.busy.add(effect);
       }
     }
   }
 
   public void onClosed(EffectRow effect) {
-    if (round == null || !effect.intent().hasHandler()) {
+    if (!effect.intent().hasHandler()) {
+      return;
+    }
+    boolean fellIdle = spells.onClosed(effect);
+    if (round == null) {
       return;
     }
     if (round.isLater(effect)) {
-      round.busy.remove(effect.appKey());
-    } else if (round.extender.mayMissAKey() || round.busy.mayContain(effect.appKey())) {
-      round.extender.include(effect.appKey());
+      // A round that waits includes the key again if an earlier effect closes under a later one.
+      fellIdle |= round.busy.remove(effect.appKey()) && !round.extender.scansEffects();
+    }
+    if (fellIdle) {
+      round.extender.exclude(effect.appKey());
+    } else if (!round.isLater(effect)
+        && (round.extender.mayMissAKey() || round.busy.mayContain(effect.appKey()))) {
+      round.extender.include(effect.appKey(), effect.commandId());
       dropRoundIfOverrun(round);
     }
   }
@@ -133,13 +146,17 @@ public final class ExpiryWatermark {
         && Row.expiresBy(bucket, round.goalSeconds)
         && !clock.hasExpired(bucket)
         && round.busy.mayContain(appKey)) {
-      round.extender.includeRecord(appKey.record(name));
+      round.extender.includeRecord(appKey, name);
       dropRoundIfOverrun(round);
     }
   }
 
   private void dropRoundIfOverrun(Round current) {
     round = current.extender.isOverrun() ? null : current;
+  }
+
+  public boolean needsPromptTicks() {
+    return round != null && round.extender.hasWork(checkpointOp);
   }
 
   public void tick(long nowNanos) {
@@ -154,7 +171,7 @@ public final class ExpiryWatermark {
       }
     }
     if (round != null
-        && round.extender.advance(checkpointOp, nowNanos)
+        && round.extender.advance(checkpointOp)
         && (round.extender.scansEffects() || round.outlasted(oldestOpenSeconds))) {
       finish(round);
     }
@@ -180,7 +197,7 @@ public final class ExpiryWatermark {
       long goalSeconds = clock.seconds();
       long lastCommandId = clock.lastCommandId();
       TtlExtender extender =
-          new TtlExtender(rows, ports, log, clock, pending, goalSeconds, holdSeconds);
+          new TtlExtender(rows, ports, log, clock, pending, spells, goalSeconds, holdSeconds);
       // A round that waits comes first, since it costs far less, and often ends within a second.
       if (round != null) {
         extender.includeKeysOfEffectsThrough(lastCommandId);

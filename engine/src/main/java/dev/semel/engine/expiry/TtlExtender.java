@@ -34,8 +34,12 @@ import org.jspecify.annotations.Nullable;
  * all that was decided before the work began. Later writes go into later buckets anyway.
  */
 final class TtlExtender {
-  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int ROWS_PER_READ = 256;
+  /** The loop's time that each tick may spend on writing records again. */
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int MOST_READS_UNDER_WAY = 1024;
+  private static final int RECORDS_PER_READ = 8192;
+  private static final int EFFECTS_PER_READ = 256;
   private static final int PAGES_PER_READ = 16;
   private static final int APP_KEYS_PER_READ = 128;
 
@@ -51,24 +55,41 @@ final class TtlExtender {
   /** A record gains a second of life for each this many bytes, so large ones are copied seldom. */
   private static final int BYTES_PER_EXTENDED_SECOND = 1024;
 
+  /** The search of one app key's records. It changes only on the loop. */
+  private static final class Search {
+    final AppKey appKey;
+    long busySinceSeconds = Long.MAX_VALUE;
+
+    /** Whether it is for an inherited effect, so that nothing tells when the key falls idle. */
+    boolean isForInherited;
+
+    /** Null at its start. */
+    byte @Nullable [] cursor;
+
+    long found;
+
+    Search(AppKey appKey) {
+      this.appKey = appKey;
+    }
+  }
+
+  private record KeyedEffect(AppKey appKey, long commandId) {}
+
+  private record Scanned(List<KeyedEffect> effects, byte @Nullable [] next) {}
+
   /**
-   * Where the search of an app key's records resumes.
+   * What a record's new lifetime depends on.
    *
-   * @param cursor null at its start
-   * @param found how many records it has found so far
+   * @param records how many due records of its key had been found, if a search found it
    */
-  private record Search(AppKey appKey, byte @Nullable [] cursor, long found) {}
-
-  private record Scanned(List<AppKey> appKeys, byte @Nullable [] next) {}
-
-  /** Each record comes with the seconds of life that it is to gain. */
-  private record Found(Map<RowKey, Long> records, List<Search> unfinished) {}
+  private record Due(long records, long busySinceSeconds) {}
 
   private final Rows rows;
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final GroupClock clock;
   private final PendingState pending;
+  private final BusySpells spells;
   private final long throughSeconds;
   private final long longestSeconds;
   private final long startOp;
@@ -79,16 +100,16 @@ final class TtlExtender {
   /** The key at which the scan of stored effects resumes, or null if none is under way. */
   private byte @Nullable [] nextEffect;
 
-  /** The app keys whose records must still be searched, by their prefixes. */
+  /**
+   * The app keys whose records must still be searched, or are being searched, by their prefixes.
+   */
   private final LinkedHashMap<ByteBuffer, Search> toSearch = new LinkedHashMap<>();
 
-  /** The records to extend, each with the seconds of life that it is to gain. */
-  private final LinkedHashMap<RowKey, Long> toWrite = new LinkedHashMap<>();
+  private final LinkedHashMap<RowKey, Due> toWrite = new LinkedHashMap<>();
 
   private long toSearchBytes;
   private long toWriteBytes;
   private int readsUnderWay;
-  private long dueNanos;
 
   TtlExtender(
       Rows rows,
@@ -96,6 +117,7 @@ final class TtlExtender {
       DecisionLog log,
       GroupClock clock,
       PendingState pending,
+      BusySpells spells,
       long throughSeconds,
       long longestSeconds) {
     this.rows = rows;
@@ -103,10 +125,10 @@ final class TtlExtender {
     this.log = log;
     this.clock = clock;
     this.pending = pending;
+    this.spells = spells;
     this.throughSeconds = throughSeconds;
     this.longestSeconds = longestSeconds;
     this.startOp = log.tipOp();
-    this.dueNanos = ports.nanos();
   }
 
   /** Includes the app key of every open effect with a handler, up to this command's. */
@@ -127,16 +149,41 @@ final class TtlExtender {
     return nextEffect != null;
   }
 
-  void include(AppKey appKey) {
-    search(new Search(appKey, null, 0));
+  /** Includes the key of a command's effect that was open when the work began. */
+  void include(AppKey appKey, long commandId) {
+    // Any one search that ends finds all the records, so one that has begun goes on.
+    ByteBuffer prefix = ByteBuffer.wrap(appKey.prefix());
+    Search search = toSearch.get(prefix);
+    if (search == null) {
+      search = new Search(appKey);
+      toSearch.put(prefix, search);
+      toSearchBytes += bytesOf(prefix);
+    }
+    search.busySinceSeconds =
+        Math.min(search.busySinceSeconds, spells.sinceSeconds(appKey, commandId));
+    search.isForInherited |= spells.isInherited(commandId);
   }
 
-  void includeRecord(byte[] record) {
-    queue(new RowKey(record), 0);
+  /** Ends the search of a key that has fallen idle, since its due records may now expire. */
+  void exclude(AppKey appKey) {
+    Search search = toSearch.isEmpty() ? null : toSearch.get(ByteBuffer.wrap(appKey.prefix()));
+    if (search != null && !search.isForInherited) {
+      end(search);
+    }
   }
 
-  private void queue(RowKey record, long gainSeconds) {
-    if (toWrite.putIfAbsent(record, gainSeconds) == null) {
+  private void end(Search search) {
+    ByteBuffer prefix = ByteBuffer.wrap(search.appKey.prefix());
+    toSearch.remove(prefix);
+    toSearchBytes -= bytesOf(prefix);
+  }
+
+  void includeRecord(AppKey appKey, String name) {
+    queue(new RowKey(appKey.record(name)), new Due(0, spells.sinceSeconds(appKey)));
+  }
+
+  private void queue(RowKey record, Due due) {
+    if (toWrite.putIfAbsent(record, due) == null) {
       toWriteBytes += SEARCH_BYTES + record.bytes().length;
     }
   }
@@ -146,159 +193,175 @@ final class TtlExtender {
     return toSearchBytes > MOST_WAITING_BYTES || toWriteBytes > MOST_UNWRITTEN_BYTES;
   }
 
+  /** Whether a tick would have records to write or to look for. */
+  boolean hasWork(long checkpointOp) {
+    return !toWrite.isEmpty()
+        || (checkpointOp >= startOp && (!toSearch.isEmpty() || nextEffect != null));
+  }
+
   /**
-   * Starts the next read or batch of writes, and returns whether every record has been extended.
+   * Writes a batch and starts the next read, and returns whether every record has been extended.
    */
-  boolean advance(long checkpointOp, long nowNanos) {
-    if (readsUnderWay > 0 || nowNanos - dueNanos < 0) {
-      return false;
-    } else if (!toWrite.isEmpty()) {
-      write();
-    } else if (checkpointOp >= startOp && !toSearch.isEmpty()) {
-      dueNanos = nowNanos + STEP_NANOS;
-      searchRecords();
-    } else if (checkpointOp >= startOp && nextEffect != null) {
-      scanEffects(nextEffect);
+  boolean advance(long checkpointOp) {
+    write();
+    if (readsUnderWay == 0 && toWrite.isEmpty() && checkpointOp >= startOp) {
+      if (!toSearch.isEmpty()) {
+        searchRecords();
+      } else if (nextEffect != null) {
+        scanEffects(nextEffect);
+      }
     }
     return readsUnderWay == 0 && toWrite.isEmpty() && toSearch.isEmpty() && nextEffect == null;
   }
 
-  private void search(Search from) {
-    ByteBuffer prefix = ByteBuffer.wrap(from.appKey().prefix());
-    toSearchBytes += toSearch.containsKey(prefix) ? 0 : bytesOf(from);
-    // Any one search that ends finds all the records, so the one that has come further is kept.
-    toSearch.merge(prefix, from, (waiting, added) -> waiting.cursor() == null ? added : waiting);
-  }
-
-  private static int bytesOf(Search search) {
-    return SEARCH_BYTES + 2 * search.appKey().prefix().length;
+  private static int bytesOf(ByteBuffer prefix) {
+    return SEARCH_BYTES + 2 * prefix.capacity();
   }
 
   private void scanEffects(byte[] from) {
     read(
         () -> readPages(from),
         scanned -> {
-          scanned.appKeys().forEach(this::include);
+          scanned.effects().forEach(it -> include(it.appKey(), it.commandId()));
           nextEffect = scanned.next();
         });
   }
 
   /**
-   * Opens pages until they have held enough effects for one step, and keeps only their app keys.
+   * Opens pages until they have held enough effects for one step, and keeps none of their bodies.
    * The recent effects come first, since a checkpoint may move them into pages.
    */
   private Scanned readPages(byte[] from) {
-    List<AppKey> appKeys = new ArrayList<>();
+    List<KeyedEffect> kept = new ArrayList<>();
     int effects = 0;
     if (Arrays.equals(from, FIRST_EFFECT)) {
       for (EffectPage page : RecentEffects.read(rows).pages()) {
-        effects += addAppKeys(page, appKeys);
+        effects += addEffects(page, kept);
       }
     }
     byte[] until = RowKey.ofEffect(Integer.MAX_VALUE, 0);
     for (byte[] next = from; ; ) {
       List<Row> pages = rows.scan(next, until, PAGES_PER_READ);
       if (pages.isEmpty()) {
-        return new Scanned(appKeys, null);
+        return new Scanned(kept, null);
       }
       for (Row page : pages) {
-        effects += addAppKeys(new EffectPage(page), appKeys);
+        effects += addEffects(new EffectPage(page), kept);
         next = RowKey.after(page.key());
-        if (effects >= ROWS_PER_READ) {
-          return new Scanned(appKeys, next);
+        if (effects >= EFFECTS_PER_READ) {
+          return new Scanned(kept, next);
         }
       }
     }
   }
 
   /** Returns how many effects the page holds. */
-  private int addAppKeys(EffectPage page, List<AppKey> appKeys) {
+  private int addEffects(EffectPage page, List<KeyedEffect> kept) {
     for (int i = 0; i < page.sequences().length; i++) {
       EffectRow effect = page.row(i);
       if (effect.intent().hasHandler() && effect.commandId() <= lastCommandId) {
-        appKeys.add(effect.appKey());
+        kept.add(new KeyedEffect(effect.appKey(), effect.commandId()));
       }
     }
     return page.sequences().length;
   }
 
   private void searchRecords() {
-    List<Search> starts = new ArrayList<>();
-    while (!toSearch.isEmpty() && starts.size() < APP_KEYS_PER_READ) {
-      starts.add(toSearch.pollFirstEntry().getValue());
-      toSearchBytes -= bytesOf(starts.getLast());
-    }
+    List<Search> searches = toSearch.values().stream().limit(APP_KEYS_PER_READ).toList();
     read(
-        () -> findRecords(starts),
-        found -> {
-          found.records().forEach(this::queue);
-          found.unfinished().forEach(this::search);
+        () -> findRecords(searches),
+        pages -> {
+          for (int i = 0; i < pages.size(); i++) {
+            onFound(searches.get(i), pages.get(i));
+          }
         });
   }
 
-  private Found findRecords(List<Search> starts) {
-    Found found = new Found(new LinkedHashMap<>(), new ArrayList<>());
+  /** Returns the next page of as many of the searches as one read has room for. */
+  private List<KeyPage> findRecords(List<Search> searches) {
+    List<KeyPage> pages = new ArrayList<>();
+    int records = 0;
     long keyBytes = 0;
-    for (Search start : starts) {
-      if (keyBytes >= Rows.PAGE_BYTES) {
-        found.unfinished().add(start);
-        continue;
-      }
-      AppKey appKey = start.appKey();
+    while (pages.size() < searches.size()
+        && records < RECORDS_PER_READ
+        && keyBytes < Rows.PAGE_BYTES) {
+      Search search = searches.get(pages.size());
+      byte[] family = search.appKey.firstRecordKey();
       KeyPage page =
-          rows.expiringKeys(appKey.firstRecordKey(), throughSeconds, start.cursor(), ROWS_PER_READ);
-      // The more due records a key has, the longer they gain. Otherwise a key that is never idle
-      // would have all of them copied in every round, and every other key's expiry would wait.
-      long count = start.found();
-      for (byte[] record : page.keys()) {
-        found.records().put(new RowKey(record), count++);
-      }
+          rows.expiringKeys(family, throughSeconds, search.cursor, RECORDS_PER_READ - records);
+      pages.add(page);
+      records += page.keys().size();
       keyBytes += page.keys().stream().mapToLong(key -> key.length).sum();
-      if (page.next() != null) {
-        found.unfinished().add(new Search(appKey, page.next(), count));
-      }
     }
-    return found;
+    return pages;
+  }
+
+  private void onFound(Search search, KeyPage page) {
+    if (!search.equals(toSearch.get(ByteBuffer.wrap(search.appKey.prefix())))) {
+      return; // Its key fell idle during the read.
+    }
+    search.found += page.keys().size();
+    Due due = new Due(search.found, search.busySinceSeconds);
+    page.keys().forEach(record -> queue(new RowKey(record), due));
+    search.cursor = page.next();
+    if (search.cursor == null) {
+      end(search);
+    }
   }
 
   /**
    * Extends a batch of records. It stops early if the memory, the backups or the disks cannot take
-   * more, and after as many bytes as the loop can spare the time for.
+   * more, and when the loop can spare no more time.
    */
   private void write() {
-    int count = Math.min(toWrite.size(), ROWS_PER_READ);
+    long startNanos = ports.nanos();
     long bytes = 0;
-    for (int i = 0; i < count && bytes < Rows.PAGE_BYTES && log.hasRoomForFreeing(); i++) {
-      Map.Entry<RowKey, Long> next = toWrite.pollFirstEntry();
+    while (!toWrite.isEmpty()
+        && readsUnderWay < MOST_READS_UNDER_WAY
+        && bytes < Rows.PAGE_BYTES
+        && ports.nanos() - startNanos < SLICE_NANOS
+        && log.hasRoomForFreeing()) {
+      Map.Entry<RowKey, Due> next = toWrite.pollFirstEntry();
       toWriteBytes -= SEARCH_BYTES + next.getKey().bytes().length;
       bytes += extend(next.getKey(), next.getValue());
     }
   }
 
   /** Returns how many bytes it has written by now. */
-  private int extend(RowKey record, long gainSeconds) {
+  private int extend(RowKey record, Due due) {
     RowRef ref = pending.find(record.bytes());
     if (!ref.isLoaded()) {
       readsUnderWay++;
-      pending.whenLoaded(ref, List.of(), () -> onLoaded(record, gainSeconds), null);
+      pending.whenLoaded(ref, List.of(), () -> onLoaded(record, due), null);
       return 0;
     }
     byte[] value = Row.expiresBy(ref.bucket(), throughSeconds) ? pending.read(ref) : null;
     if (value == null) {
       return 0;
     }
-    long seconds = Math.min(gainSeconds + value.length / BYTES_PER_EXTENDED_SECOND, longestSeconds);
-    pending.write(ref, value, clock.bucketFor(Duration.ofSeconds(seconds)));
+    pending.write(ref, value, clock.bucketFor(gainOf(due, value.length)));
     log.sealIfFull();
     return value.length;
   }
 
-  private void onLoaded(RowKey record, long gainSeconds) {
+  /**
+   * The more due records a key has, the longer they gain, or a key that is never idle would have
+   * all of them copied in every round. None gains more than twice the length of its key's busy
+   * spell, so the records of a key that is soon idle again soon expire.
+   */
+  private Duration gainOf(Due due, int bytes) {
+    long spellSeconds = Math.max(0, clock.seconds() - due.busySinceSeconds());
+    long mostSeconds = Math.min(2 * spellSeconds, longestSeconds);
+    return Duration.ofSeconds(
+        Math.min(due.records() + bytes / BYTES_PER_EXTENDED_SECOND, mostSeconds));
+  }
+
+  private void onLoaded(RowKey record, Due due) {
     readsUnderWay--;
     if (log.hasRoomForFreeing()) {
-      extend(record, gainSeconds);
+      extend(record, due);
     } else {
-      queue(record, gainSeconds);
+      queue(record, due);
     }
   }
 

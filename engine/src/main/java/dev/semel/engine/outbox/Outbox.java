@@ -309,7 +309,7 @@ public final class Outbox {
         return true;
       }
     }
-    return false;
+    return watermark.needsPromptTicks();
   }
 
   public void tick() {
