@@ -12,7 +12,7 @@ due records are written again with longer lifetimes before the watermark moves. 
 other due record belonged to an idle key at some moment, and has not been seen under an effect since. No format changes. The test kit follows the same rule.
 
 **Cost.** A key that is never without such an effect keeps all its records, as [one with a stuck effect](bug-stuck-effect-keeps-a-busy-key.md) does, and
-they are copied again and again. The nth due record gains n seconds, and one more for each KiB, up to the idempotency retention or an hour. So the copying grows far more slowly than
+they are copied again and again. Each of n due records gains n seconds, and one more for each KiB, up to the idempotency retention, an hour, or [twice its key's busy spell](bug-often-idle-key-keeps-its-records.md). So the copying grows far more slowly than
 the key, but its records may stay that long after it falls idle. Copying waits for memory and disk, and commands get 429 when the disk is short, which makes
 the key idle. While a group has such a key, its other records expire up to two checkpoints later. Each effect with a handler costs two updates of a small table.
 
