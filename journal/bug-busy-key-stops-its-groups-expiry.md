@@ -7,10 +7,12 @@
 **Cause.** Since [a third effect keeps a record](bug-third-effect-misses-a-record.md), the expiry watermark waits until a busy key's due records have been
 copied. They were searched at 256 in each 100 ms, however idle the node was. Above that rate, each round found more due records than the last.
 
-**Fix.** The fixed rate is gone. A search takes 8,192 records at a time, and each tick copies for 2 ms or 1 MiB, while the log has room. The group ticks every
+**Fix.** The fixed rate is gone. A search takes 8,192 records at a time, reader threads fetch up to 1,024 at once, and the loop copies them while it has time and the log has room. The group ticks every
 10 ms meanwhile.
 
-**Cost.** Copying takes up to a fifth of the loop's time for each group that does it, and more for records that must be fetched. The group's expiry still
+**Cost.** Copying comes in bursts, which take reader threads and some of the loop's time. The group's expiry still
 waits for it.
+
+**Tried and failed.** Letting the loop read the store's cached rows itself. At 20 µs each, 2 ms a tick copied only 7,000 a second.
 
 **Test.** `BusyKeyExpiryTest.copyingItsManyRecordsHoldsUpNoOthers`.

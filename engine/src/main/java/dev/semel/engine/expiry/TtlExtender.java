@@ -329,7 +329,7 @@ final class TtlExtender {
 
   /** Returns how many bytes it has written by now. */
   private int extend(RowKey record, Due due) {
-    RowRef ref = pending.find(record.bytes());
+    RowRef ref = pending.findOrFetch(record.bytes());
     if (!ref.isLoaded()) {
       readsUnderWay++;
       pending.whenLoaded(ref, List.of(), () -> onLoaded(record, due), null);

@@ -90,8 +90,26 @@ public final class PendingState {
 
   /** The row as it is now. If it is not loaded, a fetch is on its way. */
   public RowRef find(byte[] key) {
-    RowRef ref = new RowRef(key, KeyHash.of(key, 0, key.length, salt));
+    RowRef ref = refOf(key);
     return index.find(ref) ? ref : load(ref);
+  }
+
+  /** As {@link #find}, for bulk work. It leaves even the store's cached rows to reader threads. */
+  public RowRef findOrFetch(byte[] key) {
+    RowRef ref = refOf(key);
+    if (!index.find(ref)) {
+      fetch(ref);
+    }
+    return ref;
+  }
+
+  private RowRef refOf(byte[] key) {
+    return new RowRef(key, KeyHash.of(key, 0, key.length, salt));
+  }
+
+  private void fetch(RowRef ref) {
+    ref.loaded = false;
+    fetcher.readAhead(ref);
   }
 
   /**
@@ -246,8 +264,7 @@ public final class PendingState {
         !fetcher.isFetching(ref) && peekedBytes < MOST_PEEKED_BYTES && index.hasRoomForStored();
     Row row = mayPeek ? find(ref.key, inherited, rows::peek) : Rows.NOT_IN_MEMORY;
     if (row == Rows.NOT_IN_MEMORY) {
-      ref.loaded = false;
-      fetcher.readAhead(ref);
+      fetch(ref);
     } else if (row != null) {
       index.putStored(ref, row);
       peekedBytes += row.value().length;
