@@ -7,7 +7,7 @@ a moment later. With `-Xlog:safepoint`, one such change fell inside a wait of 80
 
 **Cause.** Checkpoints and snapshots ran at nice 15, and so at a 28th of another thread's share of a core. Each of the collector's pauses waits until
 every thread that runs Java code has stopped, and a thread stops only when it runs. Heartbeats and loops stood still meanwhile. In another run
-`-XX:+SafepointTimeout` named a `store-writer` as the late thread, in waits of up to 617 ms. It takes other busy processes on the same cores: the node's own
+`-XX:+SafepointTimeout` named the threads that were over 120 ms late: 13 of the 16 were a `store-writer`, and one wait was 617 ms. It takes other busy processes on the same cores: the node's own
 Java threads leave the cores free as they stop.
 
 **Fix.** `bin/node-jvm.options` gives those threads nice 5. A JVM with one such thread, on one core beside four busy loops, had these longest safepoints in 4 s:
@@ -16,6 +16,7 @@ Java threads leave the cores free as they stop.
 |---|---|---|---|---|
 | Longest safepoint | 606 ms | 215 ms | 59 ms | 18 ms |
 
+At nice 5, full runs of `in-doubt` and `rolling-restart` on the same cores named no late thread in nine minutes, and `rolling-restart` had no false view change.
 The wait still grows with the number of busy threads for each core. It does not explain every false view change of those runs: one, while the nodes were cold, had no long safepoint.
 
 **Cost.** Where a checkpoint and a loop want the same core, the checkpoint now gets a quarter of it, and got a thirtieth. That may lengthen waits at peak, which was not measured.
