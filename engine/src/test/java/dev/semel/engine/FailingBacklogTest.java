@@ -1,8 +1,10 @@
 package dev.semel.engine;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
+import dev.semel.base.TokenBucket;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
@@ -13,6 +15,7 @@ import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,11 +29,14 @@ class FailingBacklogTest {
   private final Scripted app = new Scripted(group);
   private final Service pay = group.services.get("pay");
 
+  private static Result.OfSend failure(Kind kind, int status, long retryAfterMillis) {
+    return kind == Kind.FENCED
+        ? new Result.Failed("HTTP " + status, true, retryAfterMillis)
+        : new Result.Response(status, _ -> null, new byte[0], false, retryAfterMillis);
+  }
+
   private void start(Kind kind, int status, long retryAfterMillis) {
-    Result.OfSend failure =
-        kind == Kind.FENCED
-            ? new Result.Failed("HTTP " + status, true, retryAfterMillis)
-            : new Result.Response(status, _ -> null, new byte[0], false, retryAfterMillis);
+    Result.OfSend failure = failure(kind, status, retryAfterMillis);
     pay.instead = body -> body.startsWith("\"bad") ? failure : null;
     Duration keyLifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
     group.destinations = List.of(Destination.of("pay", kind, keyLifetime));
@@ -218,6 +224,49 @@ class FailingBacklogTest {
     runWithCheckpoints(20);
 
     assertThat(pay.calls).hasSizeBetween(38, 42);
+  }
+
+  /** The service takes 100 calls a second. */
+  @ParameterizedTest
+  @CsvSource({
+    "IDEMPOTENCY_KEY, 1, 500, 429, 60000",
+    "IDEMPOTENCY_KEY, 20, 500, 429, 60000",
+    "IDEMPOTENCY_KEY, 20, 500, 503, 60000",
+    "IDEMPOTENCY_KEY, 20, 500, 429, 0",
+    "IDEMPOTENCY_KEY, 20, 429, 429, 0",
+    "FENCED, 20, 500, 429, 0",
+    "FENCED, 20, 500, 503, 60000",
+    "AT_MOST_ONCE, 1, 401, 503, 0",
+    "AT_MOST_ONCE, 20, 401, 503, 0"
+  })
+  void badEffectsDoNotHideALimit(Kind kind, int bad, int badStatus, int status, long afterMillis) {
+    start(kind, badStatus, 0);
+    for (int i = 0; i < bad; i++) {
+      emit(1, "bad");
+      emit(6, "early");
+    }
+    runWithCheckpoints(15);
+    pause(true);
+    emit(20_000, "good");
+    runWithCheckpoints(3);
+    TokenBucket limit = new TokenBucket(100, 20, 0);
+    Function<String, Result.OfSend> otherwise = pay.instead;
+    pay.instead =
+        body -> {
+          limit.refill(MILLISECONDS.toNanos(group.runningMillis()));
+          return body.startsWith("\"bad") || limit.tryTake()
+              ? otherwise.apply(body)
+              : failure(kind, status, afterMillis);
+        };
+    pause(false);
+    runWithCheckpoints(1);
+    pay.calls.clear();
+    pay.actions.clear();
+    runWithCheckpoints(30);
+
+    assertThat(pay.actions.size()).isPositive();
+    assertThat(pay.calls.stream().filter(body -> body.startsWith("\"good")).count())
+        .isLessThan(30 * 140);
   }
 
   @Test

@@ -6,12 +6,15 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -45,6 +48,31 @@ class LeaseTest {
 
     assertThat(group.services.get("pay").closed).containsExactly(1L);
     assertThat(group.services.get("pay").closedReports).isBetween(5, 7);
+  }
+
+  @Test
+  void aLeaseThatTheReceiverEndsEarlyIsRenewedAtOnce() {
+    Set<Long> ended = new HashSet<>();
+    pay.instead =
+        _ -> {
+          if (ended.size() < 8) {
+            ended.add(lastLeaseMillis());
+          }
+          return ended.contains(lastLeaseMillis()) ? new Result.LeaseExpired() : null;
+        };
+    group.newView().order("a");
+    group.run(Duration.ofMillis(300));
+
+    assertThat(pay.actions).hasSize(1);
+  }
+
+  @Test
+  void aReceiverThatRefusesEveryLeaseIsNotFlooded() {
+    pay.instead = _ -> new Result.LeaseExpired();
+    group.newView().order("a");
+    group.runSeconds(60);
+
+    assertThat(pay.calls).hasSizeLessThan(100);
   }
 
   @Test

@@ -5,37 +5,122 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 /**
  * Follows a database's wall clock on this process's monotonic clock, from a first reading on, and
  * notices if the two part in either direction. Thread-safe.
+ *
+ * <p>The database's clock may run up to a tenth fast or slow. Only frequent readings can tell such
+ * <i>drift</i> from a step, and a process that was idle cannot see a drift that a step has undone.
+ * So a process that sees drift announces it in the database, and any that was idle then distrusts
+ * the clock.
  */
 final class ClockWatch {
-  /**
-   * How far the clocks may part. The process that gives a reading and the one that checks its lease
-   * may each be off by this, and a sender allows 111 ms for the shortest lease.
-   */
+  /** What a reading shows. */
+  enum Pace {
+    STEADY,
+    /** The drift must be announced before the reading is used. */
+    DRIFTED,
+    /** The clock may have been stepped, and this watch is of no more use. */
+    LOST
+  }
+
+  /** How far the clocks may part before that counts as drift or as a step. */
   private static final long TOLERANCE_MILLIS = 40;
 
-  /** The database read its clock between the two times, which are {@link System#nanoTime}'s. */
-  record Reading(ClockTime time, long askedNanos, long answeredNanos) {}
+  private static final double SLOWEST_RATE = 0.9;
+  private static final double FASTEST_RATE = 1.1;
 
-  // The bounds that the readings put on the database's time less this process's.
-  private long leastOffsetMillis = Long.MIN_VALUE;
-  private long greatestOffsetMillis = Long.MAX_VALUE;
+  /** A process that has not read the clock for longer than this was idle. */
+  private static final long IDLE_MILLIS = 250;
+
+  /**
+   * Leases end this much early, since another process may have shown a time that was ahead of what
+   * this one saw. It covers a fifth of {@link #IDLE_MILLIS} and the tolerance of both processes,
+   * with room to spare. A sender renews a lease at least 250 ms before its end.
+   */
+  private static final long MARGIN_MILLIS = 200;
+
+  /**
+   * The database read its clock between the two times, which are on this process's clock.
+   *
+   * @param drifts how often any process had announced drift
+   */
+  record Reading(ClockTime time, long drifts, long askedNanos, long answeredNanos) {
+    private long askedMillis() {
+      return NANOSECONDS.toMillis(askedNanos);
+    }
+
+    private long answeredMillis() {
+      return NANOSECONDS.toMillis(answeredNanos);
+    }
+
+    /** The least that the clock shows at that time, if it is never stepped. */
+    private double leastAt(long ownMillis) {
+      return time.millis() + SLOWEST_RATE * (ownMillis - answeredMillis());
+    }
+
+    private double mostAt(long ownMillis) {
+      return time.millis() + FASTEST_RATE * (ownMillis - askedMillis());
+    }
+  }
+
+  // The bounds that the readings since the last drift put on the database's time less ours.
+  private long leastOffsetMillis;
+  private long greatestOffsetMillis;
+
+  // Of all readings, those that bound the clock most tightly from below and from above.
+  private Reading floor;
+  private Reading ceiling;
+
+  private long lastAskedMillis;
+  private long drifts;
+  private boolean lost;
 
   ClockWatch(Reading first) {
-    keepsPace(first);
+    floor = first;
+    ceiling = first;
+    lastAskedMillis = first.askedMillis();
+    drifts = first.drifts();
+    restartFrom(first);
   }
 
-  /** Takes a reading, and says whether one offset between the clocks explains all so far. */
-  synchronized boolean keepsPace(Reading reading) {
+  /** Takes a reading, and compares it with all earlier ones. */
+  synchronized Pace follow(Reading reading) {
     long millis = reading.time().millis();
-    leastOffsetMillis =
-        Math.max(leastOffsetMillis, millis - NANOSECONDS.toMillis(reading.answeredNanos()));
-    greatestOffsetMillis =
-        Math.min(greatestOffsetMillis, millis - NANOSECONDS.toMillis(reading.askedNanos()));
-    return leastOffsetMillis - greatestOffsetMillis <= TOLERANCE_MILLIS;
+    long asked = reading.askedMillis();
+    long answered = reading.answeredMillis();
+    leastOffsetMillis = Math.max(leastOffsetMillis, millis - answered);
+    greatestOffsetMillis = Math.min(greatestOffsetMillis, millis - asked);
+    boolean parted = leastOffsetMillis - greatestOffsetMillis > TOLERANCE_MILLIS;
+    boolean stepped =
+        millis < floor.leastAt(asked) - TOLERANCE_MILLIS
+            || millis > ceiling.mostAt(answered) + TOLERANCE_MILLIS;
+    boolean wasIdle = answered - lastAskedMillis > IDLE_MILLIS;
+    lost |= (parted && stepped) || (wasIdle && (parted || reading.drifts() != drifts));
+
+    floor = reading.leastAt(answered) > floor.leastAt(answered) ? reading : floor;
+    ceiling = reading.mostAt(answered) < ceiling.mostAt(answered) ? reading : ceiling;
+    lastAskedMillis = Math.max(lastAskedMillis, asked);
+    drifts = reading.drifts();
+    if (lost) {
+      return Pace.LOST;
+    }
+    return parted ? Pace.DRIFTED : Pace.STEADY;
   }
 
-  /** The least that the database's clock shows now, unless it has been set back. */
-  synchronized long leastMillis() {
-    return NANOSECONDS.toMillis(System.nanoTime()) + leastOffsetMillis;
+  /** Measures drift anew, once that which the reading showed has been announced. */
+  synchronized void restartFrom(Reading reading) {
+    leastOffsetMillis = reading.time().millis() - reading.answeredMillis();
+    greatestOffsetMillis = reading.time().millis() - reading.askedMillis();
+  }
+
+  /**
+   * The time by which a call's lease is judged. It grows at least at the slowest rate whatever the
+   * clock does, and at the fastest while the call waits and cannot look.
+   *
+   * @param checked the call's reading, which {@link #follow} has found steady
+   * @param shownMillis what the database's clock has shown since
+   */
+  synchronized long leaseTimeMillis(Reading checked, long shownMillis, long nowNanos) {
+    long now = NANOSECONDS.toMillis(nowNanos);
+    long expectedMillis = (long) Math.max(floor.leastAt(now), checked.mostAt(now));
+    return Math.max(shownMillis, expectedMillis) + MARGIN_MILLIS;
   }
 }

@@ -7,7 +7,7 @@ import java.sql.SQLException;
  *
  * <p>That identity is {@code START-ERA-TURN}, and any change to it ends every lease. START is the
  * database server's start time, so that no lease is valid at a replica that takes over. A process
- * that has no earlier reading, or has seen the clock jump, begins a new era. Each other process
+ * that has no earlier reading, or has lost track of the clock, begins a new era. Each other process
  * then takes a turn, since it cannot tell what the clock showed when that era's leases were made.
  *
  * <p>Processes of build e92b62ad call the clock START alone, and keep a group's lease in the row of
@@ -35,6 +35,10 @@ final class JdbcLeases {
         WHERE cluster = -1 AND grp = -1 AND starts_with(clock, %1$s)), %1$s)
       """
           .formatted(START);
+
+  /** How often a process has seen the clock drift. The count is in the identity's row. */
+  static final String DRIFTS =
+      "coalesce((SELECT view FROM semel_lease WHERE cluster = -1 AND grp = -1), 0)";
 
   static final String NOW_MILLIS = "floor(extract(epoch FROM clock_timestamp()) * 1000)::bigint";
 
@@ -87,6 +91,11 @@ final class JdbcLeases {
             .formatted(START, RANDOM_PART),
         row -> row.getString(1),
         newEra);
+  }
+
+  /** Tells the other processes that the clock drifts. This ends no lease. */
+  void announceDrift() throws SQLException {
+    statements.update("UPDATE semel_lease SET view = view + 1 WHERE cluster = -1 AND grp = -1");
   }
 
   /** The view must be the fence, and the lease must be on the server's clock. */

@@ -1,10 +1,12 @@
 package dev.semel.receiver;
 
 import dev.semel.receiver.Answer.Refusal;
+import dev.semel.receiver.ClockWatch.Pace;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +39,17 @@ public final class JdbcReceiver {
 
   private final DataSource database;
   private final PrepareThreshold threshold;
+  private final LongSupplier nanos;
   private final LockWait lockWait = new LockWait(System::nanoTime);
   private volatile @Nullable Era joined;
 
   /** Creates the {@code semel_*} tables and the store's identity, unless they exist. */
   public static JdbcReceiver open(DataSource database) throws SQLException {
+    return open(database, System::nanoTime);
+  }
+
+  /** As above, with the monotonic clock on which the database's is followed. */
+  static JdbcReceiver open(DataSource database, LongSupplier nanos) throws SQLException {
     try (Connection connection = database.getConnection()) {
       PrepareThreshold threshold = PrepareThreshold.of(connection);
       try (JdbcTransaction transaction = new JdbcTransaction(connection, threshold)) {
@@ -49,11 +57,12 @@ public final class JdbcReceiver {
         new JdbcTables(new Statements(connection), LOCK_WAIT_AT_START).createIfAbsent();
         transaction.commit();
       }
-      return new JdbcReceiver(database, threshold);
+      return new JdbcReceiver(database, threshold, nanos);
     }
   }
 
-  private JdbcReceiver(DataSource database, PrepareThreshold threshold) {
+  private JdbcReceiver(DataSource database, PrepareThreshold threshold, LongSupplier nanos) {
+    this.nanos = nanos;
     this.database = database;
     this.threshold = threshold;
   }
@@ -112,7 +121,7 @@ public final class JdbcReceiver {
       transaction.begin();
       // This is read first, or the gate could show leases from before another thread joined.
       Era era = joined;
-      JdbcTables.Gate gate = tables.shareGate(call);
+      JdbcTables.Gate gate = tables.shareGate(call, nanos);
       String clock = gate.reading().time().clock();
       if (!call.isFor(gate.identity())) {
         return Refusal.WRONG_STORE;
@@ -120,8 +129,13 @@ public final class JdbcReceiver {
       if (call.view() < gate.fence()) {
         return new Answer.StaleView(gate.fence());
       }
-      if (era == null || !era.watch().keepsPace(gate.reading())) {
+      Pace pace = era == null ? Pace.LOST : era.watch().follow(gate.reading());
+      if (era == null || pace == Pace.LOST) {
         join(leases.renameClock(true), new ClockWatch(gate.reading()), transaction);
+      } else if (pace == Pace.DRIFTED) {
+        leases.announceDrift();
+        transaction.commit();
+        era.watch().restartFrom(gate.reading());
       } else if (!era.name().equals(JdbcLeases.eraOf(clock))) {
         join(leases.renameClock(false), era.watch(), transaction);
       } else if (call.view() > gate.fence()) {
@@ -139,7 +153,7 @@ public final class JdbcReceiver {
       } else if (call instanceof Call.Effect effect) {
         return effect.acknowledged() > gate.highest()
             ? Refusal.RESTORED
-            : take(effect, tables, era.watch());
+            : take(effect, tables, era.watch(), gate.reading());
       } else {
         return control(call, gate, tables);
       }
@@ -153,7 +167,8 @@ public final class JdbcReceiver {
     joined = new Era(JdbcLeases.eraOf(clock), watch);
   }
 
-  private @Nullable Answer take(Call.Effect call, JdbcTables tables, ClockWatch watch)
+  private @Nullable Answer take(
+      Call.Effect call, JdbcTables tables, ClockWatch watch, ClockWatch.Reading checked)
       throws SQLException {
     boolean inserted;
     try {
@@ -171,7 +186,7 @@ public final class JdbcReceiver {
     if (effectState.closed()) {
       return Refusal.CLOSED;
     }
-    long nowMillis = Math.max(effectState.nowMillis(), watch.leastMillis());
+    long nowMillis = watch.leaseTimeMillis(checked, effectState.nowMillis(), nanos.getAsLong());
     return call.lease() == null || nowMillis < effectState.leaseEndMillis()
         ? null
         : Refusal.LEASE_EXPIRED;

@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.StringJoiner;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL for the fences and effects of a {@link JdbcReceiver}, on one connection. */
@@ -96,22 +97,30 @@ final class JdbcTables {
   }
 
   /** Advisory locks queue fairly, whereas a row's sharers could keep a fence waiting for ever. */
-  Gate shareGate(Call call) throws SQLException {
+  Gate shareGate(Call call, LongSupplier nanos) throws SQLException {
     Source source = call.source();
     lock("pg_advisory_xact_lock_shared", lockKey(source));
     String fence = "coalesce((SELECT view FROM semel_fence WHERE cluster = ? AND grp = ?), -1)";
-    long askedNanos = System.nanoTime();
+    long askedNanos = nanos.getAsLong();
     return statements.one(
-        "SELECT identity, %s, %s, %s, %s, %s FROM semel_store"
+        "SELECT identity, %s, %s, %s, %s, %s, %s FROM semel_store"
             .formatted(
-                fence, HIGHEST, JdbcLeases.CLOCK, JdbcLeases.NOW_MILLIS, JdbcLeases.END_MILLIS),
+                fence,
+                HIGHEST,
+                JdbcLeases.CLOCK,
+                JdbcLeases.NOW_MILLIS,
+                JdbcLeases.END_MILLIS,
+                JdbcLeases.DRIFTS),
         row ->
             new Gate(
                 row.getString(1),
                 row.getLong(2),
                 row.getLong(3),
                 new ClockWatch.Reading(
-                    new ClockTime(row.getString(4), row.getLong(5)), askedNanos, System.nanoTime()),
+                    new ClockTime(row.getString(4), row.getLong(5)),
+                    row.getLong(7),
+                    askedNanos,
+                    nanos.getAsLong()),
                 row.getLong(6)),
         source.cluster(),
         source.group(),

@@ -2,6 +2,7 @@ package dev.semel.receiver;
 
 import static dev.semel.receiver.ReceiverContract.DONE;
 import static dev.semel.receiver.ReceiverContract.SOURCE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,16 +15,26 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
-/** Leases on a database whose clock is set back. A function of the test's stands for that clock. */
+/**
+ * Leases on a database whose clock is stepped or slewed. A function of the test's stands for that
+ * clock.
+ */
 @Tag("external")
 @Timeout(value = 3, unit = MINUTES)
 class JdbcClockTest {
   @RegisterExtension static final Postgres postgres = new Postgres();
 
+  private static final String CLOCK_IS =
+      "CREATE OR REPLACE FUNCTION public.clock_timestamp() RETURNS timestamptz RETURN ";
+
   private final PGSimpleDataSource database = new PGSimpleDataSource();
   private JdbcReceiver receiver;
+  private long ownMillis;
+  private long databaseMillis = 1_000_000;
 
   @BeforeEach
   void open() throws SQLException {
@@ -81,16 +92,83 @@ class JdbcClockTest {
   @Test
   void processesThatHaveMetHonourEachOthersLeases() throws SQLException {
     JdbcReceiver[] processes = {receiver, JdbcReceiver.open(database), JdbcReceiver.open(database)};
-    for (int call = 0; call < 2 * processes.length; call++) {
-      receiver = processes[call % processes.length];
-      leaseOf(0);
-    }
+    meet(processes);
     Position lease = leaseOf(60_000);
 
     for (int i = 0; i < processes.length; i++) {
       receiver = processes[i];
       assertThat(answer(effect(1 + i, lease))).isEqualTo(new Answer.Accepted(DONE));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.9, 0.917, 1.083, 1.1})
+  void aClockWithinATenthOfTheTrueRateEndsNoLeaseEarly(double rate) throws SQLException {
+    JdbcReceiver[] processes = startOnSetClocks(4);
+    long sequence = 0;
+    for (int renewal = 0; renewal < 6; renewal++) {
+      Position lease = leaseOf(1_000);
+      for (int call = 0; call < 12; call++) {
+        pass(50, Math.round(50 * rate));
+        receiver = processes[call % processes.length];
+        assertThat(answer(effect(++sequence, lease))).isEqualTo(new Answer.Accepted(DONE));
+      }
+    }
+  }
+
+  @Test
+  void aProcessThatWasIdleWhileAStepUndidADriftKnowsThatALeaseHasEnded() throws SQLException {
+    JdbcReceiver idle = startOnSetClocks(2)[0];
+    for (int call = 0; call < 50; call++) {
+      pass(200, 220);
+      leaseOf(0);
+    }
+    Call late = effect(1, leaseOf(1_000));
+    pass(1_112, 112);
+
+    receiver = idle;
+    assertThat(answer(late)).isEqualTo(Refusal.LEASE_EXPIRED);
+  }
+
+  /** A new primary waits 1,112 ms for this lease. Another process keeps reading the clock. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 115, 125})
+  void smallStepsBackLengthenNoLeasePastANewPrimarysWait(int millisIn139) throws SQLException {
+    JdbcReceiver other = startOnSetClocks(2)[0];
+    pass(200, 235);
+    Call late = effect(1, leaseOf(1_000));
+    receiver = other;
+    pass(0, -70);
+    for (int call = 0; call < 8; call++) {
+      leaseOf(0);
+      pass(139, millisIn139);
+    }
+
+    assertThat(answer(late)).isEqualTo(Refusal.LEASE_EXPIRED);
+  }
+
+  /** Starts processes that have met, and whose clocks move only in {@link #pass}. */
+  private JdbcReceiver[] startOnSetClocks(int count) throws SQLException {
+    pass(0, 0);
+    JdbcReceiver[] processes = new JdbcReceiver[count];
+    for (int i = 0; i < count; i++) {
+      processes[i] = JdbcReceiver.open(database, () -> MILLISECONDS.toNanos(ownMillis));
+    }
+    meet(processes);
+    return processes;
+  }
+
+  private void meet(JdbcReceiver[] processes) throws SQLException {
+    for (int call = 0; call < 2 * processes.length; call++) {
+      receiver = processes[call % processes.length];
+      leaseOf(0);
+    }
+  }
+
+  private void pass(long millis, long onTheDatabase) throws SQLException {
+    ownMillis += millis;
+    databaseMillis += onTheDatabase;
+    sql(CLOCK_IS + "to_timestamp(0) + interval '%d milliseconds'".formatted(databaseMillis));
   }
 
   /** Build e92b62ad names the clock by the server's start, and looks only at the group's row. */
@@ -130,8 +208,7 @@ class JdbcClockTest {
   }
 
   private static String clockSetBackBy(String interval) {
-    return "CREATE OR REPLACE FUNCTION public.clock_timestamp() RETURNS timestamptz"
-        + " RETURN pg_catalog.clock_timestamp() - interval '%s'".formatted(interval);
+    return CLOCK_IS + "pg_catalog.clock_timestamp() - interval '%s'".formatted(interval);
   }
 
   private String sql(String text) throws SQLException {

@@ -195,9 +195,9 @@ class AdaptiveRateTest {
       } else {
         failed++;
         if (first) {
-          group.permits.onFirstAttemptFailed(live);
+          group.permits.onFirstAttemptFailed(live, true);
         } else {
-          group.permits.onRetryFailed();
+          group.permits.onRetryFailed(calls);
         }
       }
     }

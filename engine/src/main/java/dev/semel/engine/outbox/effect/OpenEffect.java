@@ -125,7 +125,7 @@ public final class OpenEffect {
   /** What its handler is to be given, once its call or a take-over has found that. */
   public @Nullable ServiceAnswer answer;
 
-  /** When its last call to a third party was written, or else made. The sender's thread sets it. */
+  /** When its last call was made, or written to a third party, which the sender's thread notes. */
   public volatile long calledNanos;
 
   public String detail = "";

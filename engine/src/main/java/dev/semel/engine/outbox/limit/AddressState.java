@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.Result;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,14 +84,14 @@ public final class AddressState {
     boolean liveSuccess;
     boolean liveFailure;
 
-    /** How many of the failures were not those of live traffic. */
-    int backlogFailures;
+    /** How many of the failures were a backlog's, and could be the fault of their effects. */
+    int blameableFailures;
 
     boolean retrySuccess;
-    int retryFailures;
+    final List<RetryRecord.Effect> failedRetries = new ArrayList<>();
 
     boolean isEmpty() {
-      return (firstAttempts | successes | failures) == 0;
+      return (firstAttempts | successes | failures) == 0 && failedRetries.isEmpty();
     }
 
     void add(Counts more) {
@@ -253,13 +255,13 @@ public final class AddressState {
       endStep(Math.min(nowNanos - stepNanos, 10 * STEP_NANOS) / 1e9, nowNanos);
       stepNanos = nowNanos;
     }
-    retries.onRetries(counts.retrySuccess, counts.retryFailures, nowNanos);
+    retries.onRetries(counts.retrySuccess, counts.failedRetries, nowNanos);
     if (counts.successes > 0) {
       retries.onSuccess(nowNanos);
     }
     // A healthy address counts every failure, so that it slows at once when an outage begins.
     if (closedState != State.HEALTHY && retries.blamesEffects(nowNanos)) {
-      counts.failures -= counts.backlogFailures;
+      counts.failures -= counts.blameableFailures;
     }
     step.add(counts);
     effectsWaited |= waiting;

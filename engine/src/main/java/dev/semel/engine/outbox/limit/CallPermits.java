@@ -16,6 +16,7 @@ public final class CallPermits {
 
   private final RateLimiter limiter;
   private final AddressState address;
+  private final int group;
   private final int groupCount;
   private final boolean hasRateLimit;
 
@@ -32,6 +33,7 @@ public final class CallPermits {
   public CallPermits(RateLimiter limiter, int group, int groupCount, long nowNanos) {
     this.limiter = limiter;
     this.address = limiter.address(group, nowNanos);
+    this.group = group;
     this.groupCount = groupCount;
     this.hasRateLimit = limiter.destination().callsPerSecond() != Destination.UNLIMITED;
     limiter.addGroups(1);
@@ -83,15 +85,17 @@ public final class CallPermits {
    * Counts a first attempt that failed.
    *
    * @param live whether the effect was sent soon after it was emitted, and its key had none waiting
+   * @param blameable whether the effect could be at fault, and a prompt retry will test that
    */
-  public void onFirstAttemptFailed(boolean live) {
+  public void onFirstAttemptFailed(boolean live, boolean blameable) {
     counts.liveFailure |= live;
     counts.failures++;
-    counts.backlogFailures += live ? 0 : 1;
+    counts.blameableFailures += blameable && !live ? 1 : 0;
   }
 
-  public void onRetryFailed() {
-    counts.retryFailures++;
+  /** Counts a retry whose failure could be the fault of its effect. */
+  public void onRetryFailed(long sequence) {
+    counts.failedRetries.add(new RetryRecord.Effect(group, sequence));
   }
 
   /** Reports to the node's rate. {@code waiting} is whether any effect waits for a call. */

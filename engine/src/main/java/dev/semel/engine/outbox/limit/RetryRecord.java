@@ -2,20 +2,32 @@ package dev.semel.engine.outbox.limit;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
 /**
  * Tells effects that always fail from a service that is overloaded. A limit or an outage treats all
- * calls alike, so retries succeed about as often as other calls. If others succeed and retries
- * never do, the effects themselves are at fault.
+ * calls alike, so retries succeed about as often as other calls. If others succeed and the retries
+ * of several effects never do, the effects themselves are at fault.
  */
 final class RetryRecord {
-  // Retries must have only failed so many times, and for longer than a usual limit's window.
-  private static final int FAILURES = 8;
+  /** One of the effects that a node sends to an address. */
+  record Effect(int group, long sequence) {}
+
+  // The retries of so many effects must have only failed, for longer than a usual limit's window.
+  private static final int EFFECTS = 8;
   private static final long FAILING_NANOS = SECONDS.toNanos(5);
+
+  /** A failure counts for this long, in which even the least rate retries enough effects. */
+  private static final long MEMORY_NANOS = SECONDS.toNanos(60);
 
   /** An outage may have begun after so long with no success. Less would lose rare good effects. */
   private static final long SUCCESS_NANOS = SECONDS.toNanos(5);
 
-  private int failuresInRow;
+  /** The latest effects to fail since a retry succeeded, and when each last did, oldest first. */
+  private final SequencedMap<Effect, Long> failedNanos = new LinkedHashMap<>();
+
   private long firstFailureNanos;
   private long successNanos;
 
@@ -23,9 +35,18 @@ final class RetryRecord {
     successNanos = nowNanos - SUCCESS_NANOS;
   }
 
-  void onRetries(boolean anySucceeded, int failures, long nowNanos) {
-    firstFailureNanos = failuresInRow == 0 ? nowNanos : firstFailureNanos;
-    failuresInRow = anySucceeded ? 0 : Math.min(FAILURES, failuresInRow + failures);
+  void onRetries(boolean anySucceeded, List<Effect> failed, long nowNanos) {
+    failedNanos.values().removeIf(nanos -> anySucceeded || nowNanos - nanos >= MEMORY_NANOS);
+    if (anySucceeded) {
+      return;
+    }
+    firstFailureNanos = failedNanos.isEmpty() ? nowNanos : firstFailureNanos;
+    for (Effect effect : failed) {
+      failedNanos.putLast(effect, nowNanos);
+      if (failedNanos.size() > EFFECTS) {
+        failedNanos.pollFirstEntry();
+      }
+    }
   }
 
   /** Notes the success of any call. */
@@ -34,7 +55,7 @@ final class RetryRecord {
   }
 
   boolean blamesEffects(long nowNanos) {
-    return failuresInRow == FAILURES
+    return failedNanos.size() == EFFECTS
         && nowNanos - firstFailureNanos >= FAILING_NANOS
         && nowNanos - successNanos < SUCCESS_NANOS;
   }

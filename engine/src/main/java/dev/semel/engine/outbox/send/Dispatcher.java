@@ -43,6 +43,12 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   /** A hand-over that is given up says nothing, so its hold on calls ends by itself. */
   private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * So many attempts need no back-off after a lease has ended. Each of a receiver's processes may
+   * end the leases in turn, and must be called again soon if it is not to do so again.
+   */
+  private static final int PROMPT_ATTEMPTS = 32;
+
   private static final int CALLS_A_CLOCK_READING = 16;
 
   /** Each smaller answer lowers the expected size by one part in this many. */
@@ -306,24 +312,29 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       }
       case CallProtocol.Again again -> {
         if (again.failed()) {
-          countFailure(effect);
+          countFailure(effect, again.retryAfterMillis() == 0);
         }
-        backOff(effect, again.why(), again.retryAfterMillis());
+        if (result instanceof Result.LeaseExpired && effect.attempts <= PROMPT_ATTEMPTS) {
+          retryAfter(effect, again.why(), 0, 0); // It waits for the renewal instead.
+        } else {
+          backOff(effect, again.why(), again.retryAfterMillis());
+        }
       }
       case CallProtocol.Unknown(String why) -> {
-        countFailure(effect);
+        countFailure(effect, false);
         scheduler.makeUnknown(effect, why);
       }
     }
   }
 
-  private void countFailure(OpenEffect effect) {
+  /** Only prompt retries can tell a bad effect from a limit, so no other failure is blameable. */
+  private void countFailure(OpenEffect effect, boolean blameable) {
     counters.count(Event.CALL_FAILED);
     if (effect.attempts == 1) {
-      permits.onFirstAttemptFailed(effect.recent && effect.passing);
+      permits.onFirstAttemptFailed(effect.recent && effect.passing, blameable);
       trials.onFirstFailure(effect);
-    } else {
-      permits.onRetryFailed();
+    } else if (blameable) {
+      permits.onRetryFailed(effect.sequence);
     }
   }
 
@@ -339,11 +350,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   private void backOff(OpenEffect effect, String why, long retryAfterMillis) {
+    retryAfter(
+        effect, why, retryAfterMillis, RetryPolicy.CALL.nanos(effect.attempts, ports.random()));
+  }
+
+  private void retryAfter(OpenEffect effect, String why, long retryAfterMillis, long moreNanos) {
     effect.detail = why;
     progress.betweenAttempts(effect, retryAfterMillis);
-    scheduler.backOff(
-        effect,
-        TimeUnit.MILLISECONDS.toNanos(retryAfterMillis)
-            + RetryPolicy.CALL.nanos(effect.attempts, ports.random()));
+    scheduler.backOff(effect, TimeUnit.MILLISECONDS.toNanos(retryAfterMillis) + moreNanos);
   }
 }

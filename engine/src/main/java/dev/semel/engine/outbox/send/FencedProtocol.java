@@ -228,6 +228,7 @@ public final class FencedProtocol implements CallProtocol {
 
   @Override
   public EffectCall call(OpenEffect effect) {
+    effect.calledNanos = ports.nanos();
     return new EffectCall.Fenced(
         effect.sequence,
         effect.path,
@@ -251,6 +252,7 @@ public final class FencedProtocol implements CallProtocol {
         return new Again("in progress at the receiver", false, 0);
       }
       case Result.LeaseExpired _ -> {
+        lease.onRefused(effect.calledNanos);
         return new Again("it reached the receiver after its lease had run out", false, 0);
       }
       case Result.Closed _ when !saidClosed.contains(effect.sequence) -> {

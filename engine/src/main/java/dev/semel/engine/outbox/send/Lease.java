@@ -39,6 +39,11 @@ final class Lease {
   private @Nullable ReceiverTime until;
   private long askedNanos;
   private long grantedNanos;
+  private long usableFromNanos;
+
+  /** Whether the receiver has ended the latest lease early, as it does when its clock changes. */
+  private boolean refused;
+
   private long wantedMillis = SHORTEST_MILLIS;
 
   /** By then every lease of this view and of earlier ones has run out, on this node's clock. */
@@ -65,7 +70,9 @@ final class Lease {
 
   /** Whether a call that starts now is likely to arrive in time. */
   boolean isUsable(long nowNanos) {
-    return until != null && nowNanos - askedNanos < grantedNanos - grantedNanos / MARGIN_PARTS;
+    return until != null
+        && !refused
+        && nowNanos - askedNanos < grantedNanos - grantedNanos / MARGIN_PARTS;
   }
 
   /**
@@ -76,7 +83,13 @@ final class Lease {
     long halfNanos = Math.max(1, grantedNanos / 2);
     return unconfirmed == null
         && (until == null
+            || refused
             || Math.floorDiv(nowNanos, halfNanos) != Math.floorDiv(askedNanos, halfNanos));
+  }
+
+  /** The receiver had no running lease for a call that was made at that time. */
+  void onRefused(long calledNanos) {
+    refused |= calledNanos - usableFromNanos >= 0;
   }
 
   void onReading(ReceiverTime time, long askedAtNanos) {
@@ -114,6 +127,8 @@ final class Lease {
     long millis = Math.min(wantedMillis, destinationState.record().leaseMillis());
     until = reading.time().plusMillis(millis);
     askedNanos = reading.askedNanos();
+    usableFromNanos = nowNanos;
+    refused = false;
     grantedNanos = TimeUnit.MILLISECONDS.toNanos(millis);
     allEndNanos = nowNanos + Math.max(allEndNanos - nowNanos, outlastNanos(millis));
   }
