@@ -69,7 +69,7 @@ final class RecoverCommand {
         new Result(groups),
         groups.isEmpty()
             ? "No group is waiting for this; nothing was changed in any."
-            : ("Groups %s serve again. Their open third-party effects are in doubt;"
+            : ("Groups %s serve again. Their open effects may be in doubt or unknown;"
                     + " see `semel effects list`.")
                 .formatted(groups));
   }
