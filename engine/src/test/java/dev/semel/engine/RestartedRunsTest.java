@@ -106,14 +106,7 @@ class RestartedRunsTest {
   @Test
   void suchCommandsOnASlowDiskHoldTheLoopForOneReadEach() {
     storeChain(400);
-    List<Integer> readsInRuns = new ArrayList<>();
-    group.rows.beforeRead =
-        () -> {
-          if (walking) {
-            readsInRuns.add(runs);
-            group.freeze(Duration.ofMillis(30));
-          }
-        };
+    List<Integer> readsInRuns = slowDownReadsInRuns();
     var take = Stream.generate(() -> app.command(this::takeFiftyLinks));
     var replies = take.limit(8).map(group::submit).toList();
     group.runSeconds(5);
@@ -146,14 +139,7 @@ class RestartedRunsTest {
   @Test
   void aChainOnASlowDiskHoldsTheLoopForOneReadBetweenTicks() {
     storeChain(100);
-    List<Integer> readsInRuns = new ArrayList<>();
-    group.rows.beforeRead =
-        () -> {
-          if (walking) {
-            readsInRuns.add(runs);
-            group.freeze(Duration.ofMillis(30));
-          }
-        };
+    List<Integer> readsInRuns = slowDownReadsInRuns();
 
     assertThat(body(group.ask(app.query((records, _) -> walkChain(records))))).isEqualTo("100");
     assertThat(readsInRuns).hasSize(1);
@@ -233,6 +219,19 @@ class RestartedRunsTest {
     } finally {
       walking = false;
     }
+  }
+
+  /** Returns a list that gets the number of the run for each such read. */
+  private List<Integer> slowDownReadsInRuns() {
+    List<Integer> readsInRuns = new ArrayList<>();
+    group.rows.beforeRead =
+        () -> {
+          if (walking) {
+            readsInRuns.add(runs);
+            group.freeze(Duration.ofMillis(30));
+          }
+        };
+    return readsInRuns;
   }
 
   private GroupReply putFreshNames(int count) {

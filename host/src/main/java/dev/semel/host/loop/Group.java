@@ -3,7 +3,6 @@ package dev.semel.host.loop;
 import dev.semel.engine.Engine;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
-import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Left;
 import dev.semel.host.disk.LogRecord.Trust;
@@ -19,7 +18,6 @@ import dev.semel.storage.StateStore;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
-import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
@@ -27,7 +25,6 @@ import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.StoredReplica;
 import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.RestoreViews;
-import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,7 +61,7 @@ public final class Group
   private final Snapshots snapshots;
   private final LogRetention retention;
   private final StateStore store;
-  private final Engine engine;
+  private final GroupCheckpoints checkpoints;
   private final long silenceNanos;
   private final SnapshotSource snapshotSource;
 
@@ -117,12 +114,12 @@ public final class Group
     this.snapshots = snapshots;
     this.retention = retention;
     this.store = store;
-    this.engine = engine;
     this.silenceNanos = silenceNanos;
     this.number = number;
     executor = new GroupExecutor(number, this, firstLoop, random);
     demand = new GroupDemand(firstLoop.nanoTime());
     storeQueue = new StoreQueue(writers, executor);
+    checkpoints = new GroupCheckpoints(number, executor, storeQueue, store, engine);
     snapshotSource = snapshots.sourceFor(this, executor);
   }
 
@@ -410,40 +407,8 @@ public final class Group
       }
       return CompletableFuture.completedFuture(() -> {});
     }
-    ReplicaLog log = replica.replica.log();
-    Checkpoint from = log.checkpoint();
-    long cut = replacingStore ? from.op() : Math.min(log.commit(), log.durableOp());
-    for (Entry entry : log.between(cut, log.lastOp())) {
-      executor.write(new Appended(number, entry, cut), _ -> {});
-    }
-    executor.write(
-        new Entered(number, replica.replica.view(), log.commit(), log.commitView()), _ -> {});
-    if (cut == from.op()) {
-      return CompletableFuture.completedFuture(() -> {});
-    }
-    List<Entry> entries = log.between(from.op(), cut);
-    Checkpoint reached = log.checkpointAt(cut);
-    CompletableFuture<Runnable> written = new CompletableFuture<>();
-    storeQueue.add(
-        () -> writeToStore(from, reached, entries),
-        () -> written.complete(() -> onCheckpoint(replica, reached)));
-    return written;
-  }
-
-  /**
-   * Writes the entries between two checkpoints, on a thread that may wait for a disk. It takes
-   * several writes if they unpack to much, so that memory is bounded however well they were
-   * compressed.
-   */
-  private void writeToStore(Checkpoint from, Checkpoint to, List<Entry> entries) {
-    Checkpoint reached = from;
-    for (List<Entry> left = entries; !left.isEmpty(); ) {
-      Engine.Applied applied = engine.applySome(store.rows(number), left);
-      reached =
-          applied.count() == left.size() ? to : reached.after(left.subList(0, applied.count()));
-      store.write(number, reached, applied.changes());
-      left = left.subList(applied.count(), left.size());
-    }
+    return checkpoints.begin(
+        replica.replica, replacingStore, reached -> onCheckpoint(replica, reached));
   }
 
   private void onCheckpoint(HostedReplica replica, Checkpoint reached) {

@@ -1,0 +1,59 @@
+package dev.semel.host.loop;
+
+import dev.semel.engine.Engine;
+import dev.semel.host.disk.LogRecord.Appended;
+import dev.semel.host.disk.LogRecord.Entered;
+import dev.semel.host.runtime.StoreQueue;
+import dev.semel.storage.StateStore;
+import dev.semel.vsr.Replica;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.state.ReplicaLog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Moves one group's committed entries from the log to the store. */
+record GroupCheckpoints(
+    int number, GroupExecutor executor, StoreQueue storeQueue, StateStore store, Engine engine) {
+  /**
+   * Writes the committed entries to the store, unless that is being replaced, and appends the
+   * others to the log again. The result calls {@code onStored} if there is a new checkpoint.
+   */
+  CompletableFuture<Runnable> begin(
+      Replica replica, boolean replacingStore, Consumer<Checkpoint> onStored) {
+    ReplicaLog log = replica.log();
+    Checkpoint from = log.checkpoint();
+    long cut = replacingStore ? from.op() : Math.min(log.commit(), log.durableOp());
+    for (Entry entry : log.between(cut, log.lastOp())) {
+      executor.write(new Appended(number, entry, cut), _ -> {});
+    }
+    executor.write(new Entered(number, replica.view(), log.commit(), log.commitView()), _ -> {});
+    if (cut == from.op()) {
+      return CompletableFuture.completedFuture(() -> {});
+    }
+    List<Entry> entries = log.between(from.op(), cut);
+    Checkpoint reached = log.checkpointAt(cut);
+    CompletableFuture<Runnable> written = new CompletableFuture<>();
+    storeQueue.add(
+        () -> writeToStore(from, reached, entries),
+        () -> written.complete(() -> onStored.accept(reached)));
+    return written;
+  }
+
+  /**
+   * Writes the entries between two checkpoints, on a thread that may wait for a disk. It takes
+   * several writes if they unpack to much, so that memory is bounded however well they were
+   * compressed.
+   */
+  private void writeToStore(Checkpoint from, Checkpoint to, List<Entry> entries) {
+    Checkpoint reached = from;
+    for (List<Entry> left = entries; !left.isEmpty(); ) {
+      Engine.Applied applied = engine.applySome(store.rows(number), left);
+      reached =
+          applied.count() == left.size() ? to : reached.after(left.subList(0, applied.count()));
+      store.write(number, reached, applied.changes());
+      left = left.subList(applied.count(), left.size());
+    }
+  }
+}
