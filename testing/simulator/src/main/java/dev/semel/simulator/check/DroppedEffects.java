@@ -42,7 +42,7 @@ final class DroppedEffects {
   void afterRestore(Event event) {
     switch (event) {
       case Event.Deciding(int intent, GroupRequest.RepeatEffect _) -> repeated.add(intent);
-      case Event.Sent(ObservedCall call) when wasDropped(call.id().group(), call.intent()) -> {
+      case Event.Sent(ObservedCall call) when wasDropped(call) -> {
         if (!repeated.contains(call.intent())
             && EmittedEffect.chosenKey(call.provider(), call.intent()) == null) {
           throw new Violation("P3 a restore sends no effect that was dropped", call.toString());
@@ -53,7 +53,8 @@ final class DroppedEffects {
     }
   }
 
-  boolean wasDropped(int group, int intent) {
-    return intent < highestSent.getOrDefault(group, 0) && !committed.contains(intent);
+  private boolean wasDropped(ObservedCall call) {
+    return call.intent() < highestSent.getOrDefault(call.id().group(), 0)
+        && !committed.contains(call.intent());
   }
 }

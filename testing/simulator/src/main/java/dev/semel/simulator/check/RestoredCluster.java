@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +39,12 @@ public final class RestoredCluster implements Checker {
   private static final long COMMIT_LAG_NANOS = 4 * World.SECOND;
 
   private final World world;
+  private final IntSupplier lastIntent;
   private final ExactlyOnce atMostOnce = new ExactlyOnce();
   private final DroppedEffects dropped;
   private final Set<Integer> owed = new LinkedHashSet<>();
 
-  /**
-   * The intents that have acted, or that an operator resolved before the restore or after they were
-   * dropped.
-   */
+  /** The intents that have acted, or whose resolve by an operator counts. */
   private final Set<Integer> ended = new HashSet<>();
 
   private final Map<Integer, Provider> providers = new HashMap<>();
@@ -68,8 +67,10 @@ public final class RestoredCluster implements Checker {
 
   private Phase phase = Phase.BEFORE_BACKUP;
   private long backupNanos;
+  private int lastIntentBeforeRestore;
 
-  public RestoredCluster(World world) {
+  public RestoredCluster(World world, IntSupplier lastIntent) {
+    this.lastIntent = lastIntent;
     this.world = world;
     dropped = new DroppedEffects(world);
   }
@@ -92,7 +93,10 @@ public final class RestoredCluster implements Checker {
               group,
               new View(message.view(), world.now()),
               (old, seen) -> seen.number() > old.number() ? seen : old);
-      case Event.ClusterRestored _ -> phase = Phase.RESTORED;
+      case Event.ClusterRestored _ -> {
+        phase = Phase.RESTORED;
+        lastIntentBeforeRestore = lastIntent.getAsInt();
+      }
       case Event.Committed(Decision decision) when phase == Phase.BEFORE_BACKUP -> {
         owe(decision);
         decision.intents().forEach(intent -> committedNanos.put(intent.number(), world.now()));
@@ -118,10 +122,6 @@ public final class RestoredCluster implements Checker {
           gaveUp.add(new Source(provider, resolve.id().group()));
         }
       }
-      // Its command's repeat is answered from the copy, but another action may have its ID.
-      case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
-          when dropped.wasDropped(resolve.id().group(), intent) ->
-          ended.add(intent);
       case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
           when mayLookUncommitted(intent, resolve.id().group()) ->
           ended.add(intent);
@@ -152,11 +152,12 @@ public final class RestoredCluster implements Checker {
    */
   private boolean mayLookUncommitted(int intent, int group) {
     Long nanos = committedNanos.get(intent);
+    if (nanos == null) {
+      // It had not committed by the backup, though the newest copy may answer its command's repeat.
+      return intent <= lastIntentBeforeRestore;
+    }
     View last = lastViews.get(group);
-    return nanos != null
-        && last != null
-        && backupNanos - nanos < COMMIT_LAG_NANOS
-        && last.sinceNanos() >= nanos;
+    return last != null && backupNanos - nanos < COMMIT_LAG_NANOS && last.sinceNanos() >= nanos;
   }
 
   private void owe(Decision decision) {

@@ -24,6 +24,10 @@ public final class Catalogue<T> {
     return items.getLast();
   }
 
+  public int size() {
+    return items.size();
+  }
+
   public T get(int number) {
     return items.get(number - 1);
   }

@@ -143,7 +143,7 @@ class EffectCheckersTest {
 
   /** An operator gives up a fenced effect, these things happen, and the cluster is restored. */
   private Checker restoredClusterAfter(Event... events) {
-    Checker checker = new RestoredCluster(world);
+    Checker checker = new RestoredCluster(world, () -> 3);
     checker.observe(
         committed(new Decision.Read(), List.of(new EmittedEffect(1, 1, Provider.PAYMENT, true))));
     ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
@@ -168,9 +168,8 @@ class EffectCheckersTest {
   }
 
   @Test
-  void afterARestoreOnlyAnEffectThatWasDroppedMayBeGivenUp() {
-    Checker checker =
-        restoredClusterAfter(new Event.Sent(new ObservedCall(2, Provider.PAYMENT, ID, 5, 3)));
+  void anEffectOfACommandThatFollowedTheRestoreMayNotBeGivenUp() {
+    Checker checker = restoredClusterAfter();
     ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
     GroupReply done = new GroupReply.Done(0, 5, 1, 200, new byte[0], List.of(), true, false);
     for (int intent : List.of(2, 4)) {
@@ -192,7 +191,7 @@ class EffectCheckersTest {
   }
 
   private boolean excusesAResolveAfterTheRestore(long ageMillis, boolean viewChange) {
-    Checker checker = new RestoredCluster(world);
+    Checker checker = new RestoredCluster(world, () -> 3);
     checker.observe(
         committed(new Decision.Read(), List.of(new EmittedEffect(1, 1, Provider.PAYMENT, true))));
     world.after(ageMillis * World.MILLI, () -> {});
