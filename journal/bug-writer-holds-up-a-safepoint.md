@@ -16,7 +16,7 @@ Java threads leave the cores free as they stop.
 |---|---|---|---|---|
 | Longest safepoint | 606 ms | 215 ms | 59 ms | 18 ms |
 
-At nice 5, full runs of `in-doubt` and `rolling-restart` on the same cores named no late thread in nine minutes, and `rolling-restart` had no false view change.
+At nice 5, full runs of `in-doubt`, `rolling-restart` and `power-cut` on the same cores named no late thread in 13 minutes, and the last two had no false view change.
 The wait still grows with the number of busy threads for each core. It does not explain every false view change of those runs: one, while the nodes were cold, had no long safepoint.
 
 **Cost.** Where a checkpoint and a loop want the same core, the checkpoint now gets a quarter of it, and got a thirtieth. That may lengthen waits at peak, which was not measured.
