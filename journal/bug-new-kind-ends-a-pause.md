@@ -6,8 +6,8 @@
 
 **Cause.** An operator pauses a name, but the log keeps the pause in the record of a name and a kind. A new kind got a new record.
 
-**Fix.** A primary pauses a destination if the latest record of its name is paused. A paused record of another kind keeps a queue, so that a resume clears both.
+**Fix.** A pause or a resume [writes every record of the name](bug-kind-changed-again-ends-a-pause.md), and a new record starts paused if any of them is.
 
-**Cost.** Until that resume, the group reports the old kind too.
+**Cost.** None.
 
 **Test.** `FencedOutboxTest.aPauseHoldsWhileADestinationChangesKindAndChangesBack`.

@@ -270,7 +270,7 @@ class FencedOutboxTest {
     List<Destination> changed =
         List.of(fenced.getFirst(), Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
     group.newView().ask(new GroupRequest.SetPaused("ship", true));
-    for (List<Destination> declared : List.of(changed, fenced)) {
+    for (List<Destination> declared : List.of(changed, fenced, changed)) {
       group.destinations = declared;
       ship.taken.clear(); // The fake keeps one store for the sequences of both kinds.
       ship.highest = 0;

@@ -262,12 +262,11 @@ public final class Operations {
   }
 
   private void setPaused(GroupRequest.SetPaused request, Consumer<GroupReply> then) {
-    List<DestinationQueue> queues = outbox.queuesNamed(request.destination());
-    if (queues.isEmpty()) {
+    if (outbox.queuesNamed(request.destination()).isEmpty()) {
       then.accept(noDestination(request.destination()));
       return;
     }
-    queues.forEach(queue -> queue.controls.setPaused(request.paused()));
+    outbox.setPaused(request.destination(), request.paused());
     decided((request.paused() ? "paused " : "resumed ") + request.destination(), List.of(), then);
   }
 

@@ -32,13 +32,11 @@ final class DestinationMatching {
     return metadata.restoredCommandId() == CommandId.NONE ? record : record.afterRestore(0);
   }
 
-  /** Whether the latest record of this name is paused. An operator pauses a name, of any kind. */
+  /** Whether a new kind starts paused. An operator pauses a name, of any kind. */
   static boolean isPaused(String name, List<AppliedDestination> logged) {
-    return logged.reversed().stream()
+    return logged.stream()
         .map(AppliedDestination::record)
-        .filter(record -> record.name().equals(name))
-        .limit(1)
-        .anyMatch(DestinationRecord::paused);
+        .anyMatch(record -> record.name().equals(name) && record.paused());
   }
 
   /** Describes a destination that has open effects and that this node does not declare. */

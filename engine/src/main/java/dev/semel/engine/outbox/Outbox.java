@@ -26,7 +26,9 @@ import dev.semel.vsr.port.PrimaryLog;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -62,6 +64,9 @@ public final class Outbox {
   private @Nullable String[] names = {};
 
   private final ExpiryWatermark watermark;
+
+  /** By number, the records that have no queue. */
+  private final Map<Integer, DestinationRecord> unusedRecords = new TreeMap<>();
 
   /** The index of the queue whose outcomes are taken next. */
   private int turn;
@@ -140,7 +145,8 @@ public final class Outbox {
               common, gate, limiter, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record = queue.destinationState.record();
       long lifetimeMillis = DestinationMatching.keyLifetimeMillis(destination, inherited);
-      boolean paused = record.paused() || DestinationMatching.isPaused(record.name(), logged);
+      boolean paused =
+          number == 0 ? DestinationMatching.isPaused(record.name(), logged) : record.paused();
       DestinationRecord matched = record.withKeyLifetime(lifetimeMillis).withPaused(paused);
       if (number == 0 || !matched.equals(record)) {
         queue.destinationState.update(matched);
@@ -149,11 +155,13 @@ public final class Outbox {
     }
     for (int number = 1; number <= logged.size(); number++) {
       AppliedDestination inherited = logged.get(number - 1);
-      if (needsQueue(inherited, declared) && queuesByNumber[number] == null) {
+      if (needsQueue(inherited) && queuesByNumber[number] == null) {
         RateLimiter standIn = new RateLimiter(DestinationMatching.standIn(inherited.record()));
 
         queuesByNumber[number] =
             new DestinationQueue(common, gate, standIn, number, inherited, true);
+      } else if (queuesByNumber[number] == null) {
+        unusedRecords.put(number, inherited.record());
       }
     }
     queues = Stream.of(queuesByNumber).filter(Objects::nonNull).toArray(DestinationQueue[]::new);
@@ -168,16 +176,12 @@ public final class Outbox {
   /**
    * Whether a destination that this node does not declare needs a queue. It does if it has open
    * effects, or if an operator gave up an effect that the receiver could still take under an
-   * earlier view's lease, because the new view must wait for that lease to end. It also does while
-   * it is paused and declared with another kind, so that a resume reaches both records.
+   * earlier view's lease, because the new view must wait for that lease to end.
    */
-  private static boolean needsQueue(
-      AppliedDestination undeclared, Collection<RateLimiter> declared) {
+  private static boolean needsQueue(AppliedDestination undeclared) {
     DestinationRecord record = undeclared.record();
     return undeclared.sequences().open() > 0
-        || (record.receiver().forgivenThrough() > 0 && record.leaseMillis() > 0)
-        || (record.paused()
-            && declared.stream().anyMatch(it -> it.destination().name().equals(record.name())));
+        || (record.receiver().forgivenThrough() > 0 && record.leaseMillis() > 0);
   }
 
   /** The queue for new effects to a destination, or null if this node does not declare it. */
@@ -203,6 +207,17 @@ public final class Outbox {
   /** A destination has a second queue if its kind was changed while effects were open. */
   public List<DestinationQueue> queuesNamed(String destination) {
     return Stream.of(queues).filter(queue -> queue.name().equals(destination)).toList();
+  }
+
+  /** Pauses or resumes every kind that has had this name, since any may be declared again. */
+  public void setPaused(String destination, boolean paused) {
+    queuesNamed(destination).forEach(queue -> queue.controls.setPaused(paused));
+    unusedRecords.forEach(
+        (number, record) -> {
+          if (record.name().equals(destination)) {
+            log.entry().destination(number, record.withPaused(paused));
+          }
+        });
   }
 
   public DestinationQueue queueOf(OpenEffect effect) {
