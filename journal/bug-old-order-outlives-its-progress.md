@@ -11,6 +11,6 @@ overlapped. Then 5 of 18 sampled old orders read `placed` again. A cancel of one
 record, which was written later. Larkfield takes an old order with no progress record for one that was just placed.
 
 **Tried and failed.** [Limiting what a record gains](bug-often-idle-key-keeps-its-records.md) shortens the time for which it shows, but does not keep the two
-records in order. No change to Larkfield has been tried.
+records in order. Larkfield cannot tell the two cases apart, since their records are the same. Extending a key's later records with its due ones is left to try.
 
-**Test.** None yet.
+**Test.** `LarkfieldTest.oneThatItSettledIsNotCancelledOnceItsProgressHasExpired`, which is expected to fail.
