@@ -24,6 +24,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator lets a group go on from copies of different ages, or from one of two histories. */
 class RestoreTest extends Script {
@@ -90,11 +91,7 @@ class RestoreTest extends Script {
   @CsvSource({"1, false", "2, false", "3, true", "5, true"})
   void aLastEntryIsCommonOnlyIfAMajorityOfTheCopiesHoldIt(int holders, boolean common) {
     long before = a.append("committed");
-    cutOff(five.subList(0, holders).toArray(ScriptedNode[]::new));
-    a.append("no copy's commit number covers this");
-    five.forEach(ScriptedNode::restartAsCopy);
-    heal();
-    runMillis(1_000);
+    putBackCopiesWithALastEntryAt(holders);
 
     acceptCopies(five, five);
     runMillis(3_000);
@@ -104,6 +101,26 @@ class RestoreTest extends Script {
     assertThat(restore.followsRestore()).isTrue();
     assertThat(restore.commonState())
         .isEqualTo(common ? new byte[0] : a.summarize(before, List.of()));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: rerun-recover-makes-acked-effects-unknown")
+  void itIsStillCommonWhenAnInterruptedRunIsRepeated() {
+    a.append("committed");
+    putBackCopiesWithALastEntryAt(4);
+    var first = logsOf(five).newestCopy(5);
+
+    acceptCopies(five, List.of(a, b));
+
+    assertThat(logsOf(five).newestCopy(5)).isEqualTo(first);
+  }
+
+  private void putBackCopiesWithALastEntryAt(int holders) {
+    cutOff(five.subList(0, holders).toArray(ScriptedNode[]::new));
+    a.append("no copy's commit number covers this");
+    five.forEach(ScriptedNode::restartAsCopy);
+    heal();
+    runMillis(1_000);
   }
 
   @Test

@@ -44,7 +44,12 @@ class BacklogScriptsTest {
   void commandsStopWhileTheOutcomesStillFitAndTheDrainIsNotSlowed() {
     fillWithBacklog(new Shop.Order(600, true));
 
-    assertThat(drainForUpTo(3)).isZero();
+    drainForUpTo(3);
+
+    // The primary is asked, since its status is up to 100 ms old.
+    GroupReply open =
+        semel.ask(semel.primary(0), 0, new GroupRequest.ListEffects(null, false, null, 1));
+    assertThat(((GroupReply.Effects) open).effects()).isEmpty();
   }
 
   @Test
