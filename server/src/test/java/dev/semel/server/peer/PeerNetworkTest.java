@@ -244,6 +244,7 @@ class PeerNetworkTest {
           .contains("node 1 is at " + nodes.get(0).peer());
     }
     assertThat(two.disconnections).isEmpty();
+    assertThat(two.losses).isEmpty();
   }
 
   @ParameterizedTest
