@@ -43,13 +43,16 @@ class BacklogScriptsTest {
   @Test
   void commandsStopWhileTheOutcomesStillFitAndTheDrainIsNotSlowed() {
     fillWithBacklog(new Shop.Order(600, true));
+    long endNanos = semel.world.now() + 3 * SECOND;
 
-    drainForUpTo(3);
+    drainForUpTo(2);
+    semel.run(endNanos - semel.world.now());
 
     // The primary is asked, since its status is up to 100 ms old.
     GroupReply open =
         semel.ask(semel.primary(0), 0, new GroupRequest.ListEffects(null, false, null, 1));
     assertThat(((GroupReply.Effects) open).effects()).isEmpty();
+    assertStillServing();
   }
 
   @Test
@@ -124,11 +127,15 @@ class BacklogScriptsTest {
   private long drainForUpTo(int seconds) {
     for (int second = 0; second < seconds && open() > 0; second++) {
       semel.run(SECOND);
-      assertThat(processes()).as("the nodes' processes").isEqualTo(processes);
-      GroupRequest query = new GroupRequest.Query("shop", "key 0", "paid", Map.of());
-      assertThat(semel.ask(semel.primary(0), 0, query)).isInstanceOf(GroupReply.Done.class);
+      assertStillServing();
     }
     return open();
+  }
+
+  private void assertStillServing() {
+    assertThat(processes()).as("the nodes' processes").isEqualTo(processes);
+    GroupRequest query = new GroupRequest.Query("shop", "key 0", "paid", Map.of());
+    assertThat(semel.ask(semel.primary(0), 0, query)).isInstanceOf(GroupReply.Done.class);
   }
 
   private void restartAll() {
