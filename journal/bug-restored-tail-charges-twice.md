@@ -8,7 +8,7 @@ retry charged the card. A restore of the backups charged it again, under the fir
 **Cause.** A restore took the lost history to have had every entry of the newest copy, and so each of its effects under the same ID and key.
 `recover keep` assumed the same of the history that it gave up.
 
-**Fix.** The operator's command names the last *common* entry: the highest commit number of any copy, or an entry of the newest view that most copies hold. The restore's
+**Fix.** The operator's command names the last *common* entry: the highest commit number of any copy, or an entry of the newest view that most copies hold [in that view](bug-restore-trusts-a-fetched-entry.md). The restore's
 entry lists the sequences issued by then. Later open effects are *uncertain*, and become unknown unless a handler chose the key. No entry is dropped. After `recover keep`
 no entry counts as common, since the state at the fork has usually been checkpointed away.
 
@@ -17,6 +17,4 @@ The restoring primary reads one row and its unstored entries on its loop.
 
 **Tried and failed.** Commit numbers alone lag by an entry even after a clean stop. An op in the restore's entry is no use to a replica that has checkpointed past it.
 
-**Limit.** An entry that most copies hold may still have been dropped, if one got it in a view change that failed, and the copies miss the view that replaced it.
-
-**Test.** `UncertainEffectsTest`, and `RestoreTest.aLastEntryIsCommonOnlyIfAMajorityOfTheCopiesHoldIt` in `vsr`.
+**Test.** `UncertainEffectsTest`, and `CommonEntryTest.aLastEntryIsCommonOnlyIfAMajorityOfTheCopiesHoldIt` in `vsr`.

@@ -1,12 +1,10 @@
 package dev.semel.vsr;
 
-import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
-import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Members;
@@ -16,23 +14,13 @@ import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.recovery.GroupLogs;
 import dev.semel.vsr.recovery.LogOutline;
-import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.RestoreViews;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator lets a group go on from copies of different ages, or from one of two histories. */
-class RestoreTest extends Script {
-  private static final long RESTORE_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
-  private static final long RESTORE_VIEW = RestoreViews.after(0, RESTORE_MILLIS);
-
-  private final List<ScriptedNode> five = List.of(a, b, c, d, e);
-
+class RestoreTest extends RestoreScript {
   @Test
   void theNewestCopyWinsThoughTheOlderOnesNeverHeardOfItsNode() {
     List<Runnable> rollBacks = five.stream().map(ScriptedNode::snapshotDisk).toList();
@@ -85,42 +73,6 @@ class RestoreTest extends Script {
     runMillis(5_000);
 
     assertThat(primary().committed()).containsExactly("only in the newest copy");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "3, true", "5, true"})
-  void aLastEntryIsCommonOnlyIfAMajorityOfTheCopiesHoldIt(int holders, boolean common) {
-    long before = a.append("committed");
-    putBackCopiesWithALastEntryAt(holders);
-
-    acceptCopies(five, five);
-    runMillis(3_000);
-
-    assertThat(primary().committed()).endsWith("no copy's commit number covers this");
-    Entry restore = primary().replica.log().between(before + 1, before + 2).getFirst();
-    assertThat(restore.followsRestore()).isTrue();
-    assertThat(restore.commonState())
-        .isEqualTo(common ? new byte[0] : a.summarize(before, List.of()));
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: rerun-recover-makes-acked-effects-unknown")
-  void itIsStillCommonWhenAnInterruptedRunIsRepeated() {
-    a.append("committed");
-    putBackCopiesWithALastEntryAt(4);
-    var first = logsOf(five).newestCopy(5);
-
-    acceptCopies(five, List.of(a, b));
-
-    assertThat(logsOf(five).newestCopy(5)).isEqualTo(first);
-  }
-
-  private void putBackCopiesWithALastEntryAt(int holders) {
-    cutOff(five.subList(0, holders).toArray(ScriptedNode[]::new));
-    a.append("no copy's commit number covers this");
-    five.forEach(ScriptedNode::restartAsCopy);
-    heal();
-    runMillis(1_000);
   }
 
   @Test
@@ -301,7 +253,17 @@ class RestoreTest extends Script {
   private static LogOutline copyOf(long restoreMillis, int epoch) {
     EntryId end = new EntryId((long) epoch << Integer.SIZE, epoch);
     return new LogOutline(
-        new LogTimeline(restoreMillis, 0), epoch, true, true, false, end, end, end, List.of());
+        new LogTimeline(restoreMillis, 0),
+        epoch,
+        true,
+        true,
+        false,
+        EntryId.NONE,
+        false,
+        end,
+        end,
+        end,
+        List.of());
   }
 
   /** Leaves e down, with commits that the other four have replaced. */
@@ -318,13 +280,6 @@ class RestoreTest extends Script {
     runMillis(500);
   }
 
-  private ScriptedNode addLearner() {
-    ScriptedNode learner = addNode();
-    a.replica.primaryRole().setLearner(learner.self);
-    runMillis(500);
-    return learner;
-  }
-
   private void putBackCopiesOfWhichEIsNewest() {
     List<Runnable> rollBacks =
         List.of(a, b, c, d).stream().map(ScriptedNode::snapshotDisk).toList();
@@ -332,18 +287,5 @@ class RestoreTest extends Script {
     rollBacks.forEach(Runnable::run);
     five.forEach(ScriptedNode::restartAsCopy);
     runMillis(1_000);
-  }
-
-  private static void acceptCopies(List<ScriptedNode> up, List<ScriptedNode> reached) {
-    GroupLogs logs = logsOf(up);
-    RestorePoint newest = logs.newestCopy(5).orElseThrow();
-    reached.stream()
-        .filter(node -> logs.voters().contains(node.self.node()))
-        .forEach(node -> node.replica.restore(RESTORE_VIEW, RESTORE_MILLIS, newest));
-  }
-
-  private static GroupLogs logsOf(List<ScriptedNode> nodes) {
-    return new GroupLogs(
-        nodes.stream().collect(toMap(node -> node.self.node(), node -> node.replica.outline())));
   }
 }

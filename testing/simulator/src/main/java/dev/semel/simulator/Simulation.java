@@ -95,7 +95,7 @@ public final class Simulation {
     operator = new FakeOperator(world, history, client, services.ledger());
     watcher = new StatusWatcher(world, history, client, this::primaries);
     nemesis = new Nemesis(world, history, cluster, logs, services, clients);
-    restoredCluster = new RestoredCluster(world, catalogues.intents()::size);
+    restoredCluster = new RestoredCluster(world);
     List.of(
             logs,
             new StoredState(logs),

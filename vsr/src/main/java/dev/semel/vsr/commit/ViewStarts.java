@@ -2,7 +2,6 @@ package dev.semel.vsr.commit;
 
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.EntryId;
-import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import java.util.List;
@@ -25,18 +24,28 @@ final class ViewStarts {
   /** An op would not do, since a backup may checkpoint past it before it gets this entry. */
   private static byte[] commonState(ReplicaState state) {
     ReplicaLog log = state.log;
-    long common = commonOp(state.provenance(), log);
+    long common = commonOp(state);
     long stored = Math.min(common, log.checkpoint().op());
     return common == log.lastOp()
         ? new byte[0]
         : state.host.summarize(common, stored == common ? List.of() : log.between(stored, common));
   }
 
-  /** The operator's command may not have reached this replica, or have named another log. */
-  private static long commonOp(Provenance provenance, ReplicaLog log) {
-    EntryId named = provenance.commonEntry();
-    return provenance.restoreView() != 0 && log.holds(named.op(), named.view())
+  /**
+   * The operator's command may not have reached this replica, or have named another log, or have
+   * been carried out already. An earlier restore's entry has dealt with all that lies before it.
+   */
+  private static long commonOp(ReplicaState state) {
+    ReplicaLog log = state.log;
+    EntryId named = state.provenance().commonEntry();
+    if (state.pendingRestoreView() == 0 || !log.holds(named.op(), named.view())) {
+      return log.commit();
+    }
+    return named.equals(EntryId.NONE)
         ? named.op()
-        : log.commit();
+        : log.between(log.commit(), log.lastOp()).stream()
+            .filter(Entry::followsRestore)
+            .mapToLong(Entry::op)
+            .reduce(named.op(), Math::max);
   }
 }

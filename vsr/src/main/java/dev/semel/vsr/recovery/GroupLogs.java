@@ -4,12 +4,15 @@ import static java.util.Comparator.comparing;
 
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.EntryId;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Chooses the log that a restore goes on from. No replica can do that, since each knows only the
@@ -44,22 +47,38 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
         .map(last -> new RestorePoint(furthest.epoch(), last, lastCommitted(last, memberCount)));
   }
 
-  /**
-   * The last entry of the newest log that is known to have committed. Stored commit numbers lag, so
-   * an entry of that log's last view also counts if a majority holds it. A replica that is being
-   * restored is no part of that majority, since the restore itself may have given it the entry.
-   */
+  /** The last entry of the newest log that is known to have committed. */
   private EntryId lastCommitted(EntryId newest, int memberCount) {
     EntryId commit = logOf(mostCommitted()).commit();
+    return Stream.concat(heldByMajority(newest, memberCount).stream(), namedEarlier(newest))
+        .reduce(commit, BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
+
+  /**
+   * Stored commit numbers lag, so an entry of the newest log's last view also counts if a majority
+   * holds it in that view. A replica that has left the view, or is being restored, may have got the
+   * entry from a view change that failed, and a still later view may have dropped it.
+   */
+  private Optional<EntryId> heldByMajority(EntryId newest, int memberCount) {
     return voters().stream()
         .map(this::logOf)
-        .filter(log -> !log.restoring() && log.last().view() == newest.view())
+        .filter(log -> !log.restoring() && !log.inLaterView())
         .map(LogOutline::last)
+        .filter(last -> last.view() == newest.view())
         .sorted(Comparator.reverseOrder())
         .skip(memberCount / 2)
-        .findFirst()
-        .filter(held -> held.compareTo(commit) > 0)
-        .orElse(commit);
+        .findFirst();
+  }
+
+  /**
+   * The common entries that earlier rounds of this restore found, when the copies were untouched.
+   * One may lie beyond the newest log's end, if the operator has given up its holders since.
+   */
+  private Stream<EntryId> namedEarlier(EntryId newest) {
+    return voters().stream()
+        .map(this::logOf)
+        .filter(log -> log.restoring() && log.commonEntry().view() <= newest.view())
+        .map(log -> Collections.min(List.of(log.commonEntry(), newest)));
   }
 
   /** The members that have reached the latest epoch. */

@@ -15,6 +15,8 @@ import java.util.Objects;
  * @param votes whether the replica is a member of its epoch
  * @param copy whether it runs on copied files that no operator has accepted
  * @param restoring whether an operator has accepted it, and its group has yet to jump
+ * @param commonEntry the {@linkplain RestorePoint#commonEntry common entry} that it was told then
+ * @param inLaterView whether it has left the view of its last entry
  * @param base the last entry that has left memory
  * @param viewStarts the first entry of each view after {@code base}, and of the earlier views that
  *     may have dropped a committed entry
@@ -25,13 +27,16 @@ public record LogOutline(
     boolean votes,
     boolean copy,
     boolean restoring,
+    EntryId commonEntry,
+    boolean inLaterView,
     EntryId base,
     EntryId commit,
     EntryId last,
     List<EntryId> viewStarts) {
   public LogOutline {
-    // The status of an earlier release names no timeline.
+    // The status of an earlier release names no timeline and no common entry.
     timeline = Objects.requireNonNullElse(timeline, LogTimeline.FIRST);
+    commonEntry = Objects.requireNonNullElse(commonEntry, EntryId.NONE);
   }
 
   public static LogOutline of(ReplicaState state) {
@@ -51,6 +56,8 @@ public record LogOutline(
         state.votes(),
         state.isCopy(),
         state.pendingRestoreView() != 0,
+        state.provenance().commonEntry(),
+        state.view() > log.lastView(),
         entryAt(log, log.baseOp()),
         entryAt(log, log.commit()),
         entryAt(log, log.lastOp()),

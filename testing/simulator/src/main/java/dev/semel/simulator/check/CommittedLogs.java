@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Agreement: all replicas commit the same entry at each op. This class keeps each group's committed
@@ -104,12 +105,35 @@ public final class CommittedLogs implements Checker {
     entries.get(group).add(entry);
     of(group).add(new Point(entry.op(), entry.view(), members, image, world.now()));
     count(entry, last.members(), members);
+    addDecisions(changes, committed).forEach(it -> history.record(new Event.Committed(it)));
+  }
+
+  /** Whether the entry is in the group's committed log. */
+  boolean holds(int group, Entry entry) {
+    return entry.op() < of(group).size()
+        && of(group).get((int) entry.op()).entryView() == entry.view();
+  }
+
+  /** The decisions that these changes add to the known ones, each after its parent. */
+  List<Decision> addDecisions(GroupChanges changes, Set<Decision> known) {
+    List<Decision> added = new ArrayList<>();
     for (Change change : changes.permanent()) {
-      byte[] value = change.value();
-      if (value != null && new String(change.key(), ISO_8859_1).endsWith(ChainApp.HEAD)) {
-        announce(catalogues.decisions().named(value));
+      Decision next = headIn(change.key(), change.value());
+      // One entry may hold several decisions of a key, of which only the last shows in its head.
+      for (int first = added.size(); next != null; ) {
+        added.add(first, next);
+        known.add(next);
+        next = known.contains(next.parent()) ? null : next.parent();
       }
     }
+    return added;
+  }
+
+  /** The decision that a row names, if it is a key's head. */
+  @Nullable Decision headIn(byte[] key, byte @Nullable [] value) {
+    return value != null && new String(key, ISO_8859_1).endsWith(ChainApp.HEAD)
+        ? catalogues.decisions().named(value)
+        : null;
   }
 
   /**
@@ -120,16 +144,6 @@ public final class CommittedLogs implements Checker {
     return entry.kind() == Entry.Kind.VIEW_START
         && entry.view() > last.entryView()
         && Members.epochOf(entry.view()) == Members.epochOf(last.entryView());
-  }
-
-  /** One entry may hold several decisions of a key, of which only the last shows in its head. */
-  private void announce(Decision decision) {
-    Decision parent = decision.parent();
-    if (parent != null && !committed.contains(parent)) {
-      announce(parent);
-    }
-    committed.add(decision);
-    history.record(new Event.Committed(decision));
   }
 
   private void count(Entry entry, Members before, Members after) {

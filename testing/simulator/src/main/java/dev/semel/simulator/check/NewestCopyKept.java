@@ -31,7 +31,7 @@ public final class NewestCopyKept implements Checker {
     if (event instanceof Event.Learnt(int _, int group, Entry entry)
         && entry.followsRestore()
         && entry.op() <= committed.getOrDefault(group, 0L)
-        && before.of(group).get((int) entry.op()).entryView() != entry.view()) {
+        && !before.holds(group, entry)) {
       throw new Violation(
           "a restore goes on from the newest copy",
           event + ", but a copy had committed op " + committed.get(group));

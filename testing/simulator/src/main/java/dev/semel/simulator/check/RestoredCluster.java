@@ -10,19 +10,17 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
-import dev.semel.vsr.message.Message;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What still holds after a restore that loses commits. No effect happens twice, and no destination
  * halts over what the cluster has lost. Every fenced effect happens that is in the copy, or that a
- * later command emits, unless no copy can show that it committed and an operator resolves it.
+ * later command emits, with no operator's help unless the copies did not show it to be committed.
  */
 public final class RestoredCluster implements Checker {
   private enum Phase {
@@ -33,13 +31,7 @@ public final class RestoredCluster implements Checker {
 
   private record Source(Provider provider, int group) {}
 
-  private record View(long number, long sinceNanos) {}
-
-  /** A stored commit number covers every entry that is this old. */
-  private static final long COMMIT_LAG_NANOS = 4 * World.SECOND;
-
   private final World world;
-  private final IntSupplier lastIntent;
   private final ExactlyOnce atMostOnce = new ExactlyOnce();
   private final DroppedEffects dropped;
   private final Set<Integer> owed = new LinkedHashSet<>();
@@ -59,18 +51,12 @@ public final class RestoredCluster implements Checker {
    */
   private final Set<Source> mayAlarm = new HashSet<>();
 
-  /** By intent, for those that committed before the backup. */
-  private final Map<Integer, Long> committedNanos = new HashMap<>();
-
-  /** By group, the highest view before the restore. */
-  private final Map<Integer, View> lastViews = new HashMap<>();
+  /** The intents of the entries that the restore kept, and that no copy showed to be committed. */
+  private final Set<Integer> unproved = new HashSet<>();
 
   private Phase phase = Phase.BEFORE_BACKUP;
-  private long backupNanos;
-  private int lastIntentBeforeRestore;
 
-  public RestoredCluster(World world, IntSupplier lastIntent) {
-    this.lastIntent = lastIntent;
+  public RestoredCluster(World world) {
     this.world = world;
     dropped = new DroppedEffects(world);
   }
@@ -84,22 +70,14 @@ public final class RestoredCluster implements Checker {
       dropped.beforeRestore(event);
     }
     switch (event) {
-      case Event.ClusterBackedUp _ -> {
-        phase = Phase.TO_BE_LOST;
-        backupNanos = world.now();
-      }
-      case Event.MessageSent(var _, int group, Message message) when phase != Phase.RESTORED ->
-          lastViews.merge(
-              group,
-              new View(message.view(), world.now()),
-              (old, seen) -> seen.number() > old.number() ? seen : old);
-      case Event.ClusterRestored _ -> {
-        phase = Phase.RESTORED;
-        lastIntentBeforeRestore = lastIntent.getAsInt();
-      }
-      case Event.Committed(Decision decision) when phase == Phase.BEFORE_BACKUP -> {
+      case Event.ClusterBackedUp _ -> phase = Phase.TO_BE_LOST;
+      case Event.ClusterRestored _ -> phase = Phase.RESTORED;
+      case Event.Committed(Decision decision) when phase == Phase.BEFORE_BACKUP -> owe(decision);
+      case Event.Kept(Decision decision, boolean proved) -> {
         owe(decision);
-        decision.intents().forEach(intent -> committedNanos.put(intent.number(), world.now()));
+        if (!proved) {
+          decision.intents().forEach(intent -> unproved.add(intent.number()));
+        }
       }
       case Event.Answered(var _, GroupReply.Done _, Decision decision)
           when phase == Phase.RESTORED
@@ -122,9 +100,12 @@ public final class RestoredCluster implements Checker {
           gaveUp.add(new Source(provider, resolve.id().group()));
         }
       }
-      case Event.Deciding(int intent, GroupRequest.ResolveEffect resolve)
-          when mayLookUncommitted(intent, resolve.id().group()) ->
+      case Event.Deciding(int intent, GroupRequest.ResolveEffect _)
+          when unproved.contains(intent) ->
           ended.add(intent);
+      case Event.Deciding(int intent, GroupRequest.RepeatEffect _)
+          when phase == Phase.RESTORED && isOutstanding(intent) && !unproved.contains(intent) ->
+          throw new Violation("a restored cluster sends what had committed", event.toString());
       case Event.Restored(Provider provider, var _) ->
           gaveUp.stream().filter(source -> source.provider() == provider).forEach(mayAlarm::add);
       case Event.Alarmed(Provider provider, int group, String _)
@@ -140,24 +121,14 @@ public final class RestoredCluster implements Checker {
   @Override
   public @Nullable String unfinished() {
     return owed.stream()
-        .filter(intent -> phase == Phase.RESTORED && !ended.contains(intent))
+        .filter(intent -> phase == Phase.RESTORED && isOutstanding(intent))
         .findFirst()
         .map(intent -> "nothing has acted on intent " + intent)
         .orElse(null);
   }
 
-  /**
-   * Whether the restore may have had to make this effect unknown. The copies' commit numbers may
-   * not cover it, and that most copies hold it proves nothing once the newest is of a later view.
-   */
-  private boolean mayLookUncommitted(int intent, int group) {
-    Long nanos = committedNanos.get(intent);
-    if (nanos == null) {
-      // It had not committed by the backup, though the newest copy may answer its command's repeat.
-      return intent <= lastIntentBeforeRestore;
-    }
-    View last = lastViews.get(group);
-    return last != null && backupNanos - nanos < COMMIT_LAG_NANOS && last.sinceNanos() >= nanos;
+  private boolean isOutstanding(int intent) {
+    return owed.contains(intent) && !ended.contains(intent);
   }
 
   private void owe(Decision decision) {

@@ -8,6 +8,7 @@ import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.GroupStatus.State;
 import dev.semel.simulator.check.CommittedLogs;
 import dev.semel.simulator.check.NewestCopyKept;
+import dev.semel.simulator.check.RestoredLogs;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
@@ -82,6 +83,7 @@ final class CopiedFolders {
   void restoreOlderCopies(long lostNanos, Runnable onRestored) {
     context.history.record(new Event.ClusterBackedUp());
     refund = () -> {};
+    RestoredLogs restored = new RestoredLogs(context.history, logs);
     Map<Machine, Backup> backups = backUpWithin(lostNanos);
     context.after(
         lostNanos,
@@ -96,7 +98,8 @@ final class CopiedFolders {
           context.history.record(new Event.ClusterRestored());
           NewestCopyKept checker = new NewestCopyKept(logs);
           context.history.add(checker);
-          context.after(DOWN_NANOS, () -> recoverOnceAllAreUp(checker));
+          context.history.add(restored);
+          context.after(DOWN_NANOS, () -> recoverOnceAllAreUp(checker, restored));
         });
   }
 
@@ -132,10 +135,10 @@ final class CopiedFolders {
   }
 
   /** The command refuses to run while a node is down. The restore may have undone the last move. */
-  private void recoverOnceAllAreUp(NewestCopyKept checker) {
+  private void recoverOnceAllAreUp(NewestCopyKept checker, RestoredLogs restored) {
     noteCopies(checker);
     if (!machines.stream().allMatch(it -> it.process() != null && it.process().hasBooted())) {
-      context.after(20 * MILLI, () -> recoverOnceAllAreUp(checker));
+      context.after(20 * MILLI, () -> recoverOnceAllAreUp(checker, restored));
       return;
     }
     Assignment wanted = context.cluster.assignment();
@@ -144,6 +147,9 @@ final class CopiedFolders {
         2 * GroupStatus.PERIOD_NANOS + context.prng.millis(0, 1_000),
         () -> {
           noteCopies(checker);
+          for (Machine machine : machines) {
+            Cluster.statusOf(machine).forEach(it -> restored.note(it, !machine.isTampered()));
+          }
           recoverCopies(machines.getFirst().wallMillis(), () -> {});
         });
   }

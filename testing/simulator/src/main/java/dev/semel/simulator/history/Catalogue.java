@@ -24,10 +24,6 @@ public final class Catalogue<T> {
     return items.getLast();
   }
 
-  public int size() {
-    return items.size();
-  }
-
   public T get(int number) {
     return items.get(number - 1);
   }

@@ -109,6 +109,9 @@ public sealed interface Event {
   /** Every node has been put back from that copy. */
   record ClusterRestored() implements Event {}
 
+  /** The restored log holds a decision. {@code proved} if the copies showed it to be committed. */
+  record Kept(Decision decision, boolean proved) implements Event {}
+
   /** A fenced service has decided a call in this view, and has made that durable. */
   record Admitted(Provider provider, int group, long view, long arrivedNanos) implements Event {}
 

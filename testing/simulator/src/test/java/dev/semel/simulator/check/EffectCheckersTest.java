@@ -25,7 +25,6 @@ import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
-import dev.semel.vsr.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -143,11 +142,9 @@ class EffectCheckersTest {
 
   /** An operator gives up a fenced effect, these things happen, and the cluster is restored. */
   private Checker restoredClusterAfter(Event... events) {
-    Checker checker = new RestoredCluster(world, () -> 3);
-    checker.observe(
-        committed(new Decision.Read(), List.of(new EmittedEffect(1, 1, Provider.PAYMENT, true))));
-    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
-    checker.observe(new Event.Deciding(1, new GroupRequest.ResolveEffect(ID, no, null, 0)));
+    Checker checker = new RestoredCluster(world);
+    checker.observe(new Event.Committed(payment(1)));
+    checker.observe(givingUp(1));
     List.of(events).forEach(checker::observe);
     checker.observe(new Event.ClusterBackedUp());
     checker.observe(new Event.ClusterRestored());
@@ -170,40 +167,35 @@ class EffectCheckersTest {
   @Test
   void anEffectOfACommandThatFollowedTheRestoreMayNotBeGivenUp() {
     Checker checker = restoredClusterAfter();
-    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
     GroupReply done = new GroupReply.Done(0, 5, 1, 200, new byte[0], List.of(), true, false);
-    for (int intent : List.of(2, 4)) {
-      Decision.Cause cause = new Decision.Command(new ClientCommand(intent, "k", "once"), false);
-      var emitted = List.of(new EmittedEffect(intent, 1, Provider.PAYMENT, true));
-      Decision decision = committed(cause, emitted).decision();
-      checker.observe(new Event.Answered(new Attempt(1, 1, 0, SHOW, null), done, decision));
-      checker.observe(new Event.Deciding(intent, new GroupRequest.ResolveEffect(ID, no, null, 0)));
-    }
+    checker.observe(new Event.Answered(new Attempt(1, 1, 0, SHOW, null), done, payment(2)));
+    checker.observe(givingUp(2));
 
-    assertThat(checker.unfinished()).isEqualTo("nothing has acted on intent 4");
+    assertThat(checker.unfinished()).isEqualTo("nothing has acted on intent 2");
   }
 
   @Test
-  void aRestoredEffectMayBeResolvedOnlyIfItIsRecentAndAViewChangeFollowed() {
-    assertThat(excusesAResolveAfterTheRestore(100, true)).isTrue();
-    assertThat(excusesAResolveAfterTheRestore(100, false)).isFalse();
-    assertThat(excusesAResolveAfterTheRestore(5_000, true)).isFalse();
+  void aRestoredEffectMayNeedAnOperatorOnlyIfNoCopyShowedThatItCommitted() {
+    Checker checker = restoredClusterAfter();
+    checker.observe(new Event.Kept(payment(2), false));
+    checker.observe(new Event.Kept(payment(3), true));
+    checker.observe(new Event.Deciding(2, new GroupRequest.RepeatEffect(ID, 0)));
+    checker.observe(givingUp(2));
+    checker.observe(givingUp(3));
+
+    assertThat(checker.unfinished()).isEqualTo("nothing has acted on intent 3");
+    rejects(checker, "sends what", new Event.Deciding(3, new GroupRequest.RepeatEffect(ID, 0)));
   }
 
-  private boolean excusesAResolveAfterTheRestore(long ageMillis, boolean viewChange) {
-    Checker checker = new RestoredCluster(world, () -> 3);
-    checker.observe(
-        committed(new Decision.Read(), List.of(new EmittedEffect(1, 1, Provider.PAYMENT, true))));
-    world.after(ageMillis * World.MILLI, () -> {});
-    world.step();
-    checker.observe(new Event.ClusterBackedUp());
-    if (viewChange) {
-      checker.observe(new Event.MessageSent(new Member(1, 1), 0, new Message.HigherView(6)));
-    }
-    checker.observe(new Event.ClusterRestored());
+  private Decision payment(int intent) {
+    Decision.Cause cause = new Decision.Command(new ClientCommand(intent, "k", "once"), false);
+    return committed(cause, List.of(new EmittedEffect(intent, 1, Provider.PAYMENT, true)))
+        .decision();
+  }
+
+  private static Event givingUp(int intent) {
     ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
-    checker.observe(new Event.Deciding(1, new GroupRequest.ResolveEffect(ID, no, null, 0)));
-    return checker.unfinished() == null;
+    return new Event.Deciding(intent, new GroupRequest.ResolveEffect(ID, no, null, 0));
   }
 
   @Test
