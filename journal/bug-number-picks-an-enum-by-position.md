@@ -10,6 +10,6 @@ feature.
 **Fix.** Every mapper now refuses positions. One small rule allows them where `@JsonFormat` has the enum written as a number, which now also works in
 an input. The same change refuses `""` for a primitive number or boolean, which had bound as 0 or false.
 
-**Cost.** An outcome that relied on a position stays pending until its type is mended.
+**Cost.** An outcome that relied on a position, stays pending or on `""`, stays pending until its type is mended. The changelog has those steps.
 
 **Test.** `AnnotationsTest.aValueThatWouldChangeDoesNotBind`, `whatAFormatWritesBindsEverywhere` and `emptyTextIsNeitherZeroNorFalse`.

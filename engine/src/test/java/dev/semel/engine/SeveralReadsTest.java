@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.semel.api.Transaction;
 import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.request.GroupReply;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -98,6 +100,78 @@ class SeveralReadsTest {
           });
       assertThat(stored("it")).contains("'status':'open'", "points").doesNotContain("sent", "lost");
     }
+  }
+
+  @Test
+  void aFieldThatAnotherClassReadsUnderAnAliasIsMigrated() {
+    record Old(@JsonAlias("points") long score) {}
+    run(
+        tx -> {
+          tx.get("order", Old.class);
+          tx.put("order", order(tx));
+        });
+    assertThat(stored("order")).isEqualTo(ORDER.replace(",'points':5", ""));
+  }
+
+  @Test
+  void aRecordThatWasAlsoReadAsAMapIsNeitherRewrittenNorMovedWithoutItsFields() {
+    record Loose(Object lines) {}
+    for (Class<?> type : List.of(Map.class, Object.class, Loose.class)) {
+      for (String name : List.of("order", "moved")) {
+        GroupReply reply =
+            app.run(
+                tx -> {
+                  tx.get("order", type);
+                  tx.put(name, order(tx));
+                  tx.delete(name.equals("moved") ? "order" : "moved");
+                });
+        assertThat(CommandsTest.problem(reply)).isEqualTo(GroupReply.Problem.HANDLER_FAILED);
+        assertThat(stored("order")).isEqualTo(ORDER);
+      }
+    }
+  }
+
+  @Test
+  void butItCanBeCopiedOrRewrittenByAClassThatNamesThem() {
+    @JsonIgnoreProperties({"lines", "points"})
+    record Trimmed(String status) {}
+    run(
+        tx -> {
+          tx.get("order", Map.class);
+          tx.put("head", tx.get("order", Head.class).orElseThrow());
+        });
+    run(
+        tx -> {
+          tx.get("order", Map.class);
+          tx.put("order", tx.get("order", Trimmed.class).orElseThrow());
+        });
+    assertThat(List.of(stored("head"), stored("order"))).containsOnly("{'status':'open'}");
+  }
+
+  @Test
+  void theFieldsOfADeletedRecordStayGoneWhenItsNameIsUsedAgain() {
+    run(
+        tx -> {
+          order(tx);
+          tx.delete("order");
+          tx.put("order", new Head("new"));
+          tx.get("order", Head.class);
+          tx.put("order", new Order("new", List.of()));
+        });
+    assertThat(stored("order")).isEqualTo("{'status':'new','lines':[]}");
+  }
+
+  @Test
+  void aCopyThatIsReadBackAndRewrittenHasTheFieldsOnlyIfItWasMoved() {
+    Consumer<Transaction> copy =
+        tx -> {
+          tx.put("copy", order(tx));
+          tx.put("copy", tx.get("copy", Order.class).orElseThrow());
+        };
+    run(copy);
+    assertThat(stored("copy")).doesNotContain("points");
+    run(copy.andThen(tx -> tx.delete("order")));
+    assertThat(stored("copy")).isEqualTo(ORDER);
   }
 
   @Test

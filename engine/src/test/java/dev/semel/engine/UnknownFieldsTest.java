@@ -56,7 +56,7 @@ class UnknownFieldsTest {
         .isEqualTo(
             """
             {"cents":2,"byName":{"a":{"item":"a","count":5,"gift":true}},\
-            "lines":[{"item":"oat","count":1},{"item":"jam","count":3},\
+            "lines":[{"item":"oat","count":1},{"item":"jam","count":3,"gift":null},\
             {"item":"tea","count":1,"gift":true}],"points":1.50,"tier":{"name":"gold"}}""");
   }
 
@@ -103,7 +103,7 @@ class UnknownFieldsTest {
     assertThat(app.read("it")).isEqualTo(LINES);
 
     rewrite(Line[].class, old -> new Line[] {old[1]});
-    assertThat(app.read("it")).isEqualTo("[{\"item\":\"jam\",\"count\":2}]");
+    assertThat(app.read("it")).isEqualTo("[{\"item\":\"jam\",\"count\":2,\"gift\":null}]");
   }
 
   @Test

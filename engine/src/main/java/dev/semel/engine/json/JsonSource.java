@@ -2,8 +2,11 @@ package dev.semel.engine.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.IOException;
 
 /** Where JSON comes from, which decides how strictly it is read. */
 enum JsonSource {
@@ -46,5 +49,12 @@ enum JsonSource {
    */
   JsonFactory newFactory() {
     return template.copy();
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The reader has the type.
+  <T> T bind(byte[] json, ObjectReader reader) throws IOException {
+    try (JsonParser parser = newFactory().createParser(json)) {
+      return reader.readValue(parser);
+    }
   }
 }

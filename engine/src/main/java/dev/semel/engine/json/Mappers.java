@@ -46,19 +46,10 @@ final class Mappers {
    * Reads and writes records. They keep a time's zone ID, so that they read back as written.
    * Replies and effects leave it out, because their readers expect plain ISO 8601.
    */
-  static final Binder RECORDS =
-      new Binder(
-          common(JsonSource.RECORD)
-              .annotationIntrospector(new RecordAnnotations())
-              .addModule(OwnJackson.module(false))
-              .addModule(
-                  new SimpleModule("unknown-fields")
-                      .setDeserializerModifier(new UnknownFields.Collecting()))
-              .addModule(
-                  new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
-              .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-              .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)
-              .build());
+  static final Binder RECORDS = records(new NoFallbacks());
+
+  /** Reads the records that {@link #RECORDS} cannot, if their annotations say how. */
+  static final Binder RECORDS_WITH_FALLBACKS = records(new RecordAnnotations());
 
   /** For JSON that no handler binds, so it takes trees and all of Jackson's annotations. */
   static final Binder PLAIN =
@@ -68,6 +59,21 @@ final class Mappers {
               .build());
 
   private Mappers() {}
+
+  private static Binder records(RecordAnnotations annotations) {
+    return new Binder(
+        common(JsonSource.RECORD)
+            .annotationIntrospector(annotations)
+            .addModule(OwnJackson.module(false))
+            .addModule(
+                new SimpleModule("unknown-fields")
+                    .setDeserializerModifier(new UnknownFields.Collecting()))
+            .addModule(
+                new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+            .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
+            .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)
+            .build());
+  }
 
   private static JsonMapper.Builder common(JsonSource source) {
     JsonMapper.Builder builder =

@@ -22,7 +22,34 @@ import org.jspecify.annotations.Nullable;
  * this.
  */
 public final class PartlyKnownRecords {
-  private record Read(String name, StoredRecord<?> record) {}
+  /** One version of a record, as one class. */
+  private static final class Read {
+    final String name;
+    final StoredRecord<?> record;
+
+    /** How often the run had deleted the record before. */
+    final int deletions;
+
+    /** By field, if the run has put this version with fields that it borrowed. */
+    final Map<String, Set<Read>> lenders;
+
+    Read(String name, StoredRecord<?> record, int deletions, Map<String, Set<Read>> lenders) {
+      this.name = name;
+      this.record = record;
+      this.deletions = deletions;
+      this.lenders = lenders;
+    }
+  }
+
+  /** The fields of one object that was read, which its successor is to keep. */
+  private record Unknown(Read read, Object instance, Map<String, TokenBuffer> fields) {
+    List<String> withValues() {
+      return UnknownFields.namesWithValues(fields);
+    }
+  }
+
+  private static final String IF_REMOVED =
+      "if a field was removed on purpose, name it in @JsonIgnoreProperties";
 
   /** Each version of a record that was read, once for each class. */
   private final List<Read> allReads = new ArrayList<>();
@@ -32,15 +59,16 @@ public final class PartlyKnownRecords {
 
   private @Nullable RepeatedReads repeats;
 
-  private final Set<String> deleted = new HashSet<>();
+  /** How often each record has been deleted. */
+  private final Map<String, Integer> deletions = new HashMap<>();
 
   /** The reads whose records the run has since put or deleted, so that their objects may move. */
   private final Set<Read> superseded = new HashSet<>();
 
   /** By the name under which the value was put. */
-  private final Map<String, BorrowedFields<Read>> borrowed = new HashMap<>();
+  private final Map<String, KeptFields<Read>> borrowed = new HashMap<>();
 
-  /** The read that each object came from. It is null until some read has an unknown field. */
+  /** The read that each object came from. It is null until some read is only partly known. */
   private @Nullable IdentityHashMap<Object, Read> origins;
 
   /** The values that came from outside: the input, or an outcome's body. */
@@ -51,25 +79,37 @@ public final class PartlyKnownRecords {
   /** Binds a record. The array must not change afterwards. */
   public <T> T read(String name, byte[] json, Class<T> type) {
     StoredRecord<T> record = new StoredRecord<>(json, type);
-    Read read = new Read(name, record);
     Map<Class<?>, Read> sameName = reads.computeIfAbsent(name, _ -> new LinkedHashMap<>());
     Read earlier = sameName.get(record.value().getClass());
-    deleted.remove(name);
-    if (earlier != null && earlier.record.isRepeatedBy(record)) {
+    if (earlier != null && !isDeleted(earlier) && earlier.record.isRepeatedBy(record)) {
       repeats = repeats == null ? new RepeatedReads() : repeats;
       repeats.add(earlier.record, record);
       return record.value();
     }
+    Read read = new Read(name, record, deletions.getOrDefault(name, 0), lendersOf(name));
     sameName.put(record.value().getClass(), read);
     allReads.add(read);
     if (origins != null) {
       index(read, origins);
-    } else if (record.hasUnknownFields()) {
+    } else if (record.isPartlyKnown()) {
       IdentityHashMap<Object, Read> all = new IdentityHashMap<>();
       allReads.forEach(each -> index(each, all));
       origins = all;
     }
     return record.value();
+  }
+
+  private Map<String, Set<Read>> lendersOf(String name) {
+    KeptFields<Read> kept = borrowed.get(name);
+    try {
+      return kept == null ? Map.of() : kept.lendersByName();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean isDeleted(Read read) {
+    return read.deletions < deletions.getOrDefault(read.name, 0);
   }
 
   private Object firstOf(Object instance) {
@@ -86,7 +126,7 @@ public final class PartlyKnownRecords {
   }
 
   public void onDeleted(String name) {
-    deleted.add(name);
+    deletions.merge(name, 1, Integer::sum);
     onWritten(name);
   }
 
@@ -117,25 +157,31 @@ public final class PartlyKnownRecords {
     WrittenObject.Tree next = WrittenObject.treeOf(value);
     Read replaced = replacedBy(name, value);
     Predecessors predecessors = replaced == null ? null : search(replaced, next, origins);
-    BorrowedFields<Read> fromOthers = new BorrowedFields<>(next.json());
+    KeptFields<Read> kept = new KeptFields<>(next.bytes());
     for (WrittenObject object : next.objects()) {
       WrittenObject old = predecessors == null ? null : predecessors.of(object);
       Object instance = firstOf(object.value);
       Read origin = origins.get(instance);
       if (old != null && replaced != null) {
-        add(object, unknownFields(replaced, old));
+        keep(kept, object, unknownFields(replaced, old), false);
       } else if (origin != null && origin.name.equals(name)) {
-        add(object, deleted.contains(name) ? Map.of() : unknownFields(origin, instance));
-      } else if (origin != null && !isSummary(origin, instance, object)) {
-        add(object, unknownFields(origin, instance))
-            .forEach(field -> fromOthers.add(origin, object.json(), field));
+        if (!isDeleted(origin)) {
+          keep(kept, object, unknownFields(origin, instance), false);
+        }
+      } else if (origin != null) {
+        Unknown none = new Unknown(origin, instance, Map.of());
+        keep(
+            kept,
+            object,
+            isSummary(origin, instance, object) ? none : unknownFields(origin, instance),
+            true);
       }
     }
     onWritten(name);
-    if (!fromOthers.isEmpty()) {
-      borrowed.put(name, fromOthers);
+    if (kept.dependsOnOtherRecords()) {
+      borrowed.put(name, kept);
     }
-    return Trees.write(next.json());
+    return kept.whole();
   }
 
   /** A whole record that is put inside another stands for it there, as its class shows it. */
@@ -144,11 +190,40 @@ public final class PartlyKnownRecords {
     return instance == origin.record.value() && !object.isTheRecord();
   }
 
-  /** Returns the names of the fields that the object did not have. */
-  private static List<String> add(WrittenObject object, Map<String, TokenBuffer> fields) {
-    List<String> added = fields.keySet().stream().filter(it -> !object.json().has(it)).toList();
-    added.forEach(field -> object.json().putPOJO(field, fields.get(field)));
-    return added;
+  private void keep(
+      KeptFields<Read> kept, WrittenObject object, Unknown unknown, boolean isBorrowed)
+      throws IOException {
+    Read read = unknown.read;
+    Map<String, TokenBuffer> fields = new LinkedHashMap<>(unknown.fields);
+    fields.keySet().removeIf(object.json()::has);
+    String why = whyNotKept(read, unknown.instance, UnknownFields.namesWithValues(fields));
+    if (why != null && isBorrowed) {
+      kept.refuseMoveFrom(read, why);
+    } else if (why != null) {
+      throw new IOException(why);
+    }
+    for (var field : fields.entrySet()) {
+      Set<Read> lenders =
+          isBorrowed ? Set.of(read) : read.lenders.getOrDefault(field.getKey(), Set.of());
+      kept.add(object, field.getKey(), field.getValue(), lenders);
+    }
+  }
+
+  /**
+   * A map shows every field, so it does not say which ones a handler is migrating. Keeping those
+   * would have them migrated again, and dropping the others would lose a newer jar's data.
+   */
+  private @Nullable String whyNotKept(Read read, Object instance, List<String> fields)
+      throws IOException {
+    for (StoredRecord<?> other : otherClassesOf(read)) {
+      for (String field : fields) {
+        if (read.record.isAmong(other.boundPaths(), instance, field)) {
+          return "a stored %s has the unknown field %s, and was also read as a map, so it is not clear whether that field was migrated; %s"
+              .formatted(instance.getClass().getName(), field, IF_REMOVED);
+        }
+      }
+    }
+    return read.record.whyNotRewritable();
   }
 
   /**
@@ -161,33 +236,36 @@ public final class PartlyKnownRecords {
     Map<String, byte[]> values = new HashMap<>();
     try {
       for (var value : borrowed.entrySet()) {
-        values.put(value.getKey(), Trees.write(value.getValue().onlyFrom(superseded)));
+        values.put(value.getKey(), value.getValue().settle(superseded));
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("an object cannot be moved: " + ValueJson.reason(e), e);
     }
     return values;
   }
 
-  /** The read whose next version this is, if it has unknown fields. */
+  /** The read whose next version this is, if it is only partly known. */
   private @Nullable Read replacedBy(String name, Object value) {
     return reads.getOrDefault(name, Map.of()).values().stream()
-        .filter(it -> it.record.hasUnknownFields() && it.record.isRewrittenBy(value))
+        .filter(it -> it.record.isPartlyKnown() && it.record.isRewrittenBy(value) && !isDeleted(it))
         .findFirst()
-        .filter(_ -> !deleted.contains(name))
         .orElse(null);
   }
 
   private Predecessors search(
       Read read, WrittenObject.Tree next, IdentityHashMap<Object, Read> origins)
       throws IOException {
+    String why = read.record.whyNotRewritable();
+    if (why != null) {
+      throw new IOException(why);
+    }
     List<WrittenObject> stored = read.record.unchanged().objects();
     for (Object instance : read.record.placeless()) {
-      failIfAny(instance.getClass(), unknownFields(read, instance));
+      failIfAny(unknownFields(read, instance));
     }
     Set<WrittenObject> withFields = new HashSet<>();
     for (WrittenObject old : stored) {
-      if (!unknownFields(read, old).isEmpty()) {
+      if (!unknownFields(read, old).withValues().isEmpty()) {
         withFields.add(old);
       }
     }
@@ -200,39 +278,44 @@ public final class PartlyKnownRecords {
             it -> origins.containsKey(it) || givenObjects().contains(it));
     WrittenObject doubtful = predecessors.inDoubt(withFields::contains);
     if (doubtful != null) {
-      failIfAny(doubtful.type(), unknownFields(read, doubtful));
+      failIfAny(unknownFields(read, doubtful));
     }
     return predecessors;
   }
 
-  private static void failIfAny(Class<?> type, Map<String, TokenBuffer> fields) throws IOException {
-    if (!fields.isEmpty()) {
+  private static void failIfAny(Unknown unknown) throws IOException {
+    if (!unknown.withValues().isEmpty()) {
       throw new IOException(
-          "a stored %s has the unknown fields %s, and it is not clear whether it was edited or replaced; if they were removed on purpose, name them in @JsonIgnoreProperties"
-              .formatted(type.getName(), fields.keySet()));
+          "a stored %s has the unknown fields %s, and it is not clear whether it was edited or replaced; %s"
+              .formatted(unknown.instance.getClass().getName(), unknown.withValues(), IF_REMOVED));
     }
   }
 
   /** A class may write a field that it does not read, and that is no field of a newer jar. */
-  private Map<String, TokenBuffer> unknownFields(Read read, WrittenObject old) throws IOException {
-    Map<String, TokenBuffer> fields = unknownFields(read, read.record.instanceOf(old));
-    fields.keySet().removeIf(old.json()::has);
-    return fields;
+  private Unknown unknownFields(Read read, WrittenObject old) throws IOException {
+    Unknown unknown = unknownFields(read, read.record.instanceOf(old));
+    unknown.fields.keySet().removeIf(old.json()::has);
+    return unknown;
   }
 
   /** A field that the run has read through another class is one that it is migrating from. */
-  private Map<String, TokenBuffer> unknownFields(Read read, Object instance) throws IOException {
+  private Unknown unknownFields(Read read, Object instance) throws IOException {
     Map<String, TokenBuffer> fields = new LinkedHashMap<>(read.record.unknownFieldsOf(instance));
-    for (Read other : reads.getOrDefault(read.name, Map.of()).values()) {
-      if (other.record.value().getClass() != read.record.value().getClass()) {
-        for (String field : List.copyOf(fields.keySet())) {
-          if (read.record.isKnownTo(other.record, instance, field)) {
-            fields.remove(field);
-          }
+    for (StoredRecord<?> other : otherClassesOf(read)) {
+      for (String field : List.copyOf(fields.keySet())) {
+        if (read.record.isAmong(other.declaredPaths(), instance, field)) {
+          fields.remove(field);
         }
       }
     }
-    return fields;
+    return new Unknown(read, instance, fields);
+  }
+
+  private List<StoredRecord<?>> otherClassesOf(Read read) {
+    return reads.getOrDefault(read.name, Map.of()).values().stream()
+        .<StoredRecord<?>>map(other -> other.record)
+        .filter(other -> other.value().getClass() != read.record.value().getClass())
+        .toList();
   }
 
   private Set<Object> givenObjects() {

@@ -8,7 +8,7 @@ import java.lang.annotation.Annotation;
 import org.jspecify.annotations.Nullable;
 
 /** How Jackson's annotations apply to stored records. */
-final class RecordAnnotations extends JacksonAnnotationIntrospector {
+class RecordAnnotations extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
 
   /** With {@code ignoreUnknown}, Jackson would not report a field to {@link UnknownFields}. */

@@ -25,7 +25,7 @@ final class RepeatedReads {
       Object original = first.objects().get(i);
       Object repeat = again.objects().get(i);
       firsts.put(new Instance(repeat, collected), original);
-      if (first.hasUnknownFields()) {
+      if (first.isPartlyKnown()) {
         addLabels(Labels.of(original).all(), Labels.of(repeat).all());
       }
     }

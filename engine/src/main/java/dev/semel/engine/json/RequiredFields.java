@@ -15,8 +15,11 @@ import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,19 +63,40 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
   /** Free-form JSON, bound as a map or list of objects, may hold nulls. */
   private static Nulls contentNulls(RecordComponent component) {
     return component.getGenericType().getTypeName().endsWith("java.lang.Object>")
+            || hasNullableElements(component.getAnnotatedType())
         ? Nulls.SET
         : Nulls.FAIL;
+  }
+
+  /** Jackson has one rule for all the depths of a field, so each must allow nulls. */
+  private static boolean hasNullableElements(AnnotatedType type) {
+    if (!(type instanceof AnnotatedParameterizedType generic)) {
+      return false;
+    }
+    AnnotatedType element = List.of(generic.getAnnotatedActualTypeArguments()).getLast();
+    return hasNullable(element)
+        && (!(element instanceof AnnotatedParameterizedType) || hasNullableElements(element));
   }
 
   private static @Nullable RecordComponent componentOf(Annotated annotated) {
     if (annotated instanceof AnnotatedParameter parameter
         && parameter.getDeclaringClass().isRecord()) {
       RecordComponent[] components = parameter.getDeclaringClass().getRecordComponents();
-      return parameter.getOwner().getParameterCount() == components.length
-          ? components[parameter.getIndex()]
-          : null;
+      if (parameter.getOwner().getParameterCount() == components.length) {
+        // A creator may take the components in another order.
+        JsonProperty named = parameter.getAnnotation(JsonProperty.class);
+        return Arrays.stream(components)
+            .filter(it -> named != null && named.value().equals(nameOf(it)))
+            .findFirst()
+            .orElse(components[parameter.getIndex()]);
+      }
     }
     return null;
+  }
+
+  private static String nameOf(RecordComponent component) {
+    JsonProperty named = component.getAccessor().getAnnotation(JsonProperty.class);
+    return named == null || named.value().isEmpty() ? component.getName() : named.value();
   }
 
   /** An input cannot set such a component, so it must not have to. */

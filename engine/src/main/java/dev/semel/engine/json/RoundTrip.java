@@ -1,7 +1,7 @@
 package dev.semel.engine.json;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import java.io.IOException;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -125,8 +125,10 @@ final class RoundTrip {
 
   /** Under an answer's limits on numbers and names, which every release can read. */
   private static @Nullable Object read(byte[] json, Class<?> type) throws IOException {
-    try (JsonParser parser = JsonSource.ANSWER.newFactory().createParser(json)) {
-      return Mappers.RECORDS.reader(type).readValue(parser);
+    try {
+      return JsonSource.ANSWER.bind(json, Mappers.RECORDS.reader(type));
+    } catch (MismatchedInputException _) {
+      return JsonSource.ANSWER.bind(json, Mappers.RECORDS_WITH_FALLBACKS.reader(type));
     }
   }
 }

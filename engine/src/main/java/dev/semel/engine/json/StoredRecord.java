@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class StoredRecord<T> {
   private final byte[] json;
   private final Class<T> type;
-  private final UnknownFields unknown = new UnknownFields();
+  private final UnknownFields unknown;
   private final T value;
+  private final @Nullable String misfit;
 
   private WrittenObject.@Nullable Tree unchanged;
 
@@ -29,13 +30,18 @@ final class StoredRecord<T> {
   private final IdentityHashMap<Object, WrittenObject> places = new IdentityHashMap<>(0);
 
   private @Nullable FieldPaths storedPaths;
-  private @Nullable FieldPaths knownPaths;
+  private @Nullable FieldPaths boundPaths;
+  private @Nullable FieldPaths declaredPaths;
+  private @Nullable Boolean survives;
 
   /** Binds a record. The array must not change afterwards. */
   StoredRecord(byte[] json, Class<T> type) {
     this.json = json;
     this.type = type;
-    this.value = ValueJson.readRecord(json, type, unknown);
+    RecordBinding<T> binding = RecordBinding.of(json, type);
+    value = binding.value();
+    unknown = binding.unknown();
+    misfit = binding.misfit();
   }
 
   T value() {
@@ -46,8 +52,21 @@ final class StoredRecord<T> {
     return unknown.objects();
   }
 
-  boolean hasUnknownFields() {
-    return !unknown.isEmpty();
+  /** Whether its classes lack some field, constant or type that it has. */
+  boolean isPartlyKnown() {
+    return !unknown.isEmpty() || misfit != null;
+  }
+
+  /** Why its classes would overwrite a part of it with a fallback; or null. */
+  @Nullable String whyNotRewritable() throws IOException {
+    if (misfit != null && survives == null) {
+      // A default class may carry the type ID, and write it back.
+      survives = Trees.survives(Trees.parse(json), unchanged().json(), unknown.names());
+    }
+    return Boolean.FALSE.equals(survives)
+        ? "a stored %s has a value that its classes would overwrite: %s"
+            .formatted(type.getName(), misfit)
+        : null;
   }
 
   Map<String, TokenBuffer> unknownFieldsOf(Object instance) {
@@ -61,20 +80,32 @@ final class StoredRecord<T> {
         && objects().size() == other.objects().size();
   }
 
-  /** Whether another class, as which the record was also read, has an instance's unknown field. */
-  boolean isKnownTo(StoredRecord<?> other, Object instance, String field) throws IOException {
+  /** The fields that a handler was given, also as the entries of maps. */
+  FieldPaths boundPaths() throws IOException {
+    if (boundPaths == null) {
+      boundPaths = FieldPaths.of(unchanged().json());
+    }
+    return boundPaths;
+  }
+
+  FieldPaths declaredPaths() throws IOException {
+    if (declaredPaths == null) {
+      declaredPaths = FieldPaths.declaredBy(unchanged().objects());
+    }
+    return declaredPaths;
+  }
+
+  /** Whether an instance's unknown field is among those of another read of the record. */
+  boolean isAmong(FieldPaths other, Object instance, String field) throws IOException {
     unchanged();
     if (storedPaths == null) {
       storedPaths = FieldPaths.of(Trees.parse(json));
     }
-    if (other.knownPaths == null) {
-      other.knownPaths = FieldPaths.of(other.unchanged().json());
-    }
     WrittenObject place = places.get(instance);
     // An alias may have given the instance another place than the one in which it is stored.
     return (place != null && storedPaths.has(place.names(), field))
-        ? other.knownPaths.has(place.names(), field)
-        : other.knownPaths.hasAnywhere(field);
+        ? other.has(place.names(), field)
+        : other.hasAnywhere(field);
   }
 
   /** Whether {@code next} is a later version of this value, and no value of another kind. */
@@ -94,12 +125,13 @@ final class StoredRecord<T> {
   /** The handler may have changed the value that it was given, so the record is bound again. */
   WrittenObject.Tree unchanged() throws IOException {
     if (unchanged == null) {
-      UnknownFields again = new UnknownFields();
-      unchanged = WrittenObject.treeOf(ValueJson.readRecord(json, type, again));
+      RecordBinding<T> binding = RecordBinding.of(json, type);
+      UnknownFields again = binding.unknown();
+      unchanged = WrittenObject.treeOf(binding.value());
       for (int i = 0; i < again.objects().size(); i++) {
         instances.put(again.objects().get(i), objects().get(i));
       }
-      if (hasUnknownFields()) {
+      if (!unknown.isEmpty()) {
         findCopies(again, unchanged.objects());
         unchanged.objects().forEach(object -> places.put(instanceOf(object), object));
       }

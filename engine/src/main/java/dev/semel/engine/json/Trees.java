@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Records as trees, with every digit of their numbers. */
 final class Trees {
@@ -38,7 +40,18 @@ final class Trees {
     return JsonSource.RECORD.newFactory().createParser(text);
   }
 
-  static byte[] write(JsonNode tree) throws IOException {
-    return Mappers.PLAIN.write(tree);
+  /** Whether {@code next} has every value of {@code old}, but for nulls and the fields named. */
+  static boolean survives(JsonNode old, JsonNode next, Set<String> except) {
+    if (old.isArray()) {
+      return IntStream.range(0, old.size())
+          .allMatch(i -> survives(old.get(i), next.path(i), except));
+    } else if (old.isObject()) {
+      return old.propertyStream()
+          .allMatch(
+              it ->
+                  (!next.has(it.getKey()) && except.contains(it.getKey()))
+                      || survives(it.getValue(), next.path(it.getKey()), except));
+    }
+    return old.isNull() || old.equals(next);
   }
 }

@@ -1,6 +1,10 @@
 package dev.semel.engine.json;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -9,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
+import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.NameTransformer;
@@ -19,6 +24,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +38,13 @@ final class UnknownFields extends DeserializationProblemHandler {
   /** Those of the object that is being bound, or null if none has been reported. */
   private @Nullable Map<String, TokenBuffer> current;
 
+  private @Nullable String unnamed;
+
+  /** Says which class is stored as an array that has more elements than it has fields; or null. */
+  @Nullable String unnamed() {
+    return unnamed;
+  }
+
   boolean isEmpty() {
     return byObject.isEmpty();
   }
@@ -43,6 +56,17 @@ final class UnknownFields extends DeserializationProblemHandler {
 
   Map<String, TokenBuffer> of(Object object) {
     return byObject.getOrDefault(object, Map.of());
+  }
+
+  Set<String> names() {
+    return byObject.values().stream().flatMap(it -> it.keySet().stream()).collect(toSet());
+  }
+
+  /** A null is kept, since a class may have another default, but nothing fails for its sake. */
+  static List<String> namesWithValues(Map<String, TokenBuffer> fields) {
+    return fields.keySet().stream()
+        .filter(name -> requireNonNull(fields.get(name)).firstToken() != JsonToken.VALUE_NULL)
+        .toList();
   }
 
   @Override
@@ -62,17 +86,18 @@ final class UnknownFields extends DeserializationProblemHandler {
     } else {
       fields = current = current == null ? new LinkedHashMap<>() : current;
     }
-    if (!parser.hasToken(JsonToken.VALUE_NULL)) {
-      fields.put(name, context.bufferAsCopyOfValue(parser));
-    }
+    fields.put(name, context.bufferAsCopyOfValue(parser));
     return true;
   }
 
   private void add(Object object, @Nullable Map<String, TokenBuffer> fields) {
     objects.add(object);
     if (fields != null) {
-      // A field may be named by an annotation that a node cannot obey.
-      OwnJackson.checkAnnotations(object.getClass());
+      // An inner class's fields are still to come.
+      if (fields.isEmpty() || !namesWithValues(fields).isEmpty()) {
+        // A field may be named by an annotation that a node cannot obey.
+        OwnJackson.checkAnnotations(object.getClass());
+      }
       byObject = byObject.isEmpty() ? new IdentityHashMap<>() : byObject;
       byObject.put(object, fields);
     }
@@ -145,10 +170,17 @@ final class UnknownFields extends DeserializationProblemHandler {
           handlers == null ? new UnknownFields() : (UnknownFields) handlers.value();
       Map<String, TokenBuffer> outer = unknown.current;
       unknown.current = null;
+      JsonStreamContext array =
+          parser.hasToken(JsonToken.START_ARRAY) ? parser.getParsingContext() : null;
       Object object =
           merged == null
               ? super.deserialize(parser, context)
               : super.deserialize(parser, context, merged);
+      if (array != null
+          && _delegatee instanceof BeanAsArrayDeserializer bean
+          && array.getEntryCount() > bean.getPropertyCount()) {
+        unknown.unnamed = handledType().getName() + " has fewer fields than its array";
+      }
       Map<String, TokenBuffer> own = unknown.current;
       unknown.current = outer;
       if (isPart) {

@@ -1,8 +1,6 @@
 package dev.semel.engine.json;
 
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,7 +40,7 @@ public final class ValueJson {
       return type.cast(json);
     }
     try {
-      T input = bind(json, JsonSource.INPUT, Mappers.INPUTS.reader(type));
+      T input = JsonSource.INPUT.bind(json, Mappers.INPUTS.reader(type));
       if (input == null) {
         throw new MalformedInput("the body must not be null");
       }
@@ -67,23 +65,6 @@ public final class ValueJson {
   /** Binds as {@link #readAnswer} does, for code outside a handler, which shares this Jackson. */
   public static <T> T read(byte[] json, Class<T> type) {
     return read(json, type, Mappers.PLAIN);
-  }
-
-  static <T> T readRecord(byte[] json, Class<T> type, UnknownFields unknown) {
-    ObjectReader reader = Mappers.RECORDS.reader(type).withHandler(unknown);
-    try {
-      return bind(json, JsonSource.RECORD, reader);
-    } catch (IOException e) {
-      // Jackson tells this failure from others only in its message.
-      if (String.valueOf(e.getMessage()).contains("surrogate")) {
-        try (JsonParser text = Trees.parserOfText(json)) {
-          return reader.readValue(text);
-        } catch (IOException again) {
-          throw doesNotFit(type, again);
-        }
-      }
-      throw doesNotFit(type, e);
-    }
   }
 
   /** Writes a reply or an effect's body. */
@@ -114,21 +95,13 @@ public final class ValueJson {
       return type.cast(json.clone());
     }
     try {
-      return bind(json, JsonSource.ANSWER, binder.reader(type));
+      return JsonSource.ANSWER.bind(json, binder.reader(type));
     } catch (IOException e) {
       throw doesNotFit(type, e);
     }
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals") // The reader has the type.
-  private static <T> T bind(byte[] json, JsonSource source, ObjectReader reader)
-      throws IOException {
-    try (JsonParser parser = source.newFactory().createParser(json)) {
-      return reader.readValue(parser);
-    }
-  }
-
-  private static UncheckedIOException doesNotFit(Class<?> type, IOException failure) {
+  static UncheckedIOException doesNotFit(Class<?> type, IOException failure) {
     return new UncheckedIOException(
         "the JSON does not fit " + type.getName() + ": " + reason(failure), failure);
   }

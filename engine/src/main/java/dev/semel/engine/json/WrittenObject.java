@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** One of an application's objects in a record, with its place and its JSON. */
 final class WrittenObject {
   /** A value as JSON, and its objects, each before those that it holds. */
-  record Tree(JsonNode json, List<WrittenObject> objects) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  record Tree(byte[] bytes, JsonNode json, List<WrittenObject> objects) {}
 
   final Object value;
 
@@ -26,6 +28,7 @@ final class WrittenObject {
   final List<Object> path;
 
   private final int depth;
+  private int end;
   private boolean isTheRecord;
   private JsonNode json = MissingNode.getInstance();
 
@@ -44,7 +47,8 @@ final class WrittenObject {
   @SuppressWarnings("ReferenceEquality")
   static Tree treeOf(Object value) throws IOException {
     List<WrittenObject> objects = new ArrayList<>();
-    JsonNode top = Trees.parse(Mappers.RECORDS.write(value, out -> new Tracer(out, objects)));
+    byte[] bytes = Mappers.RECORDS.write(value, out -> new Tracer(out, objects));
+    JsonNode top = Trees.parse(bytes);
     for (WrittenObject object : objects) {
       object.isTheRecord = object.owner == null && (object.value == value || object.path.isEmpty());
       object.json = object.owner == null ? top : object.owner.json;
@@ -55,11 +59,16 @@ final class WrittenObject {
     }
     // One field hides another if two unwrapped parts use the same name.
     objects.removeIf(object -> !object.json.isObject());
-    return new Tree(top, objects);
+    return new Tree(bytes, top, objects);
   }
 
   ObjectNode json() {
     return (ObjectNode) json;
+  }
+
+  /** Where its closing brace is, in the bytes of its tree. */
+  int end() {
+    return end;
   }
 
   Class<?> type() {
@@ -104,6 +113,7 @@ final class WrittenObject {
     @Override
     public void writeEndObject() throws IOException {
       if (open != null && open.depth == getOutputContext().getNestingDepth()) {
+        open.end = ((ByteArrayOutputStream) getOutputTarget()).size() + getOutputBuffered();
         open = open.owner;
       }
       super.writeEndObject();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
@@ -168,6 +169,30 @@ class AnnotationsTest {
         .hasMessage("note is required");
     assertThat(ValueJson.readAnswer("\"LATER\"".getBytes(UTF_8), Plain.class))
         .isEqualTo(Plain.UNKNOWN);
+  }
+
+  @Test
+  void anInputsElementsMayBeNullIfTheirTypeSaysSo() {
+    record Marks(List<@Nullable Long> all, @Nullable List<@Nullable List<Long>> byTerm) {}
+    assertThat(ValueJson.readInput(json("all", "[1,null]"), Marks.class).all())
+        .containsExactly(1L, null);
+    assertThatThrownBy(
+            () -> ValueJson.readInput(json("all", "[],\"byTerm\":[[null]]"), Marks.class))
+        .hasMessage("byTerm[0][0] must not be null");
+  }
+
+  record Gift(String item, @Nullable String note) {
+    @JsonCreator
+    static Gift of(@JsonProperty("note") @Nullable String note, @JsonProperty("item") String item) {
+      return new Gift(item, note);
+    }
+  }
+
+  @Test
+  void aCreatorMayTakeAnInputsComponentsInAnotherOrder() {
+    assertThatThrownBy(() -> ValueJson.readInput(json("note", "\"a\""), Gift.class))
+        .hasMessage("item is required");
+    assertThat(ValueJson.readInput(json("item", "\"tea\""), Gift.class).note()).isNull();
   }
 
   @Test

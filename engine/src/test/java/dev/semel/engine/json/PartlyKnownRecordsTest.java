@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
@@ -242,6 +243,28 @@ class PartlyKnownRecordsTest {
   }
 
   @Test
+  void keepingAFieldChangesNothingThatTheClassesWrite() {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+    @JsonTypeName("Voucher")
+    record Voucher(String type, double rate, Object free) {}
+    String stored = "{'type':'Voucher','type':'gift','rate':-0.0,'free':null,'x':-0.0}";
+    assertThat(rewrite(stored, Voucher.class, old -> new Voucher(old.type, old.rate, 1.2345678e7)))
+        .isEqualTo(stored.replace("null", "1.2345678E7"));
+
+    record Empty() {}
+    String bare = "[{'x':1,'y':{}},{},{'x':2}]";
+    assertThat(rewrite(bare, Empty[].class, old -> old)).isEqualTo(bare);
+  }
+
+  @Test
+  void aNullIsKeptButFailsNoWrite() {
+    String stored = SHELF.replace("'x':1", "'x':null");
+    assertThat(rewrite(stored, Shelf.class, old -> old)).isEqualTo(stored);
+    assertThat(rewrite(stored, Shelf.class, _ -> new Shelf(new Line("oat", 1))))
+        .isEqualTo("{'line':{'item':'oat','count':1}}");
+  }
+
+  @Test
   void everyElementOfALongListCanBeEdited() {
     String stored =
         IntStream.range(0, 20_000)
@@ -268,7 +291,7 @@ class PartlyKnownRecordsTest {
     return new String(records.write("it", value), UTF_8).replace('"', '\'');
   }
 
-  private static byte[] json(String text) {
+  static byte[] json(String text) {
     return text.replace('\'', '"').getBytes(UTF_8);
   }
 }

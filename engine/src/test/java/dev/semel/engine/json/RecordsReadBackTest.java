@@ -368,7 +368,7 @@ class RecordsReadBackTest {
   @Test
   void aHelperMethodsFieldIsNotAnUnknownOne() {
     byte[] json = ValueJson.writeRecord(new Ledger(List.of(1L)));
-    assertThat(new StoredRecord<>(json, Ledger.class).hasUnknownFields()).isFalse();
+    assertThat(new StoredRecord<>(json, Ledger.class).isPartlyKnown()).isFalse();
   }
 
   private static final CompletableFuture<Void> INITIALISING = new CompletableFuture<>();
