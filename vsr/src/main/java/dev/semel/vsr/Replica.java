@@ -172,6 +172,9 @@ public final class Replica {
       }
       return;
     }
+    if (state.hasNewSilences()) {
+      noteIfCutOff();
+    }
     switch (message) {
       case CommitPoint point -> onCommitPoint(from, point);
       // A Diverged message that was sent before an operator chose this log must not stop the
@@ -250,7 +253,7 @@ public final class Replica {
    * To be called every few milliseconds, or every few dozen while the replica {@link #isSteady}.
    */
   public void tick() {
-    state.noteIfCutOff(role() instanceof Backup backup && backup.lacksCommits());
+    noteIfCutOff();
     role().proceed();
     if (role() instanceof Stopped) {
       return;
@@ -334,6 +337,10 @@ public final class Replica {
       // The newest copy may have members that the older ones have never heard of.
       catchUp.request(from);
     }
+  }
+
+  private void noteIfCutOff() {
+    state.noteIfCutOff(role() instanceof Backup backup && backup.lacksCommits());
   }
 
   private boolean isWaitingCopy() {

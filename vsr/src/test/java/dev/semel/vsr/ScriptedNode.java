@@ -152,7 +152,12 @@ public final class ScriptedNode implements ReplicaHost {
   }
 
   @Override
-  public boolean hasFallenSilent(Member member) {
+  public long silenceChanges() {
+    return 0; // A script's replicas tick between any two changes.
+  }
+
+  @Override
+  public boolean wasSilentSince(Member member, long changes) {
     return script.isCutOff(self, member);
   }
 

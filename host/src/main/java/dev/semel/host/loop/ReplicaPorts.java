@@ -52,8 +52,13 @@ record ReplicaPorts(
   }
 
   @Override
-  public boolean hasFallenSilent(Member member) {
-    return cluster.hasFallenSilent(member.node());
+  public long silenceChanges() {
+    return cluster.silenceChanges();
+  }
+
+  @Override
+  public boolean wasSilentSince(Member member, long changes) {
+    return cluster.wasSilentSince(member.node(), changes);
   }
 
   @Override

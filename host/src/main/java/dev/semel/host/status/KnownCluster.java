@@ -3,7 +3,9 @@ package dev.semel.host.status;
 import dev.semel.host.port.Assignment;
 import dev.semel.vsr.log.Member;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -14,6 +16,8 @@ import java.util.concurrent.atomic.LongAdder;
  * Any thread may read it. Each part has one writer, which is named where it is set.
  */
 public final class KnownCluster {
+  private static final long UNENDED = Long.MAX_VALUE;
+
   public final long id;
   public final Member self;
 
@@ -26,7 +30,11 @@ public final class KnownCluster {
   public final AtomicBoolean entriesUndelivered = new AtomicBoolean();
 
   private final AtomicIntegerArray primaries;
-  private final Set<Integer> silentNodes = ConcurrentHashMap.newKeySet();
+
+  /** For each node that has been silent, the change at which that ended, or {@link #UNENDED}. */
+  private final Map<Integer, Long> silenceEnds = new ConcurrentHashMap<>();
+
+  private final AtomicLong silenceChanges = new AtomicLong();
   private final Set<Integer> closedLateNodes = ConcurrentHashMap.newKeySet();
   private volatile Assignment assignment;
   private volatile ClusterHealth health;
@@ -68,7 +76,17 @@ public final class KnownCluster {
 
   /** Whether a node's heartbeats have stopped while its connection stayed open. */
   public boolean hasFallenSilent(int node) {
-    return silentNodes.contains(node);
+    return silenceEnds.getOrDefault(node, 0L) == UNENDED;
+  }
+
+  /** How often a silence has begun or ended. */
+  public long silenceChanges() {
+    return silenceChanges.get();
+  }
+
+  /** Whether a node has been silent at any time since {@link #silenceChanges} had this value. */
+  public boolean wasSilentSince(int node, long changes) {
+    return silenceEnds.getOrDefault(node, 0L) > changes;
   }
 
   /** Whether a node's last silence has proved to be the end of its process. */
@@ -78,17 +96,16 @@ public final class KnownCluster {
 
   /** From the control loop. */
   public void setClosedLate(int node) {
-    silentNodes.remove(node);
+    silenceEnds.remove(node);
     closedLateNodes.add(node);
   }
 
   /** From the control loop. */
   public void setSilent(int node, boolean silent) {
     closedLateNodes.remove(node);
-    if (silent) {
-      silentNodes.add(node);
-    } else {
-      silentNodes.remove(node);
+    if (silent != hasFallenSilent(node)) {
+      silenceEnds.put(node, silent ? UNENDED : silenceChanges.get() + 1);
+      silenceChanges.incrementAndGet();
     }
   }
 

@@ -201,6 +201,32 @@ class OldDiskScriptsTest {
     assertThat(semel.count(0)).isEqualTo(12);
   }
 
+  /** The silence begins and ends between two ticks of their replicas. */
+  @Test
+  void soDoNodesWhoseLoopsStoodStillWhileTheyWereCutOff() {
+    int primary = semel.primary(0).node();
+    List<Machine> all = nodes(IntStream.range(0, 5).map(i -> (primary - 1 + i) % 5 + 1).toArray());
+    List<Machine> holders = all.subList(0, 3);
+    count(1);
+    semel.run(SECOND);
+    all.subList(3, 5).forEach(it -> requireNonNull(it.process()).stallLoops(6 * SECOND));
+    Hazard apart =
+        Hazard.cut((from, to, _) -> holders.contains(node(from)) != holders.contains(node(to)));
+    Runnable heal = semel.cluster.network().add(apart);
+    semel.run(2 * SECOND);
+    FakeDataFolder old = node(primary).data().copy();
+    count(10);
+    holders.forEach(Machine::cutPower);
+    node(primary).tamper(old);
+    heal.run();
+    node(primary).start();
+    semel.run(30 * SECOND);
+    assertThat(states(primary)).containsOnly(State.WAITING);
+
+    holders.subList(1, 3).forEach(Machine::start);
+    assertThat(semel.count(0)).isEqualTo(12);
+  }
+
   @Test
   void nodesThatSawTheOthersStopWaitForNobody() {
     count(10);

@@ -30,11 +30,15 @@ public interface ReplicaHost {
   /** Whether the member's node is up with another disk, so that the member is gone for good. */
   boolean isReplaced(Member member);
 
+  /** Rises whenever a node falls silent, or is heard again. */
+  long silenceChanges();
+
   /**
-   * Whether the member's node was heard and then was not, with no sign that its process ended. It
-   * may be running on behind a partition.
+   * Whether the member's node has been silent at any time since {@link #silenceChanges} had this
+   * value. A silent node was heard and then was not, with no sign that its process ended. It may be
+   * running on behind a partition.
    */
-  boolean hasFallenSilent(Member member);
+  boolean wasSilentSince(Member member, long changes);
 
   /**
    * Whether the member's connection closed just after it fell silent, and it has not been heard

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  */
 final class CutOffDetector {
   /**
-   * What the replica saw at one tick.
+   * What the replica saw between two ticks.
    *
    * @param heard how many other members were up
    * @param lags whether it knew of commits that it lacked
@@ -42,9 +42,17 @@ final class CutOffDetector {
   /** Whether a silent member has been heard again, after which its stopping would prove nothing. */
   private boolean certain;
 
+  /** The host's count at the last tick. A loop may stand still for the whole of a silence. */
+  private long seenChanges;
+
   CutOffDetector(Member self, ReplicaHost host) {
     this.self = self;
     this.host = host;
+    seenChanges = host.silenceChanges();
+  }
+
+  boolean hasNews() {
+    return host.silenceChanges() != seenChanges;
   }
 
   boolean wasCutOff() {
@@ -56,8 +64,10 @@ final class CutOffDetector {
     silences.clear();
   }
 
-  /** Returns whether the replica is cut off at this moment. */
+  /** Returns whether the replica has been cut off at any time since the last tick. */
   boolean tick(Members members, Member primary, boolean lags) {
+    long since = seenChanges;
+    seenChanges = host.silenceChanges();
     for (Silence earlier : List.copyOf(silences)) {
       silences.remove(earlier);
       Silence left = earlier.without(host::hasClosedLate);
@@ -66,11 +76,11 @@ final class CutOffDetector {
         silences.add(left);
       }
     }
-    List<Member> silent = members.slots().stream().filter(host::hasFallenSilent).toList();
+    List<Member> silent = members.slots().stream().filter(it -> host.wasSilentSince(it, since)).toList();
     if (silent.isEmpty()) {
       return false;
     }
-    int heard = (int) members.slots().stream().filter(this::isHeard).count();
+    int heard = (int) members.slots().stream().filter(it -> isHeard(it) && !silent.contains(it)).count();
     Silence present = new Silence(silent, heard, members.majority(), primary, lags);
     if (present.cutsOff()) {
       silences.add(present);
@@ -80,7 +90,7 @@ final class CutOffDetector {
 
   private boolean isHeard(Member member) {
     return !member.equals(self)
-        && !host.hasFallenSilent(member)
+        && !host.wasSilentSince(member, seenChanges)
         && host.healthOf(member) != Health.DOWN;
   }
 }

@@ -126,7 +126,7 @@ public final class ReplicaState {
 
   /**
    * Notes whether a disk that this node does not hear may be taking commits that this replica does
-   * not get. To be called at each tick.
+   * not get. To be called at each tick, and before a message if it {@link #hasNewSilences}.
    *
    * @param lags whether this replica knows of commits that it lacks
    */
@@ -135,6 +135,11 @@ public final class ReplicaState {
       cutOffView = view;
       recoveredNanos = now();
     }
+  }
+
+  /** Whether a silence has begun or ended since {@link #noteIfCutOff} was last called. */
+  public boolean hasNewSilences() {
+    return cutOffs.hasNews();
   }
 
   /** A message has just shown this replica to be up to date with its group. */

@@ -129,6 +129,11 @@ public final class NodeProcess {
     cluster.history.record(new Event.Paused(machine.node(), fakeProcess.hinderedUntilNanos()));
   }
 
+  /** For so long the groups' loops stand still, while heartbeats go on. */
+  public void stallLoops(long nanos) {
+    loops.forEach(loop -> fakeProcess.block(loop, nanos));
+  }
+
   /** For so long the store takes no checkpoint and installs no snapshot, while the log is quick. */
   public void stallWriters(long nanos) {
     writersStalledUntilNanos = world.now() + nanos;

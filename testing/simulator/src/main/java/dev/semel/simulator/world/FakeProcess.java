@@ -78,6 +78,11 @@ public final class FakeProcess {
     pausedUntilNanos = Math.max(pausedUntilNanos, world.now() + nanos);
   }
 
+  /** Gives one thread a task that keeps it waiting for so long, while the others run on. */
+  public void block(WorkerLoop thread, long nanos) {
+    thread.execute(() -> ((FakeThread) thread).freeAtNanos += nanos);
+  }
+
   /** For so long, each task takes its thread this much processor time. */
   public void slowDown(long taskNanos, long nanos) {
     slowTaskNanos = taskNanos;
