@@ -117,7 +117,7 @@ final class ControlLoop {
     capacity = new CapacityMeter(totals());
     transfers = new TransferQueue(random);
     checkpointer =
-        new Checkpointer(log, ports.store(), writers, settings, groupLoops, recorder, loop);
+        new Checkpointer(log, cluster.carriedOverBytes::sum, ports.store(), writers, settings, groupLoops, recorder, loop);
   }
 
   void start() {
@@ -248,6 +248,7 @@ final class ControlLoop {
             up,
             groups,
             checkpointer.backlogBytes(),
+            checkpointer.carriedOverBytes(),
             checkpointer.owedOutcomes(),
             ceiling.apply(ticker.nanos(), load, heaviest, capacity.isFull()),
             transfers.transferTargets()));

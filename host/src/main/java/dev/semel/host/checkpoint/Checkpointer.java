@@ -10,6 +10,7 @@ import dev.semel.host.runtime.CheckpointWriters;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.storage.StateStore;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Moves the log's contents into the store, a round at a time, and frees the log behind them. Lives
@@ -23,6 +24,7 @@ public final class Checkpointer {
   private static final int TURNS = 5;
 
   private final NodeLog log;
+  private final LongSupplier carriedOver;
   private final StateStore store;
   private final CheckpointWriters writers;
   private final HostSettings settings;
@@ -39,10 +41,14 @@ public final class Checkpointer {
   /** The sum of the groups' commit numbers when the last round began. */
   private long storedCommits = -1;
 
+  /** What had been carried over when the last finished round began. */
+  private long releasedCarriedOver;
+
   private volatile long owedOutcomes;
 
   public Checkpointer(
       NodeLog log,
+      LongSupplier carriedOver,
       StateStore store,
       CheckpointWriters writers,
       HostSettings settings,
@@ -50,6 +56,7 @@ public final class Checkpointer {
       PositionRecorder recorder,
       Loop loop) {
     this.log = log;
+    this.carriedOver = carriedOver;
     this.store = store;
     this.writers = writers;
     this.settings = settings;
@@ -66,6 +73,11 @@ public final class Checkpointer {
   /** The plain size of the log since the last finished round began. Its entries are in memory. */
   public long backlogBytes() {
     return log.shared().plainPosition() - releasedPlainPosition;
+  }
+
+  /** The part of the backlog that rounds have logged again, because it had not committed. */
+  public long carriedOverBytes() {
+    return carriedOver.getAsLong() - releasedCarriedOver;
   }
 
   /** How many outcome handlers this node's groups may have to run, as of the last round. */
@@ -101,6 +113,7 @@ public final class Checkpointer {
   }
 
   private void runRound(long plainPosition, long position) {
+    long carried = carriedOver.getAsLong();
     // Written before the groups' copies, and so durable whenever those are.
     recorder.storeAll();
     groupLoops
@@ -112,7 +125,7 @@ public final class Checkpointer {
                       store.flush();
                       whenFlushed.run();
                       owedOutcomes = countOwedOutcomes();
-                      loop.execute(() -> release(plainPosition, position));
+                      loop.execute(() -> release(plainPosition, position, carried));
                     }));
   }
 
@@ -122,9 +135,10 @@ public final class Checkpointer {
         .sum();
   }
 
-  private void release(long plainPosition, long position) {
+  private void release(long plainPosition, long position, long carried) {
     log.shared().release(position);
     releasedPlainPosition = plainPosition;
+    releasedCarriedOver = carried;
     running = false;
   }
 }

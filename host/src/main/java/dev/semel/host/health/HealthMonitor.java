@@ -161,12 +161,14 @@ public final class HealthMonitor {
    *
    * @param up the peers that are up; this node is added
    * @param backlogBytes the log that no checkpoint covers yet
+   * @param carriedOverBytes the part of that which checkpoints logged again, as it had not committed
    * @param owedOutcomes how many outcome handlers this node's groups may have to run
    */
   public ClusterHealth judge(
       Map<Integer, ClusterHealth.Node> up,
       List<GroupStatus> groups,
       long backlogBytes,
+      long carriedOverBytes,
       long owedOutcomes,
       NodeLoad load,
       List<TransferTarget> transferTargets) {
@@ -214,12 +216,17 @@ public final class HealthMonitor {
             exchangeQuotaGrants(up),
             disk);
     up.put(cluster.self.node(), new ClusterHealth.Node(cluster.self, own));
-    Room room =
-        new Room(
-            backlogBytes >= 4 * settings.checkpointBytes(),
-            space.isLittle(backlogBytes),
-            space.logLimit(backlogBytes));
+    Room room = room(backlogBytes, carriedOverBytes);
     return new ClusterHealth(cluster.self, up, Math.max(1, groups.size()), room, exit);
+  }
+
+  private Room room(long backlogBytes, long carriedOverBytes) {
+    long mostBytes = 4 * settings.checkpointBytes();
+    return new Room(
+        backlogBytes >= mostBytes,
+        backlogBytes - carriedOverBytes >= mostBytes,
+        space.isLittle(backlogBytes),
+        space.logLimit(backlogBytes));
   }
 
   private List<QuotaGrant> exchangeQuotaGrants(Map<Integer, ClusterHealth.Node> peers) {

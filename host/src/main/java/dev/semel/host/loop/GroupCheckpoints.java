@@ -4,6 +4,7 @@ import dev.semel.engine.Engine;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.runtime.StoreQueue;
+import dev.semel.host.status.Room;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.log.Checkpoint;
@@ -11,11 +12,12 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Moves one group's committed entries from the log to the store. */
 record GroupCheckpoints(
-    int number, GroupExecutor executor, StoreQueue storeQueue, StateStore store, Engine engine) {
+    int number, GroupExecutor executor, StoreQueue storeQueue, StateStore store, Engine engine, LongAdder carriedOverBytes) {
   /**
    * Writes the committed entries to the store, unless that is being replaced, and appends the
    * others to the log again. The result calls {@code onStored} if there is a new checkpoint.
@@ -27,6 +29,9 @@ record GroupCheckpoints(
     long cut = replacingStore ? from.op() : Math.min(log.commit(), log.durableOp());
     for (Entry entry : log.between(cut, log.lastOp())) {
       executor.write(new Appended(number, entry, cut), _ -> {});
+      if (entry.op() > log.commit()) {
+        carriedOverBytes.add(Room.plainBytesOf(entry));
+      }
     }
     executor.write(new Entered(number, replica.view(), log.commit(), log.commitView()), _ -> {});
     if (cut == from.op()) {

@@ -26,6 +26,9 @@ public final class KnownCluster {
 
   public final LongAdder handOvers = new LongAdder();
 
+  /** The plain size of all the uncommitted entries that checkpoints have logged again. */
+  public final LongAdder carriedOverBytes = new LongAdder();
+
   /** Set by a group's loop when its primary's entries do not arrive. The control loop clears it. */
   public final AtomicBoolean entriesUndelivered = new AtomicBoolean();
 

@@ -11,16 +11,23 @@ import java.util.List;
  * close effects and free space.
  *
  * @param lacksMemory whether too much log awaits a checkpoint
+ * @param checkpointsAreBehind whether that is so even without the uncommitted entries that the last
+ *     checkpoint left. Only commits free those, so they must not stop a backup that is needed.
  * @param logLimit the log's plain position at which the disk is full. Unlike a flag, it holds
  *     however much arrives between two measurements.
  */
-public record Room(boolean lacksMemory, boolean hasLittleDisk, long logLimit) {
-  public static final Room ENOUGH = new Room(false, false, Long.MAX_VALUE);
+public record Room(boolean lacksMemory, boolean checkpointsAreBehind, boolean hasLittleDisk, long logLimit) {
+  public static final Room ENOUGH = new Room(false, false, false, Long.MAX_VALUE);
 
   /**
    * An entry that starts a view, or only carries the clock and the expiry watermark, is smaller.
    */
   private static final int TINY_BYTES = 64;
+
+  /** What an entry adds to the log's plain position. */
+  public static long plainBytesOf(Entry entry) {
+    return entry.body().length + Engine.growthInStore(entry);
+  }
 
   public boolean allowsSnapshot() {
     return !hasLittleDisk;
@@ -32,8 +39,8 @@ public record Room(boolean lacksMemory, boolean hasLittleDisk, long logLimit) {
 
   boolean allowsWhenNeeded(List<Entry> entries, long logPosition) {
     long bytes =
-        entries.stream().mapToLong(it -> it.body().length + Engine.growthInStore(it)).sum();
-    return (!lacksMemory && logPosition + bytes <= logLimit)
+        entries.stream().mapToLong(Room::plainBytesOf).sum();
+    return (!checkpointsAreBehind && logPosition + bytes <= logLimit)
         || entries.stream().allMatch(it -> it.body().length <= TINY_BYTES);
   }
 }

@@ -11,6 +11,9 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.world.FakeProcess;
 import dev.semel.storage.Disk;
 import dev.semel.storage.wal.SharedLog;
+import dev.semel.simulator.cluster.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +41,29 @@ class UpgradeScriptsTest {
     first.start();
     semel.run(5 * SECOND);
     assertThat(versionOf(syncedLogOf(first))).isEqualTo(3);
+  }
+
+  @Test
+  void anUpgradeRollsOnDisksThatHaveNoRoomForCommands() throws Exception {
+    ScriptedCluster full =
+        new ScriptedCluster(3, 1, FullDiskScriptsTest.SETTINGS.withFeatureLevel(FeatureLevel.THIRD));
+    List<Machine> all = full.cluster.machines();
+    full.count(0, "once");
+    all.forEach(machine -> machine.drive().fill(FullDiskScriptsTest.RESERVE_BYTES / 100));
+    List<NodeProcess> upgraded = new ArrayList<>();
+    for (Machine machine : all) {
+      machine.kill();
+      machine.upgrade();
+      machine.start();
+      upgraded.add(machine.process());
+      full.run(3 * SECOND);
+      assertThat(full.count(0, "once")).isEqualTo(1);
+    }
+    full.run(10 * SECOND);
+
+    assertThat(all.stream().map(Machine::process)).containsExactlyElementsOf(upgraded);
+    assertThat(versionOf(syncedLogOf(all.getFirst()))).isEqualTo(3);
+    assertThat(full.count(0, "once")).isEqualTo(1);
   }
 
   private Disk syncedLogOf(Machine machine) {
