@@ -2,9 +2,15 @@ package dev.semel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Application;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
 import dev.semel.cli.testing.Traffic;
 import dev.semel.client.SemelClient;
+import dev.semel.processes.JavaProcess;
+import dev.semel.server.Halt;
 import dev.semel.server.admin.ClusterStatus;
+import dev.semel.server.fixtures.Jars;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,6 +32,29 @@ class RestartTest extends ProcessTest {
     try (var _ = Files.newOutputStream(cluster.config())) {
       assertThat(cluster.node(1).stop()).isZero();
     }
+  }
+
+  /** Gives up as a program of its own would. */
+  public static final class Quitter implements Application {
+    @Override
+    public String name() {
+      return "quitter";
+    }
+
+    @Override
+    @SuppressWarnings("SystemExitOutsideMain")
+    public void register(Registry registry, Settings settings) {
+      System.exit(1);
+    }
+  }
+
+  @Test
+  void oneWhoseApplicationExitsDoesNot() throws Exception {
+    Jars.of(folder, Quitter.class);
+    JavaProcess node = cluster.configure("applications = ['Quitter.jar']", 3).start(1);
+
+    assertThat(node.process().waitFor()).isEqualTo(Halt.FATAL);
+    assertThat(node.output()).contains("an application called System.exit");
   }
 
   @Test

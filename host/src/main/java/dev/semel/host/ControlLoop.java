@@ -117,7 +117,15 @@ final class ControlLoop {
     capacity = new CapacityMeter(totals());
     transfers = new TransferQueue(random);
     checkpointer =
-        new Checkpointer(log, cluster.carriedOverBytes::sum, ports.store(), writers, settings, groupLoops, recorder, loop);
+        new Checkpointer(
+            log,
+            cluster.carriedOverBytes::sum,
+            ports.store(),
+            writers,
+            settings,
+            groupLoops,
+            recorder,
+            loop);
   }
 
   void start() {

@@ -161,7 +161,8 @@ public final class HealthMonitor {
    *
    * @param up the peers that are up; this node is added
    * @param backlogBytes the log that no checkpoint covers yet
-   * @param carriedOverBytes the part of that which checkpoints logged again, as it had not committed
+   * @param carriedOverBytes the part of that which checkpoints logged again, as it had not
+   *     committed
    * @param owedOutcomes how many outcome handlers this node's groups may have to run
    */
   public ClusterHealth judge(

@@ -119,7 +119,8 @@ public final class Group
     executor = new GroupExecutor(number, this, firstLoop, random);
     demand = new GroupDemand(firstLoop.nanoTime());
     storeQueue = new StoreQueue(writers, executor);
-    checkpoints = new GroupCheckpoints(number, executor, storeQueue, store, engine, cluster.carriedOverBytes);
+    checkpoints =
+        new GroupCheckpoints(number, executor, storeQueue, store, engine, cluster.carriedOverBytes);
     snapshotSource = snapshots.sourceFor(this, executor);
   }
 

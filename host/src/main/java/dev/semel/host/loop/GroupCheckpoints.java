@@ -17,7 +17,12 @@ import java.util.function.Consumer;
 
 /** Moves one group's committed entries from the log to the store. */
 record GroupCheckpoints(
-    int number, GroupExecutor executor, StoreQueue storeQueue, StateStore store, Engine engine, LongAdder carriedOverBytes) {
+    int number,
+    GroupExecutor executor,
+    StoreQueue storeQueue,
+    StateStore store,
+    Engine engine,
+    LongAdder carriedOverBytes) {
   /**
    * Writes the committed entries to the store, unless that is being replaced, and appends the
    * others to the log again. The result calls {@code onStored} if there is a new checkpoint.

@@ -16,7 +16,8 @@ import java.util.List;
  * @param logLimit the log's plain position at which the disk is full. Unlike a flag, it holds
  *     however much arrives between two measurements.
  */
-public record Room(boolean lacksMemory, boolean checkpointsAreBehind, boolean hasLittleDisk, long logLimit) {
+public record Room(
+    boolean lacksMemory, boolean checkpointsAreBehind, boolean hasLittleDisk, long logLimit) {
   public static final Room ENOUGH = new Room(false, false, false, Long.MAX_VALUE);
 
   /**
@@ -38,8 +39,7 @@ public record Room(boolean lacksMemory, boolean checkpointsAreBehind, boolean ha
   }
 
   boolean allowsWhenNeeded(List<Entry> entries, long logPosition) {
-    long bytes =
-        entries.stream().mapToLong(Room::plainBytesOf).sum();
+    long bytes = entries.stream().mapToLong(Room::plainBytesOf).sum();
     return (!checkpointsAreBehind && logPosition + bytes <= logLimit)
         || entries.stream().allMatch(it -> it.body().length <= TINY_BYTES);
   }

@@ -75,7 +75,7 @@ public record Credentials(Path folder) {
     return hasOnlyNodeTokens() ? nodeTokens().getFirst() : operatorToken();
   }
 
-  boolean hasOnlyNodeTokens() {
+  public boolean hasOnlyNodeTokens() {
     return Files.exists(nodeTokenFile()) && !Files.exists(operatorTokenFile());
   }
 

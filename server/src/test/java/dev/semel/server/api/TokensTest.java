@@ -87,6 +87,19 @@ class TokensTest {
   }
 
   @Test
+  void norDoesItOnceTheOperatorsFileIsMissing() throws Exception {
+    String leaked = files.operatorToken();
+    Files.writeString(file("operator.token"), NEXT);
+    tokens.reload();
+    Files.delete(file("operator.token"));
+    tokens.reload();
+
+    assertThat(grant(leaked)).isEqualTo(Access.OPEN);
+    assertThat(grant(NEXT)).isEqualTo(Access.OPERATOR);
+    assertThat(grant(tokens.forPeers())).isEqualTo(Access.OPERATOR);
+  }
+
+  @Test
   void certsMakesNoOperatorsTokenInANodesFolder() throws Exception {
     Files.delete(file("operator.token"));
     Files.delete(file("ca-key.pem"));

@@ -8,10 +8,10 @@ import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.host.disk.Replay;
 import dev.semel.host.port.HostSettings;
 import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.cluster.NodeProcess;
 import dev.semel.simulator.world.FakeProcess;
 import dev.semel.storage.Disk;
 import dev.semel.storage.wal.SharedLog;
-import dev.semel.simulator.cluster.NodeProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,8 @@ class UpgradeScriptsTest {
   @Test
   void anUpgradeRollsOnDisksThatHaveNoRoomForCommands() throws Exception {
     ScriptedCluster full =
-        new ScriptedCluster(3, 1, FullDiskScriptsTest.SETTINGS.withFeatureLevel(FeatureLevel.THIRD));
+        new ScriptedCluster(
+            3, 1, FullDiskScriptsTest.SETTINGS.withFeatureLevel(FeatureLevel.THIRD));
     List<Machine> all = full.cluster.machines();
     full.count(0, "once");
     all.forEach(machine -> machine.drive().fill(FullDiskScriptsTest.RESERVE_BYTES / 100));

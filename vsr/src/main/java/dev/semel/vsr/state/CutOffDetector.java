@@ -76,11 +76,13 @@ final class CutOffDetector {
         silences.add(left);
       }
     }
-    List<Member> silent = members.slots().stream().filter(it -> host.wasSilentSince(it, since)).toList();
+    List<Member> silent =
+        members.slots().stream().filter(it -> host.wasSilentSince(it, since)).toList();
     if (silent.isEmpty()) {
       return false;
     }
-    int heard = (int) members.slots().stream().filter(it -> isHeard(it) && !silent.contains(it)).count();
+    int heard =
+        (int) members.slots().stream().filter(it -> isHeard(it) && !silent.contains(it)).count();
     Silence present = new Silence(silent, heard, members.majority(), primary, lags);
     if (present.cutsOff()) {
       silences.add(present);
