@@ -1,16 +1,26 @@
-# A settled Larkfield order of the last release reads as placed again
-
-Open.
+# A settled Larkfield order of the last release read as placed again
 
 **Found by** a model, testing from outside.
 
 **How it showed.** The plain Larkfield of e92b62ad settled orders, with a retention of 28 s. After an upgrade, the customers placed more orders, whose calls
 overlapped. Then 5 of 18 sampled old orders read `placed` again. A cancel of one got 200, and refunded nothing.
 
-**Cause.** A record that comes due while its key is busy is extended, and one that comes due while it is idle is not. So an order can outlive its progress
-record, which was written later. Larkfield takes an old order with no progress record for one that was just placed.
+**Cause.** A record that came due while its key was busy gained time, and a later one that came due while it was idle did not. So an order outlived its progress
+record, and Larkfield takes an old order with no progress for one that was just placed.
 
-**Tried and failed.** [Limiting what a record gains](bug-often-idle-key-keeps-its-records.md) shortens the time for which it shows, but does not keep the two
-records in order. Larkfield cannot tell the two cases apart, since their records are the same. Extending a key's later records with its due ones is left to try.
+**Fix.** Extending keeps a key's records in order.
 
-**Test.** `LarkfieldTest.oneThatItSettledIsNotCancelledOnceItsProgressHasExpired`, which is expected to fail.
+- Due records go into the very next bucket, which overtakes nothing. A search that has found some is no longer ended early.
+- A key with 32 or more due records or KiB still gains time, and is *held* until then: its other records are moved there too as they come due. One row lists the holds for later primaries.
+- A command that extends an overdue record extends the others that it read as far. Larkfield always reads an order and its progress together.
+- Buckets that a delay has widened narrow only as they fill.
+
+**Cost.** A small key that is never idle is copied in every round, and so is a large one once the row has 16 KiB of keys. While a group has a hold, its expiry waits for checkpoints.
+A held key's later records stay as long as its first. Each take-over reads one more row.
+
+**What is left.** As on e92b62ad, and as the manual says, a record can outlast later ones if it alone is read after its lifetime, or if its bucket was widened under an earlier primary.
+
+**Tried and failed.** [Limiting what a record gains](bug-often-idle-key-keeps-its-records.md) only shortened the time for which it showed. Larkfield cannot tell the two cases apart, since their
+records are the same. With no gain at all, a large key is copied whole in every round. Searching the whole key at each read of a due record lets steady reads keep a round from ending.
+
+**Test.** `BusyKeyExpiryTest.laterRecordsOutliveThoseThatABusySpellKept`, and the three tests after it.

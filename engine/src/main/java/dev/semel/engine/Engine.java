@@ -196,6 +196,7 @@ public final class Engine {
         new HandlerRunner(
             group, primaryLog, ports, limits, counters, memory, log, clock, pending, outbox, apps);
     Operations operations = new Operations(group, primaryLog, ports, log, clock, outbox, runner);
+    outbox.watermark().inherit(applier.heldKeys());
     outbox.start(destinations.values(), metadata);
     return new GroupEngine.Parts(log, pending, outbox, runner, operations);
   }

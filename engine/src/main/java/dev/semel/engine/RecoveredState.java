@@ -116,7 +116,9 @@ public final class RecoveredState {
       unpacked.set(0);
       return Optional.empty();
     }
-    extended.records(); // The blocks are indexed here, and not on the loop.
+    // The blocks are indexed and the store is read here, and not on the loop.
+    extended.records();
+    extended.heldKeys();
     return Optional.of(extended);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.api.Transaction;
+import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.port.DiskRoom;
 import dev.semel.engine.port.Limits;
 import dev.semel.rows.Row;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,11 +86,29 @@ class BusyKeyExpiryTest {
     group.ask(app.command(BusyKeyExpiryTest::call));
     for (int first = 0; first < 60_000; first += 2_000) {
       int from = first;
-      group.ask(app.command(tx -> write(tx, from, 2_000)));
+      group.ask(app.command(tx -> write(tx, from, 2_000, LIFETIME)));
     }
     keepBusy(15);
     assertThat(papersOf("bob", 1)).isZero();
     assertThat(papersOf("ann", 2_000)).isEqualTo(2_000);
+  }
+
+  @Test
+  void norDoTwentyThousandKeysThatAreNeverIdle() {
+    group.services.get("pay").delayMillis = _ -> 3_000;
+    group.newView().ask(app.command("bob", tx -> write(tx, 1)));
+    for (int step = 0; step < 10; step++) {
+      int papers = step == 0 ? 1 : 0;
+      for (int key = 0; key < 20_000; key++) {
+        group.ask(app.command("busy" + key, tx -> write(tx, papers) + call(tx)));
+      }
+      group.runSeconds(2);
+      if (step % 3 == 2) {
+        group.checkpoint();
+      }
+    }
+    assertThat(papersOf("bob", 1)).isZero();
+    assertThat(papersOf("busy0", 1) + papersOf("busy19999", 1)).isEqualTo(2);
   }
 
   @Test
@@ -180,6 +200,108 @@ class BusyKeyExpiryTest {
     assertThat(expired).isGreaterThan(20);
   }
 
+  /** A key with many records is held, and one with few is copied in every round. */
+  @ParameterizedTest
+  @CsvSource({"5, false", "5, true", "500, false", "500, true"})
+  void laterRecordsOutliveThoseThatABusySpellKept(int papers, boolean failsOver) {
+    Duration lifetime = Duration.ofSeconds(20);
+    group.newView().ask(app.command(tx -> write(tx, 0, papers, lifetime)));
+    keepBusy(15);
+    group.ask(app.command(tx -> write(tx, papers, 1, lifetime)));
+    keepBusy(15);
+    assertThat(bucketOf("paper0")).as("extended").isGreaterThan(24);
+    group.runSeconds(2);
+    if (failsOver) {
+      group.newView();
+    }
+    group.ask(app.command(tx -> write(tx, papers + 1, 1, lifetime)));
+
+    for (int second = 0; second < 100; second++) {
+      runWithCheckpoint();
+      assertExpiredInOrder("ann", papers + 2);
+    }
+    assertThat(papersOf("ann", papers + 2)).isZero();
+  }
+
+  @Test
+  void soTheyDoIfACommandWithAnEffectReadsBothJustAfterTheFirstIsDue() {
+    group.newView().ask(app.command("bob", tx -> call(tx, STUCK)));
+    for (int paper = 0; paper < 2; paper++) {
+      int number = paper;
+      group.ask(app.command(tx -> write(tx, number, 1, LIFETIME)));
+      group.runSeconds(1);
+    }
+    group.runSeconds(1);
+    group.ask(app.command(tx -> presentIn(tx, 2).length() + call(tx)));
+    group.checkpoint();
+    assertThat(bucketOf("paper1")).isGreaterThanOrEqualTo(bucketOf("paper0"));
+  }
+
+  @Test
+  void soTheyDoAfterAStuckEffectHasMadeTheBucketsWide() {
+    group.newView().ask(app.command("bob", tx -> call(tx, STUCK)));
+    group.runSeconds(130);
+    group.ask(app.command(tx -> write(tx, 0, 1, LIFETIME)));
+    group.services.get("pay").instead = _ -> null;
+    group.runSeconds(10);
+    group.ask(app.command(tx -> write(tx, 1, 1, LIFETIME)));
+    for (int second = 0; second < 60; second++) {
+      runWithCheckpoint();
+      assertExpiredInOrder("ann", 2);
+    }
+    assertThat(papersOf("ann", 2)).isZero();
+  }
+
+  /** Views change in the middle of copying, too. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 8", "2, 1, 600", "3, 10, 8", "4, 10, 600"})
+  void aKeysRecordsOfOneLifetimeExpireInOrder(int seed, int perCommand, int retentionSeconds) {
+    Random random = new Random(seed);
+    group.limits = Limits.DEFAULT.withIdempotencyRetention(Duration.ofSeconds(retentionSeconds));
+    group.rows.cold = random::nextBoolean;
+    group.newView();
+    int written = 0;
+    for (int spell = 0; spell < 12; spell++) {
+      for (int second = random.nextInt(60); second > 0; second--) {
+        int first = written;
+        group.ask(app.command(tx -> write(tx, first, perCommand, Duration.ofSeconds(30))));
+        written += perCommand;
+        group.ask(app.command(BusyKeyExpiryTest::call));
+        runWithCheckpoint();
+        if (random.nextInt(10) == 0) {
+          group.run(Duration.ofMillis(10L * random.nextInt(4)));
+          group.newView();
+        }
+      }
+      for (int second = 2 + random.nextInt(30); second > 0; second--) {
+        runWithCheckpoint();
+        assertExpiredInOrder("ann", written);
+      }
+    }
+    assertThat(papersOf("ann", written)).isLessThan(written);
+  }
+
+  private void assertExpiredInOrder(String key, int written) {
+    String present = body(group.ask(app.query(key, (it, _) -> presentIn(it, written))));
+    assertThat(present).as("after %d ms", group.runningMillis()).doesNotContain("10");
+  }
+
+  /** A digit for each paper, which is 1 if it is there. */
+  private static String presentIn(Records records, int written) {
+    return IntStream.range(0, written)
+        .mapToObj(i -> records.get("paper" + i, Integer.class).isPresent() ? "1" : "0")
+        .collect(Collectors.joining());
+  }
+
+  private long bucketOf(String name) {
+    return group.rows.get(AppKey.of("shop", "ann").record(name)).bucket();
+  }
+
+  private void runWithCheckpoint() {
+    group.runSeconds(1);
+    group.checkpoint();
+  }
+
   private void keepBusy(int seconds) {
     for (int second = 1; second <= seconds; second++) {
       group.ask(app.command(BusyKeyExpiryTest::call));
@@ -191,13 +313,7 @@ class BusyKeyExpiryTest {
   }
 
   private long papersOf(String key, int written) {
-    return number(
-        key,
-        records ->
-            (int)
-                IntStream.range(0, written)
-                    .filter(i -> records.get("paper" + i, Integer.class).isPresent())
-                    .count());
+    return number(key, records -> presentIn(records, written).replace("0", "").length());
   }
 
   private int number(String key, ToIntFunction<Records> query) {
@@ -205,11 +321,11 @@ class BusyKeyExpiryTest {
   }
 
   private static int write(Transaction tx, int papers) {
-    return write(tx, 0, papers);
+    return write(tx, 0, papers, LIFETIME);
   }
 
-  private static int write(Transaction tx, int first, int papers) {
-    IntStream.range(first, first + papers).forEach(i -> tx.put("paper" + i, i, LIFETIME));
+  private static int write(Transaction tx, int first, int papers, Duration lifetime) {
+    IntStream.range(first, first + papers).forEach(i -> tx.put("paper" + i, i, lifetime));
     return 0;
   }
 

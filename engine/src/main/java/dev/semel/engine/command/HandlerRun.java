@@ -191,26 +191,44 @@ final class HandlerRun extends WriteSet<RowRef> {
   /**
    * Extends the records that this handler read although they were due to expire before its command
    * ran. They were visible only because the watermark lags the clock. The watermark may already
-   * have been allowed to pass them, since their key had no open effect.
+   * have been allowed to pass them, since their key had no open effect. The other records that it
+   * read are extended as far, so that they expire no sooner.
    *
    * <p>A handler may read far more than an entry holds. These writes change no value, so they need
    * not commit with the decision, and go before it into as many entries as they fill.
    */
   private void extendOverdue(long commandId) {
+    if (!hasReadOverdue(CommandId.seconds(commandId))) {
+      return;
+    }
+    long bucket = primary.clock.bucketFor(Duration.ZERO);
     // All are read before the first is written, since a seal may move the expiry watermark.
-    Map<RowRef, byte[]> overdue = new LinkedHashMap<>();
+    Map<RowRef, byte[]> toExtend = new LinkedHashMap<>();
     for (Touched<RowRef> record : records()) {
-      RowRef ref = record.row();
-      boolean due = Row.expiresBy(ref.bucket(), CommandId.seconds(commandId));
-      byte[] value = due && !record.isWritten() ? primary.pending.read(ref) : null;
+      byte[] value = keptValue(record, bucket - 1);
       if (value != null) {
-        overdue.put(ref, value);
+        toExtend.put(record.row(), value);
       }
     }
-    for (Map.Entry<RowRef, byte[]> row : overdue.entrySet()) {
-      primary.pending.write(row.getKey(), row.getValue(), primary.clock.bucketFor(Duration.ZERO));
+    for (Map.Entry<RowRef, byte[]> row : toExtend.entrySet()) {
+      primary.pending.write(row.getKey(), row.getValue(), bucket);
       primary.log.sealIfFull();
     }
+  }
+
+  private boolean hasReadOverdue(long seconds) {
+    for (Touched<RowRef> record : records()) {
+      if (keptValue(record, seconds) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The value of a record that the run leaves as it is and that expires by then; or null. */
+  private byte @Nullable [] keptValue(Touched<RowRef> record, long seconds) {
+    boolean isDue = Row.expiresBy(record.row().bucket(), seconds);
+    return isDue && !record.isWritten() ? primary.pending.read(record.row()) : null;
   }
 
   /** A row that the run used and that must be fetched first; or null. */

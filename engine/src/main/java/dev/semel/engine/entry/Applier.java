@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class Applier {
   private final List<Block> blocks = new ArrayList<>();
   private final InheritedRows inherited = new InheritedRows(permanent, blocks);
   private long effectBytes;
+  private byte @Nullable [] storedHeldKeys;
 
   /** Starts from what the rows reflect. */
   public Applier(Rows rows) {
@@ -123,6 +125,16 @@ public final class Applier {
   public InheritedRows records() {
     inherited.index();
     return inherited;
+  }
+
+  /** The row of held keys, or no bytes if there is none. Only the first call reads the store. */
+  public byte[] heldKeys() {
+    if (storedHeldKeys == null) {
+      Row stored = rows.get(RowKey.ofHeldKeys());
+      storedHeldKeys = stored == null ? new byte[0] : stored.value();
+    }
+    Change logged = permanent.find(RowKey.ofHeldKeys());
+    return Objects.requireNonNullElse(logged == null ? null : logged.value(), storedHeldKeys);
   }
 
   private byte @Nullable [] recentEffects(PackedEffects effects) {

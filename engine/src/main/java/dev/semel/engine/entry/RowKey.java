@@ -27,6 +27,11 @@ public final class RowKey implements Comparable<RowKey> {
     return new byte[] {METADATA, EFFECT};
   }
 
+  /** It has the prefix of an empty app key, since an entry may put no other kind of row. */
+  public static byte[] ofHeldKeys() {
+    return new byte[] {APP_KEY, 0, 0, 'h'};
+  }
+
   /** A destination's effects sort by sequence. */
   public static byte[] ofEffect(int destination, long sequence) {
     return ByteBuffer.allocate(EFFECT_LENGTH)

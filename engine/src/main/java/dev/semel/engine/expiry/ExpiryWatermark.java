@@ -7,6 +7,8 @@ import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
+import dev.semel.engine.state.MemoryAccount;
+import dev.semel.engine.state.MemoryBudget;
 import dev.semel.engine.state.PendingState;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>all those of a key that had a later command's effect open when an earlier one closed,
  *       unless it falls idle before they are found;
- *   <li>each one that a handler reads while its key has a later command's effect open.
+ *   <li>each one that a handler reads while its key has a later command's effect open;
+ *   <li>all those of the {@link HeldKeys}, for which there are rounds even with no open effect.
  * </ul>
  *
  * <p>One stuck effect would stop expiry in the whole group. So once the watermark lags too far, a
@@ -46,6 +49,11 @@ public final class ExpiryWatermark {
    * extending, and leaves a backlog to its drain, which lets the same records expire with no copy.
    */
   private static final long EFFECTS_PER_HELD_SECOND = 32;
+
+  /**
+   * The app keys that wait may always take this much memory, which is that of 16,384 short ones.
+   */
+  private static final int OWN_WAITING_BYTES = 4 << 20;
 
   /**
    * One step of the watermark.
@@ -73,6 +81,9 @@ public final class ExpiryWatermark {
   private final LongSupplier openEffects;
   private final long retentionSeconds;
   private final BusySpells spells;
+  private final HeldKeys held;
+  private final MemoryBudget budget;
+  private final MemoryAccount waitingKeys;
 
   private @Nullable Round round;
 
@@ -86,6 +97,7 @@ public final class ExpiryWatermark {
       Rows rows,
       PrimaryPorts ports,
       Limits limits,
+      MemoryBudget budget,
       DecisionLog log,
       GroupClock clock,
       PendingState pending,
@@ -100,7 +112,15 @@ public final class ExpiryWatermark {
     this.openEffects = openEffects;
     this.retentionSeconds = limits.idempotencyRetention().toSeconds();
     this.spells = new BusySpells(clock.lastCommandId());
+    this.budget = budget;
+    this.waitingKeys = new MemoryAccount(budget);
+    this.held = new HeldKeys(log);
     this.dueNanos = ports.nanos();
+  }
+
+  /** Call it before the first tick, with the row of the keys that earlier primaries held. */
+  public void inherit(byte[] heldKeys) {
+    held.inherit(heldKeys);
   }
 
   public void onCheckpoint(long op) {
@@ -152,7 +172,23 @@ public final class ExpiryWatermark {
   }
 
   private void dropRoundIfOverrun(Round current) {
-    round = current.extender.isOverrun() ? null : current;
+    long waitingBytes = current.extender.waitingBytes();
+    waitingKeys.set(waitingBytes);
+    if (current.extender.isOverrun() || (waitingBytes > OWN_WAITING_BYTES && budget.isTight())) {
+      dropRound();
+    }
+  }
+
+  private void dropRound() {
+    if (round != null) {
+      round.extender.abandon();
+      round = null;
+      waitingKeys.set(0);
+    }
+  }
+
+  public void stop() {
+    waitingKeys.close();
   }
 
   public boolean needsPromptTicks() {
@@ -164,9 +200,10 @@ public final class ExpiryWatermark {
     if (isDue) {
       dueNanos = nowNanos + PERIOD_NANOS;
       oldestOpenSeconds = heldAtSeconds.getAsLong();
-      if (oldestOpenSeconds == Long.MAX_VALUE) {
-        round = null;
-        clock.allowWatermark(clock.seconds());
+      long nowSeconds = clock.seconds();
+      if (oldestOpenSeconds == Long.MAX_VALUE && held.after(nowSeconds).isEmpty()) {
+        dropRound();
+        clock.allowWatermark(nowSeconds);
         return;
       }
     }
@@ -175,6 +212,7 @@ public final class ExpiryWatermark {
         && (round.extender.scansEffects() || round.outlasted(oldestOpenSeconds))) {
       finish(round);
     }
+    waitingKeys.set(round == null ? 0 : round.extender.waitingBytes());
     if (isDue) {
       beginRoundIfNeeded();
     }
@@ -196,12 +234,14 @@ public final class ExpiryWatermark {
     if (round == null || (overdue && !round.extender.scansEffects())) {
       long goalSeconds = clock.seconds();
       long lastCommandId = clock.lastCommandId();
+      held.dropThrough(goalSeconds);
       TtlExtender extender =
-          new TtlExtender(rows, ports, log, clock, pending, spells, goalSeconds, holdSeconds);
+          new TtlExtender(rows, ports, log, clock, pending, spells, held, goalSeconds, holdSeconds);
       // A round that waits comes first, since it costs far less, and often ends within a second.
       if (round != null) {
         extender.includeKeysOfEffectsThrough(lastCommandId);
       }
+      dropRound();
       round = new Round(goalSeconds, lastCommandId, new BusyKeys(lastCommandId), extender);
     }
   }

@@ -1,10 +1,8 @@
 package dev.semel.engine.expiry;
 
 import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.EffectPage;
-import dev.semel.engine.entry.EffectRow;
-import dev.semel.engine.entry.RecentEffects;
 import dev.semel.engine.entry.RowKey;
+import dev.semel.engine.expiry.HeldKeys.Hold;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
@@ -16,10 +14,11 @@ import dev.semel.rows.Rows;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * pass {@code throughSeconds}. An outcome handler may read any record of its app key. So every
  * record of an included app key that would expire by then is written again into a later bucket.
  *
+ * <p>That keeps a key's records in their order of expiry. They go into the very next bucket, which
+ * no later watermark leaves alive unless the key is included again. A key with much to copy gets a
+ * later bucket, and is among the {@link HeldKeys} until then.
+ *
  * <p>Effects and records are read from the store, so each search waits for a checkpoint that covers
  * all that was decided before the work began. Later writes go into later buckets anyway.
  */
@@ -39,29 +42,26 @@ final class TtlExtender {
 
   private static final int MOST_READS_UNDER_WAY = 1024;
   private static final int RECORDS_PER_READ = 8192;
-  private static final int EFFECTS_PER_READ = 256;
-  private static final int PAGES_PER_READ = 16;
-  private static final int APP_KEYS_PER_READ = 128;
-
-  /** The memory of the app keys that wait, which is that of 16,384 short ones. */
-  private static final int MOST_WAITING_BYTES = 4 << 20;
+  private static final int APP_KEYS_PER_READ = 1024;
 
   /** The memory of the records that wait. One search finds well under this. */
   private static final int MOST_UNWRITTEN_BYTES = 16 << 20;
 
   private static final int SEARCH_BYTES = 192;
-  private static final byte[] FIRST_EFFECT = RowKey.ofEffect(0, 0);
 
   /** A record gains a second of life for each this many bytes, so large ones are copied seldom. */
   private static final int BYTES_PER_EXTENDED_SECOND = 1024;
+
+  /** A key with fewer due records and KiB than this is copied in every round, and never held. */
+  private static final int LEAST_HELD_COST = 32;
 
   /** The search of one app key's records. It changes only on the loop. */
   private static final class Search {
     final AppKey appKey;
     long busySinceSeconds = Long.MAX_VALUE;
 
-    /** Whether it is for an inherited effect, so that nothing tells when the key falls idle. */
-    boolean isForInherited;
+    /** Whether it is for a hold or an inherited effect, so that no effect's end can excuse it. */
+    boolean mustEnd;
 
     /** Null at its start. */
     byte @Nullable [] cursor;
@@ -73,16 +73,12 @@ final class TtlExtender {
     }
   }
 
-  private record KeyedEffect(AppKey appKey, long commandId) {}
-
-  private record Scanned(List<KeyedEffect> effects, byte @Nullable [] next) {}
-
   /**
    * What a record's new lifetime depends on.
    *
    * @param records how many due records of its key had been found, if a search found it
    */
-  private record Due(long records, long busySinceSeconds) {}
+  private record Due(AppKey appKey, long records, long busySinceSeconds) {}
 
   private final Rows rows;
   private final PrimaryPorts ports;
@@ -90,12 +86,15 @@ final class TtlExtender {
   private final GroupClock clock;
   private final PendingState pending;
   private final BusySpells spells;
+  private final HeldKeys held;
   private final long throughSeconds;
   private final long longestSeconds;
   private final long startOp;
 
-  /** The last command whose open effects' keys are included, or -1 if effects are not scanned. */
-  private long lastCommandId = -1;
+  /** The keys whose holds began earlier. These are not prolonged, or they might never end. */
+  private final Set<RowKey> heldBefore = new HashSet<>();
+
+  private @Nullable EffectScan scan;
 
   /** The key at which the scan of stored effects resumes, or null if none is under way. */
   private byte @Nullable [] nextEffect;
@@ -110,6 +109,7 @@ final class TtlExtender {
   private long toSearchBytes;
   private long toWriteBytes;
   private int readsUnderWay;
+  private boolean isAbandoned;
 
   TtlExtender(
       Rows rows,
@@ -118,6 +118,7 @@ final class TtlExtender {
       GroupClock clock,
       PendingState pending,
       BusySpells spells,
+      HeldKeys held,
       long throughSeconds,
       long longestSeconds) {
     this.rows = rows;
@@ -129,16 +130,21 @@ final class TtlExtender {
     this.throughSeconds = throughSeconds;
     this.longestSeconds = longestSeconds;
     this.startOp = log.tipOp();
+    this.held = held;
+    for (Hold hold : held.after(throughSeconds)) {
+      heldBefore.add(new RowKey(hold.appKey().prefix()));
+      searchOf(hold.appKey()).mustEnd = true;
+    }
   }
 
   /** Includes the app key of every open effect with a handler, up to this command's. */
   void includeKeysOfEffectsThrough(long commandId) {
-    lastCommandId = commandId;
-    nextEffect = FIRST_EFFECT;
+    scan = new EffectScan(rows, commandId);
+    nextEffect = EffectScan.START;
   }
 
   boolean scansEffects() {
-    return lastCommandId >= 0;
+    return scan != null;
   }
 
   /**
@@ -151,6 +157,13 @@ final class TtlExtender {
 
   /** Includes the key of a command's effect that was open when the work began. */
   void include(AppKey appKey, long commandId) {
+    Search search = searchOf(appKey);
+    search.busySinceSeconds =
+        Math.min(search.busySinceSeconds, spells.sinceSeconds(appKey, commandId));
+    search.mustEnd |= spells.isInherited(commandId);
+  }
+
+  private Search searchOf(AppKey appKey) {
     // Any one search that ends finds all the records, so one that has begun goes on.
     ByteBuffer prefix = ByteBuffer.wrap(appKey.prefix());
     Search search = toSearch.get(prefix);
@@ -159,15 +172,16 @@ final class TtlExtender {
       toSearch.put(prefix, search);
       toSearchBytes += bytesOf(prefix);
     }
-    search.busySinceSeconds =
-        Math.min(search.busySinceSeconds, spells.sinceSeconds(appKey, commandId));
-    search.isForInherited |= spells.isInherited(commandId);
+    return search;
   }
 
-  /** Ends the search of a key that has fallen idle, since its due records may now expire. */
+  /**
+   * Ends the search of a key that has fallen idle, since its due records may now expire. If some
+   * have been found, the rest must stay with them.
+   */
   void exclude(AppKey appKey) {
     Search search = toSearch.isEmpty() ? null : toSearch.get(ByteBuffer.wrap(appKey.prefix()));
-    if (search != null && !search.isForInherited) {
+    if (search != null && !search.mustEnd && search.found == 0) {
       end(search);
     }
   }
@@ -179,7 +193,7 @@ final class TtlExtender {
   }
 
   void includeRecord(AppKey appKey, String name) {
-    queue(new RowKey(appKey.record(name)), new Due(0, spells.sinceSeconds(appKey)));
+    queue(new RowKey(appKey.record(name)), new Due(appKey, 0, spells.sinceSeconds(appKey)));
   }
 
   private void queue(RowKey record, Due due) {
@@ -188,15 +202,25 @@ final class TtlExtender {
     }
   }
 
-  /** Whether work has come faster than it was done. The caller must then abandon this extender. */
+  /** The memory of the app keys that wait for their searches. */
+  long waitingBytes() {
+    return toSearchBytes;
+  }
+
+  /** Whether records have come faster than they were written. The caller must then abandon it. */
   boolean isOverrun() {
-    return toSearchBytes > MOST_WAITING_BYTES || toWriteBytes > MOST_UNWRITTEN_BYTES;
+    return toWriteBytes > MOST_UNWRITTEN_BYTES;
+  }
+
+  /** Stops the copying. A late copy could go into a bucket that the next round has searched. */
+  void abandon() {
+    isAbandoned = true;
   }
 
   /** Whether a tick would have records to write or to look for. */
   boolean hasWork(long checkpointOp) {
     return !toWrite.isEmpty()
-        || (checkpointOp >= startOp && (!toSearch.isEmpty() || nextEffect != null));
+        || (maySearch(checkpointOp) && (!toSearch.isEmpty() || nextEffect != null));
   }
 
   /**
@@ -204,66 +228,32 @@ final class TtlExtender {
    */
   boolean advance(long checkpointOp) {
     write();
-    if (readsUnderWay == 0 && toWrite.isEmpty() && checkpointOp >= startOp) {
+    if (readsUnderWay == 0 && toWrite.isEmpty() && maySearch(checkpointOp)) {
       if (!toSearch.isEmpty()) {
         searchRecords();
-      } else if (nextEffect != null) {
-        scanEffects(nextEffect);
+      } else if (scan != null && nextEffect != null) {
+        scanEffects(scan, nextEffect);
       }
     }
     return readsUnderWay == 0 && toWrite.isEmpty() && toSearch.isEmpty() && nextEffect == null;
+  }
+
+  /** The clock must have reached the next bucket, in case this work is left half done. */
+  private boolean maySearch(long checkpointOp) {
+    return checkpointOp >= startOp && clock.seconds() > throughSeconds;
   }
 
   private static int bytesOf(ByteBuffer prefix) {
     return SEARCH_BYTES + 2 * prefix.capacity();
   }
 
-  private void scanEffects(byte[] from) {
+  private void scanEffects(EffectScan effects, byte[] from) {
     read(
-        () -> readPages(from),
+        () -> effects.readPages(from),
         scanned -> {
           scanned.effects().forEach(it -> include(it.appKey(), it.commandId()));
           nextEffect = scanned.next();
         });
-  }
-
-  /**
-   * Opens pages until they have held enough effects for one step, and keeps none of their bodies.
-   * The recent effects come first, since a checkpoint may move them into pages.
-   */
-  private Scanned readPages(byte[] from) {
-    List<KeyedEffect> kept = new ArrayList<>();
-    int effects = 0;
-    if (Arrays.equals(from, FIRST_EFFECT)) {
-      for (EffectPage page : RecentEffects.read(rows).pages()) {
-        effects += addEffects(page, kept);
-      }
-    }
-    byte[] until = RowKey.ofEffect(Integer.MAX_VALUE, 0);
-    for (byte[] next = from; ; ) {
-      List<Row> pages = rows.scan(next, until, PAGES_PER_READ);
-      if (pages.isEmpty()) {
-        return new Scanned(kept, null);
-      }
-      for (Row page : pages) {
-        effects += addEffects(new EffectPage(page), kept);
-        next = RowKey.after(page.key());
-        if (effects >= EFFECTS_PER_READ) {
-          return new Scanned(kept, next);
-        }
-      }
-    }
-  }
-
-  /** Returns how many effects the page holds. */
-  private int addEffects(EffectPage page, List<KeyedEffect> kept) {
-    for (int i = 0; i < page.sequences().length; i++) {
-      EffectRow effect = page.row(i);
-      if (effect.intent().hasHandler() && effect.commandId() <= lastCommandId) {
-        kept.add(new KeyedEffect(effect.appKey(), effect.commandId()));
-      }
-    }
-    return page.sequences().length;
   }
 
   private void searchRecords() {
@@ -301,7 +291,7 @@ final class TtlExtender {
       return; // Its key fell idle during the read.
     }
     search.found += page.keys().size();
-    Due due = new Due(search.found, search.busySinceSeconds);
+    Due due = new Due(search.appKey, search.found, search.busySinceSeconds);
     page.keys().forEach(record -> queue(new RowKey(record), due));
     search.cursor = page.next();
     if (search.cursor == null) {
@@ -339,26 +329,38 @@ final class TtlExtender {
     if (value == null) {
       return 0;
     }
-    pending.write(ref, value, clock.bucketFor(gainOf(due, value.length)));
+    long bucket = Math.max(throughSeconds + 1, held.untilSeconds(due.appKey()));
+    long wantedBucket = wantedBucket(due, value.length);
+    if (wantedBucket > bucket) {
+      bucket = wantedBucket;
+      held.add(new Hold(due.appKey(), bucket));
+    }
+    pending.write(ref, value, bucket);
     log.sealIfFull();
     return value.length;
   }
 
   /**
-   * The more due records a key has, the longer they gain, or a key that is never idle would have
-   * all of them copied in every round. None gains more than twice the length of its key's busy
-   * spell, so the records of a key that is soon idle again soon expire.
+   * The bucket until which to hold a record's key, or 0. The more due records a key has, the longer
+   * they gain, or a key that is never idle would have all of them copied in every round. None gains
+   * more than twice the length of its key's busy spell, so the records of a key that is soon idle
+   * again soon expire.
    */
-  private Duration gainOf(Due due, int bytes) {
+  private long wantedBucket(Due due, int bytes) {
+    long cost = due.records() + bytes / BYTES_PER_EXTENDED_SECOND;
+    if (cost < LEAST_HELD_COST
+        || heldBefore.contains(new RowKey(due.appKey().prefix()))
+        || !held.hasRoomFor(due.appKey())) {
+      return 0;
+    }
     long spellSeconds = Math.max(0, clock.seconds() - due.busySinceSeconds());
     long mostSeconds = Math.min(2 * spellSeconds, longestSeconds);
-    return Duration.ofSeconds(
-        Math.min(due.records() + bytes / BYTES_PER_EXTENDED_SECOND, mostSeconds));
+    return clock.bucketFor(Duration.ofSeconds(Math.min(cost, mostSeconds)));
   }
 
   private void onLoaded(RowKey record, Due due) {
     readsUnderWay--;
-    if (log.hasRoomForFreeing()) {
+    if (!isAbandoned && log.hasRoomForFreeing()) {
       extend(record, due);
     } else {
       queue(record, due);

@@ -104,6 +104,7 @@ public final class Outbox {
             rows,
             ports,
             limits,
+            memory,
             log,
             clock,
             pending,
@@ -363,6 +364,7 @@ public final class Outbox {
 
   public void stop() {
     List.of(drivers).forEach(QueueDriver::stop);
+    watermark.stop();
   }
 
   public long pendingOutcomes() {

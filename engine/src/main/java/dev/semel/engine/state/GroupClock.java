@@ -36,12 +36,18 @@ public final class GroupClock {
 
   private long allowedWatermarkSeconds;
 
+  /** For each power of two, the last second in which the watermark's lag made buckets that wide. */
+  private final long[] widenedAtSeconds = new long[Long.SIZE];
+
+  private long widestSeconds;
+
   public GroupClock(PrimaryPorts ports, GroupMetadata inherited) {
     this.ports = ports;
     this.startMillis = inherited.clockMillis();
     this.readNanos = ports.nanos();
     this.lastCommandId = inherited.lastCommandId();
     this.watermarkSeconds = inherited.watermarkSeconds();
+    widthForLag(startMillis / 1000);
   }
 
   public long millis() {
@@ -89,13 +95,27 @@ public final class GroupClock {
   /**
    * The bucket of a row that must last this long. Buckets are a quarter to a half of the lifetime
    * wide, and wider while the expiry watermark is held back, so that only a few are alive at once.
+   * They narrow again only as they fill, so that no row expires before an earlier one of the same
+   * lifetime.
    */
   public long bucketFor(Duration lifetime) {
     long now = seconds();
     // Two seconds are added because both the clock and the lifetime are rounded down.
     long seconds = Math.min(lifetime.toSeconds(), LONGEST_LIFETIME_SECONDS) + 2;
-    long width = Long.highestOneBit(Math.max(seconds, now - watermarkSeconds) / 2);
-    return Math.ceilDiv(now + seconds, width) * width;
+    long width = Math.max(Long.highestOneBit(seconds / 2), widthForLag(now));
+    long bucket = Math.ceilDiv(now + seconds, width) * width;
+    for (long wider = 2 * width; wider <= widestSeconds; wider *= 2) {
+      long then = widenedAtSeconds[Long.numberOfTrailingZeros(wider)];
+      bucket = then == 0 ? bucket : Math.max(bucket, Math.ceilDiv(then + seconds, wider) * wider);
+    }
+    return bucket;
+  }
+
+  private long widthForLag(long nowSeconds) {
+    long width = Long.highestOneBit(Math.max(2, nowSeconds - watermarkSeconds) / 2);
+    widenedAtSeconds[Long.numberOfTrailingZeros(width)] = nowSeconds;
+    widestSeconds = Math.max(widestSeconds, width);
+    return width;
   }
 
   public boolean hasExpired(long bucket) {

@@ -39,9 +39,9 @@ final class Orders {
   }
 
   Customer.Receipt place(Transaction tx, Order order) {
-    // Either record may outlive the other.
-    if (tx.get("order/" + order.id(), Placed.class).isPresent()
-        || tx.get("progress/" + order.id(), Progress.class).isPresent()) {
+    // Either record may outlive the other. Reading one can prolong it, so both are always read.
+    boolean hasProgress = tx.get("progress/" + order.id(), Progress.class).isPresent();
+    if (tx.get("order/" + order.id(), Placed.class).isPresent() || hasProgress) {
       throw Refusal.conflict("this customer already has an order " + order.id());
     }
     tx.put("order/" + order.id(), new Placed(order, true), retention);

@@ -27,9 +27,9 @@ final class Orders {
   }
 
   byte[] place(Transaction tx, Order order) {
-    // Either record may outlive the other.
-    if (tx.get(orderRecord(order.id()), byte[].class).isPresent()
-        || tx.get(progressRecord(order.id()), byte[].class).isPresent()) {
+    // Either record may outlive the other. Reading one can prolong it, so both are always read.
+    boolean hasProgress = tx.get(progressRecord(order.id()), byte[].class).isPresent();
+    if (tx.get(orderRecord(order.id()), byte[].class).isPresent() || hasProgress) {
       throw Refusal.conflict("this customer already has an order " + order.id());
     }
     OrderSummary summary = OrderSummary.of(order);

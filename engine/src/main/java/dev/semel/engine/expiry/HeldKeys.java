@@ -1,0 +1,79 @@
+package dev.semel.engine.expiry;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.entry.RowKey;
+import dev.semel.engine.state.DecisionLog;
+import dev.semel.rows.Row;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The keys whose records have been extended far ahead, each with the latest bucket that was used.
+ * No record of such a key expires before that bucket, or it could go before one that was written
+ * earlier. The list is one row, so that later primaries honour it.
+ */
+final class HeldKeys {
+  /** The row is written whole at each change. */
+  private static final int MOST_BYTES = 16 << 10;
+
+  record Hold(AppKey appKey, long untilSeconds) {
+    private static Hold readFrom(ByteReader in) {
+      return new Hold(AppKey.of(in.text(), in.text()), in.varint());
+    }
+
+    private void writeTo(ByteWriter out) {
+      out.text(appKey.app()).text(appKey.key()).varint(untilSeconds);
+    }
+  }
+
+  private final DecisionLog log;
+  private final Map<RowKey, Hold> byPrefix = new LinkedHashMap<>();
+  private int prefixBytes;
+
+  HeldKeys(DecisionLog log) {
+    this.log = log;
+  }
+
+  /** Takes on the holds in the row that earlier primaries left, which may be empty. */
+  void inherit(byte[] row) {
+    if (row.length > 0) {
+      new ByteReader(row).list(Hold::readFrom).forEach(this::put);
+    }
+  }
+
+  List<Hold> after(long seconds) {
+    return byPrefix.values().stream().filter(hold -> hold.untilSeconds > seconds).toList();
+  }
+
+  /** The bucket until which the key is held, or 0. */
+  long untilSeconds(AppKey appKey) {
+    Hold hold = byPrefix.get(new RowKey(appKey.prefix()));
+    return hold == null ? 0 : hold.untilSeconds;
+  }
+
+  boolean hasRoomFor(AppKey appKey) {
+    return untilSeconds(appKey) > 0 || prefixBytes + appKey.prefix().length <= MOST_BYTES;
+  }
+
+  /** Logs a hold. It must come before any record is extended under it. */
+  void add(Hold hold) {
+    put(hold);
+    byte[] row = new ByteWriter().list(byPrefix.values(), Hold::writeTo).toArray();
+    log.entry().put(RowKey.ofHeldKeys(), row, Row.PERMANENT, Row.PERMANENT);
+  }
+
+  /** Forgets the holds that end by then. They leave the row when it is next written. */
+  void dropThrough(long seconds) {
+    byPrefix.values().removeIf(hold -> hold.untilSeconds <= seconds);
+    prefixBytes = byPrefix.keySet().stream().mapToInt(prefix -> prefix.bytes().length).sum();
+  }
+
+  private void put(Hold hold) {
+    if (byPrefix.put(new RowKey(hold.appKey.prefix()), hold) == null) {
+      prefixBytes += hold.appKey.prefix().length;
+    }
+  }
+}
