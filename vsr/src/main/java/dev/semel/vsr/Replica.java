@@ -298,7 +298,8 @@ public final class Replica {
   private void onMessageInView(Member from, Message message) {
     NewPrimary newPrimary = roles.newPrimary();
     switch (message) {
-      case Prepare prepare -> onPrepare(from, prepare);
+      case Prepare prepare when !provesRollback(from, prepare.entries()) ->
+          onPrepare(from, prepare);
       case PrepareOk ok when role() instanceof Primary primary -> primary.onPrepareOk(from, ok);
       case PrepareNack nack when role() instanceof Primary primary -> primary.onNack(from, nack);
       case StartViewChange preVote when state.votes() ->
@@ -308,7 +309,8 @@ public final class Replica {
       case DoViewChange report when newPrimary != null -> newPrimary.onReport(from, report);
       case Abstain _ when newPrimary != null -> newPrimary.onAbstain(from);
       case CopyReport report when newPrimary != null -> newPrimary.onCopyReport(from, report);
-      case Entries entries when newPrimary != null -> newPrimary.onEntries(from, entries);
+      case Entries entries when newPrimary != null && !provesRollback(from, entries.entries()) ->
+          newPrimary.onEntries(from, entries);
       case GetEntries request -> repairs.onGetEntries(from, request);
       default -> {} // Meant for a role that this replica has left.
     }
@@ -327,6 +329,14 @@ public final class Replica {
     if (role() instanceof Backup backup) {
       backup.onPrepare(prepare);
     }
+  }
+
+  private boolean provesRollback(Member from, List<Entry> entries) {
+    boolean proved = log.hasRewrittenAnyOf(entries);
+    if (proved) {
+      state.events.add(new ReplicaEvent.RollbackProved(from));
+    }
+    return proved;
   }
 
   private void onCommitPoint(Member from, CommitPoint point) {
@@ -393,7 +403,7 @@ public final class Replica {
   }
 
   private void onCommitted(Member from, Committed committed) {
-    if (!catchUp.accepts(committed)) {
+    if (!catchUp.accepts(committed) || provesRollback(from, committed.entries())) {
       return;
     }
     catchUp.onAnswer();

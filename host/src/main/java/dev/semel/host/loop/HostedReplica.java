@@ -18,6 +18,7 @@ import dev.semel.host.port.HostPorts;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.storage.CorruptStore;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.commit.Primary;
@@ -324,6 +325,12 @@ public final class HostedReplica {
         // Leave in a later task, because the caller may still use this replica.
         case ReplicaEvent.Retired(Members members) ->
             executor.execute(() -> owner.leave(this, members));
+        // Like any corruption, this ends the host and costs the disk its identity.
+        case ReplicaEvent.RollbackProved(Member witness) ->
+            throw new CorruptStore(
+                "it is an old copy: node "
+                    + witness.node()
+                    + " holds entries that it wrote and lacks");
         case ReplicaEvent.DivergenceProved(Divergence proof) -> onDiverged(proof);
       }
     }

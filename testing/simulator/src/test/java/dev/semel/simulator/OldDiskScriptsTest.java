@@ -5,6 +5,7 @@ import static dev.semel.simulator.world.World.MILLI;
 import static dev.semel.simulator.world.World.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.request.GroupRequest;
@@ -17,10 +18,10 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.world.FakeNetwork.Hazard;
 import dev.semel.simulator.world.Prng;
 import dev.semel.vsr.log.Member;
-import dev.semel.vsr.port.ReplicaSettings;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,17 +32,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How whole hosts tell a disk that has gone back in time from one that has not. */
 class OldDiskScriptsTest {
-  private static final HostSettings SETTINGS = settings(ReplicaSettings.DEFAULTS);
+  private static final HostSettings SETTINGS = settings(SECOND);
 
   private ScriptedCluster semel = new ScriptedCluster(5, 1, SETTINGS).allowingLoss();
 
-  private static HostSettings settings(ReplicaSettings replica) {
+  private static HostSettings settings(long checkpointNanos) {
     HostSettings usual = HostSettings.DEFAULTS;
     return new HostSettings(
-        replica,
+        usual.replica(),
         ClusterShape.draw(new Prng(1)).host().logSizes(),
         usual.silenceNanos(),
-        SECOND,
+        checkpointNanos,
         1 << 20,
         1 << 20,
         1 << 20,
@@ -113,6 +114,29 @@ class OldDiskScriptsTest {
     assertThat(isPrimaryFoundOut(1, 0, 20, _ -> {})).isTrue();
   }
 
+  /** Its peers go on to a new view. With one command, its log ends just where the old view did. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void soIsOneThatAloneStoppedAtOnce(int commands) {
+    HostSettings rareCheckpoints = settings(100 * SECOND);
+    semel = new ScriptedCluster(5, 1, rareCheckpoints).allowingLoss();
+    Machine primary = semel.primary(0);
+    Member identity = primary.member();
+    ScriptedCluster lost = new ScriptedCluster(5, 1, rareCheckpoints);
+    lost.count(0);
+    lost.cluster.machine(primary.node()).cutPower();
+    lost.run(2 * SECOND);
+
+    List<Machine> others = putPrimaryBackAfter(lost, commands);
+    others.forEach(Machine::start);
+    semel.run(10 * SECOND);
+    Set<Integer> drained = others.stream().map(Machine::node).collect(toSet());
+    semel.assign(List.of(List.of(1, 2, 3, 4, 5)), drained);
+    semel.await("it leads again", () -> semel.primary(0).equals(primary));
+    assertThat(semel.count(0, "a key that neither run has used")).isEqualTo(2);
+    assertThat(primary.member()).isNotEqualTo(identity);
+  }
+
   /**
    * Puts the primary back as above, and gives it commands before it meets any other node.
    *
@@ -120,31 +144,36 @@ class OldDiskScriptsTest {
    */
   private boolean isPrimaryFoundOut(
       int lost, long heardNanos, int commands, Consumer<Machine> whileAlone) {
-    ScriptedCluster snapshot = semel;
-    int primary = snapshot.primary(0).node();
-    int[] others = IntStream.rangeClosed(1, 5).filter(id -> id != primary).toArray();
-    semel = new ScriptedCluster(5, 1, SETTINGS);
-    count(lost);
-    semel.run(heardNanos);
-    semel.cluster.machines().forEach(Machine::cutPower);
+    Machine primary = semel.primary(0);
+    Member identity = primary.member();
+    ScriptedCluster lostRun = new ScriptedCluster(5, 1, SETTINGS);
+    IntStream.range(0, lost).forEach(_ -> lostRun.count(0));
+    lostRun.run(heardNanos);
 
-    List<Machine> later = nodes(others);
-    semel = snapshot;
-    later.forEach(it -> node(it.node()).putOriginalBack(it.data().copyFor(node(it.node()))));
-    node(primary).noteRolledBack();
-    Member putBack = node(primary).member();
+    List<Machine> others = putPrimaryBackAfter(lostRun, commands);
+    whileAlone.accept(primary);
+    others.subList(0, 2).forEach(Machine::start);
+    semel.run(10 * SECOND);
+    return !primary.member().equals(identity);
+  }
+
+  /** Returns the other machines, which are off and have the disks of the run that is lost. */
+  private List<Machine> putPrimaryBackAfter(ScriptedCluster lostRun, int commands) {
+    Machine primary = semel.primary(0);
+    List<Machine> others =
+        semel.cluster.machines().stream().filter(it -> !it.equals(primary)).toList();
+    lostRun.cluster.machines().forEach(Machine::cutPower);
+    others.forEach(it -> it.putOriginalBack(lostRun.cluster.machine(it.node()).data().copyFor(it)));
+    primary.noteRolledBack();
     Random noise = new Random(1);
     for (int i = 0; i < commands; i++) {
       String key = new BigInteger(4_000, noise).toString(36);
       GroupRequest command =
           new GroupRequest.Command("ballast", key, "count", "" + i, "1".getBytes(UTF_8), 0);
-      node(primary).withHandler(handler -> handler.submit(0, command, _ -> {}));
+      primary.withHandler(handler -> handler.submit(0, command, _ -> {}));
     }
     semel.run(SECOND);
-    whileAlone.accept(node(primary));
-    nodes(others[0], others[1]).forEach(Machine::start);
-    semel.run(10 * SECOND);
-    return !node(primary).member().equals(putBack);
+    return others;
   }
 
   @Test

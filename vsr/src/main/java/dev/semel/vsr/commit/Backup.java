@@ -62,7 +62,8 @@ public final class Backup implements Role {
     heardNanos = state.now();
     round = Math.max(round, prepare.round());
     boolean hasRoom = state.host.hasRoomFor(log.members(), prepare.entries());
-    if (log.holds(prepare.previousOp(), prepare.previousView())) {
+    if (log.holds(prepare.previousOp(), prepare.previousView())
+        && (prepare.previousOp() <= matchedOp || !log.isOwnAndUncommitted(prepare.previousOp()))) {
       List<Entry> entries = hasRoom ? prepare.entries() : thoseThatSettleTheTail(prepare.entries());
       boolean taken = log.adopt(entries);
       matchedOp = Math.max(matchedOp, prepare.previousOp() + (taken ? entries.size() : 0));

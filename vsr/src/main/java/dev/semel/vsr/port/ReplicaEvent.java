@@ -42,6 +42,9 @@ public sealed interface ReplicaEvent {
   /** The group has settled on these members and no longer needs this replica's copy. */
   record Retired(Members members) implements ReplicaEvent {}
 
+  /** The witness holds an entry that this replica wrote and has forgotten, so it was put back. */
+  record RollbackProved(Member witness) implements ReplicaEvent {}
+
   /** A lost commit has been proved, and the replica has stopped. */
   record DivergenceProved(Divergence proof) implements ReplicaEvent {}
 }

@@ -11,6 +11,7 @@ import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.StoredReplica;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 
@@ -60,6 +61,9 @@ public final class ReplicaLog {
 
   /** The members as of {@code commit}. */
   private Members members;
+
+  /** The last view in which this replica has appended decisions since it booted, or -1. */
+  private long decidedView = -1;
 
   /** Oldest first. They outlast the entries, to check the log of a member that was long away. */
   private final List<ViewStart> riskyViewStarts;
@@ -176,6 +180,28 @@ public final class ReplicaLog {
     return op < baseOp || (op <= lastOp() && viewAt(op) == entryView);
   }
 
+  /**
+   * Whether the entry at {@code op} is one that this replica wrote as primary and has not seen
+   * commit. A machine that is put back with its memory writes its view's last ops a second time, so
+   * another log's entry with the same op and view must be compared with it.
+   */
+  public boolean isOwnAndUncommitted(long op) {
+    return op > commit && op <= lastOp() && viewAt(op) == decidedView;
+  }
+
+  /** Whether any of another log's entries proves that this replica has written its op twice. */
+  public boolean hasRewrittenAnyOf(List<Entry> entries) {
+    for (Entry other : entries) {
+      if (other.view() == decidedView && isOwnAndUncommitted(other.op())) {
+        Entry own = tailAt(other.op()).entry();
+        if (own.kind() != other.kind() || !Arrays.equals(own.body(), other.body())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   List<ViewStart> riskyViewStarts() {
     return List.copyOf(riskyViewStarts);
   }
@@ -204,7 +230,9 @@ public final class ReplicaLog {
   }
 
   public LogEnd end(long agreedOp) {
-    return new LogEnd(Math.max(agreedOp, commit), lastOp(), lastView());
+    long agreed = Math.max(agreedOp, commit);
+    long op = isOwnAndUncommitted(lastOp()) ? Math.min(agreed, lastOp()) : lastOp();
+    return new LogEnd(agreed, op, viewAt(op));
   }
 
   /** The highest op at which another replica's log is known to match this one. */
@@ -230,6 +258,7 @@ public final class ReplicaLog {
   }
 
   public long append(long view, Entry.Kind kind, byte[] body) {
+    decidedView = kind == Entry.Kind.DECISIONS ? view : decidedView;
     return append(new Entry(lastOp() + 1, view, lastView(), kind, body));
   }
 
