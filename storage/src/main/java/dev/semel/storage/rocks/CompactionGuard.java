@@ -99,11 +99,26 @@ final class CompactionGuard {
 
   private void setPaused(boolean next) throws RocksDBException {
     paused = next;
-    db.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(next).build());
+    setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(next).build());
     if (next) {
       // This ends the one that is running, and leaves those that are asked for by name possible.
       db.abortAllCompactions();
       db.resumeAllCompactions();
+    }
+  }
+
+  /**
+   * RocksDB applies the options and then records them in a file, which a full disk has no room for.
+   * Nothing reads that file, so the node need not halt.
+   */
+  private void setOptions(MutableColumnFamilyOptions options) throws RocksDBException {
+    try {
+      db.setOptions(options);
+    } catch (RocksDBException failure) {
+      if (!String.valueOf(failure.getMessage()).contains("Unable to persist options")) {
+        throw failure;
+      }
+      LOG.warn("going on without a record of the store's options: {}", failure.getMessage());
     }
   }
 
@@ -138,7 +153,7 @@ final class CompactionGuard {
     int trigger =
         level0Bytes > Math.max(spareBytes, LEFT_FREE_BYTES) / 2 ? 1 : RocksTuning.LEVEL_0_FILES;
     if (trigger != level0Trigger) {
-      db.setOptions(
+      setOptions(
           MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(trigger).build());
       level0Trigger = trigger;
     }

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
@@ -81,10 +83,15 @@ class RocksOrderedStoreTest {
     }
   }
 
-  @Test
-  void aCompactionWaitsForRoomAndThenFreesOldVersions() throws Exception {
+  /** A folder that has a file's name keeps RocksDB from writing it, as a full disk does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCompactionWaitsForRoomAndThenFreesOldVersions(boolean canRecordOptions) throws Exception {
     AtomicLong freeBytes = new AtomicLong();
     try (RocksOrderedStore store = open(true, freeBytes::get)) {
+      for (int number = 0; number < 500 && !canRecordOptions; number++) {
+        Files.createDirectory(folder.resolve("OPTIONS-%06d.dbtmp".formatted(number)));
+      }
       rewriteAndSync(store);
       await(() -> store.reservedBytes() > ROW_BYTES);
       Thread.sleep(500);
