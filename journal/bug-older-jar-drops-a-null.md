@@ -1,6 +1,6 @@
 # An older jar dropped a newer jar's null
 
-**Found by** a model, reading the code.
+**Found by** a model, reading the code, and by another, testing from outside.
 
 **How it showed.** A record that an older jar wrote back lacked each unknown field that was null. The newer jar then sees its class's initial value, such as a coupon that had been used, or cannot read a field that it requires.
 

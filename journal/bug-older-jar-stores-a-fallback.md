@@ -1,6 +1,6 @@
 # An older jar stored a fallback over a newer jar's value
 
-**Found by** a model, reading the code.
+**Found by** a model, reading the code, and by another, testing from outside.
 
 **How it showed.** An older jar read the type ID `bank` as its `defaultImpl`, or a constant as null or the default under `@JsonFormat`, and wrote that back. A class of the shape `ARRAY` lost its newer elements.
 

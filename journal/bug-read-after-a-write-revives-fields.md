@@ -1,6 +1,6 @@
 # A read after a write revived unwanted fields
 
-**Found by** a model, reading the code.
+**Found by** a model, reading the code, and by another, testing from outside.
 
 **How it showed.** A run deleted a record, put another class under its name and read that. Its next `put` of the first class had the deleted record's unknown fields. A run that copied a record as a smaller class, read the copy and put it again stored [the whole record](bug-narrow-read-copies-the-whole-record.md).
 

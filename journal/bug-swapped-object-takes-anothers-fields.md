@@ -19,5 +19,7 @@ writes each value twice. Every run keeps a list of the objects that it has bound
 **Why there is no fix for the rest.** `last = new Payment("EUR", 2)` may correct the stored payment in euros, or record another. The bytes and the calls are
 the same. It counts as an edit, since refusing it would refuse every change of an amount.
 
+**Tried and failed.** [Storing each record's class](bug-narrow-read-copies-the-whole-record.md) changed nothing here. One class wrote the record in both cases, and what differs is only what the handler means.
+
 **Test.** `UnknownFieldsTest.anObjectThatReplacesAnotherInAFieldTakesNoneOfItsFields` and `PartlyKnownRecordsTest`, whose
 `anObjectThatReplacesOneWithTheSameLabelsTakesNoneOfItsFields` is expected to fail.

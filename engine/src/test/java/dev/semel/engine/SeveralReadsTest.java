@@ -175,6 +175,20 @@ class SeveralReadsTest {
   }
 
   @Test
+  void unknownFieldsCountTowardsTheLimitOnlyIfTheyMove() {
+    String large = "{\"status\":\"open\",\"scan\":\"%s\"}".formatted("x".repeat(250_000));
+    run(tx -> tx.put("order", large.getBytes(UTF_8)));
+    Consumer<Transaction> copies =
+        tx -> {
+          Head head = tx.get("order", Head.class).orElseThrow();
+          List.of("a", "b", "c", "d", "e").forEach(name -> tx.put(name, head));
+        };
+    run(copies);
+    assertThat(CommandsTest.problem(app.run(copies.andThen(tx -> tx.delete("order")))))
+        .isEqualTo(GroupReply.Problem.TOO_LARGE);
+  }
+
+  @Test
   void aRecordThatIsOnlyReadGivesNoUnknownFieldToAnother() {
     run(
         tx -> {

@@ -32,9 +32,7 @@ public final class Handlers {
   /** A command's declaration. Its destinations are sorted. */
   public record Command<I>(Class<I> input, List<String> destinations, CommandHandler<I> handler) {
     public Object run(Transaction transaction) {
-      return handler.handle(
-          transaction,
-          WriteSet.given(transaction, ValueJson.readInput(transaction.rawInput(), input)));
+      return Handlers.run(handler, input, transaction);
     }
   }
 
@@ -107,6 +105,13 @@ public final class Handlers {
           }
         },
         settings);
+  }
+
+  /** Binds a command's input, and gives it to its handler. */
+  public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
+    return handler.handle(
+        transaction,
+        WriteSet.given(transaction, ValueJson.readInput(transaction.rawInput(), input)));
   }
 
   /** Why a request with this key and body cannot be given to any handler; or null. */

@@ -118,7 +118,7 @@ public abstract class WriteSet<R> implements Transaction {
   public final byte[] decide(Function<Transaction, Object> handler) {
     try {
       byte[] reply = ValueJson.write(handler.apply(this));
-      trim(partlyKnown.finish());
+      partlyKnown.finish(this::complete);
       spend(reply.length);
       return reply;
     } finally {
@@ -173,11 +173,13 @@ public abstract class WriteSet<R> implements Transaction {
   @Override
   public final <T> Optional<T> get(String name, Class<T> type) {
     HandlerStack.requireRoom();
-    byte[] value = copyOf(name);
-    if (value == null || type == byte[].class) {
-      return Optional.ofNullable(type.cast(value));
+    byte[] stored = copyOf(name);
+    if (stored == null) {
+      return Optional.empty();
     }
-    return Optional.of(partlyKnown.read(name, value, type));
+    byte[] value = partlyKnown.withBorrowedFields(name, stored);
+    return Optional.of(
+        type == byte[].class ? type.cast(value) : partlyKnown.read(name, value, type));
   }
 
   @Override
@@ -293,26 +295,32 @@ public abstract class WriteSet<R> implements Transaction {
     }
   }
 
-  /** Replaces values that were put by parts of them, which have been counted already. */
-  private void trim(Map<String, byte[]> values) {
+  /** Gives a value that was put the unknown fields that have moved to it since. */
+  private void complete(String name, byte[] value) {
     synchronized (lock) {
-      records.replaceAll(
-          it ->
-              values.containsKey(it.name)
-                  ? new Touched<>(it.name, it.row, true, values.get(it.name), it.lifetime)
-                  : it);
+      int index = placeOf(name);
+      if (index < records.size() && records.get(index).value instanceof byte[] put) {
+        Touched<R> record = records.get(index);
+        spend(value.length - put.length);
+        records.set(index, new Touched<>(name, record.row, true, value, record.lifetime));
+      }
     }
   }
 
-  /** Returns the record's place in {@link #records}. */
-  private int touch(String name) {
-    checkRunning();
+  /** The record's place in {@link #records}, or the next one if the run has not used it. */
+  private int placeOf(String name) {
     for (int i = 0; i < Math.min(records.size(), USUAL_RECORDS); i++) {
       if (records.get(i).name.equals(name)) {
         return i;
       }
     }
-    int index = laterPlaces.getOrDefault(name, records.size());
+    return laterPlaces.getOrDefault(name, records.size());
+  }
+
+  /** Returns the record's place in {@link #records}. */
+  private int touch(String name) {
+    checkRunning();
+    int index = placeOf(name);
     if (index == records.size()) {
       spend(appKey.prefix().length + utf8Length("a record's name", name));
       records.add(new Touched<>(name, find(name), false, null, null));

@@ -19,9 +19,19 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Refuses an input that gives one field under two of its names, as it does any repeated field. */
+/**
+ * Deals with a field that stands under two of its names. An input is refused, as for any repeated
+ * field. A record has both if a jar that knew only one name wrote that, and kept the other after
+ * it. So the first holds, unless it is unset, which is how that jar read the field.
+ */
 final class Aliases extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1;
+
+  private final JsonSource source;
+
+  Aliases(JsonSource source) {
+    this.source = source;
+  }
 
   @Override
   public JsonDeserializer<?> modifyDeserializer(
@@ -34,22 +44,28 @@ final class Aliases extends BeanDeserializerModifier {
         fields.put(alias, property.getName());
       }
     }
-    return fields.isEmpty() ? standard : new Checked(standard, fields);
+    description.findProperties().forEach(property -> fields.remove(property.getName()));
+    // Jackson can construct an inner class only if it sees its own deserializer.
+    return fields.isEmpty() || description.isNonStaticInnerClass()
+        ? standard
+        : new Checked(standard, fields, source);
   }
 
   private static final class Checked extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
 
     private final transient Map<String, String> fieldsByAlias;
+    private final JsonSource source;
 
-    Checked(JsonDeserializer<?> standard, Map<String, String> fieldsByAlias) {
+    Checked(JsonDeserializer<?> standard, Map<String, String> fieldsByAlias, JsonSource source) {
       super(standard);
       this.fieldsByAlias = fieldsByAlias;
+      this.source = source;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Checked(standard, fieldsByAlias);
+      return new Checked(standard, fieldsByAlias, source);
     }
 
     @Override
@@ -59,16 +75,61 @@ final class Aliases extends BeanDeserializerModifier {
         return super.deserialize(parser, context);
       }
       TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
-      Set<String> seen = new HashSet<>();
+      Set<Integer> overruled = overruledIn(object);
+      if (overruled.isEmpty()) {
+        return super.deserialize(object.asParserOnFirstToken(), context);
+      } else if (source == JsonSource.INPUT) {
+        throw new JsonParseException(parser, "Duplicate field");
+      }
+      TokenBuffer rest = context.bufferForInputBuffering(parser);
       try (JsonParser fields = object.asParserOnFirstToken()) {
-        for (String name; (name = fields.nextFieldName()) != null; fields.skipChildren()) {
-          if (!seen.add(fieldsByAlias.getOrDefault(name, name))) {
-            throw new JsonParseException(parser, "Duplicate field " + name);
+        rest.writeStartObject();
+        for (int i = 0; fields.nextFieldName() != null; i++) {
+          if (overruled.contains(i)) {
+            fields.nextToken();
+            fields.skipChildren();
+          } else {
+            rest.copyCurrentStructure(fields);
           }
-          fields.nextToken();
+        }
+        rest.writeEndObject();
+      }
+      return super.deserialize(rest.asParserOnFirstToken(), context);
+    }
+
+    /** The positions of the fields that give way to one with another of their names. */
+    private Set<Integer> overruledIn(TokenBuffer object) throws IOException {
+      record Holder(int position, String name, boolean isUnset) {}
+      Map<String, Holder> holders = new HashMap<>();
+      Set<Integer> overruled = new HashSet<>();
+      try (JsonParser fields = object.asParserOnFirstToken()) {
+        for (int i = 0; fields.nextFieldName() != null; i++) {
+          Holder next = new Holder(i, fields.currentName(), skipValue(fields));
+          String field = fieldsByAlias.getOrDefault(next.name, next.name);
+          Holder first = holders.putIfAbsent(field, next);
+          if (first != null && !first.name.equals(next.name)) {
+            overruled.add(first.isUnset ? first.position : i);
+            holders.put(field, first.isUnset ? next : first);
+          }
         }
       }
-      return super.deserialize(object.asParserOnFirstToken(), context);
+      return overruled;
+    }
+
+    /** Returns whether the value was null, false, zero or empty. */
+    private static boolean skipValue(JsonParser fields) throws IOException {
+      JsonToken first = fields.nextToken();
+      int tokens = 0;
+      for (int depth = first.isStructStart() ? 1 : 0; depth > 0; tokens++) {
+        JsonToken next = fields.nextToken();
+        depth += next.isStructStart() ? 1 : next.isStructEnd() ? -1 : 0;
+      }
+      return switch (first) {
+        case VALUE_NULL, VALUE_FALSE -> true;
+        case VALUE_STRING -> fields.getTextLength() == 0;
+        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> fields.getText().matches("0(\\.0+)?");
+        default -> tokens == 1;
+      };
     }
   }
 }

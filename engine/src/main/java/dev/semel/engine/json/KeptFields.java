@@ -23,8 +23,7 @@ import java.util.function.Predicate;
  */
 final class KeptFields<S> {
   /** The field goes before {@code offset}. It has no lenders if it is the value's own. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Field<S>(int offset, String name, byte[] json, Set<S> lenders) {}
+  private record Field<S>(int offset, String name, TokenBuffer json, Set<S> lenders) {}
 
   private final byte[] value;
   private final List<Field<S>> fields = new ArrayList<>();
@@ -34,9 +33,8 @@ final class KeptFields<S> {
     this.value = value;
   }
 
-  void add(WrittenObject object, String name, TokenBuffer field, Set<S> lenders)
-      throws IOException {
-    fields.add(new Field<>(object.end(), name, Mappers.PLAIN.write(Map.of(name, field)), lenders));
+  void add(WrittenObject object, String name, TokenBuffer field, Set<S> lenders) {
+    fields.add(new Field<>(object.end(), name, field, lenders));
   }
 
   /** The value may hold copies of this record's objects, but a move would lose something. */
@@ -49,7 +47,7 @@ final class KeptFields<S> {
   }
 
   /** The value with all its fields, as the run itself reads it. */
-  byte[] whole() {
+  byte[] whole() throws IOException {
     return with(_ -> true);
   }
 
@@ -60,6 +58,11 @@ final class KeptFields<S> {
         throw new IOException(source.getValue());
       }
     }
+    return onlyFrom(superseded);
+  }
+
+  /** The value, with no borrowed fields but those of these records. */
+  byte[] onlyFrom(Set<S> superseded) throws IOException {
     return with(it -> it.lenders.isEmpty() || it.lenders.stream().anyMatch(superseded::contains));
   }
 
@@ -67,12 +70,12 @@ final class KeptFields<S> {
   Map<String, Set<S>> lendersByName() throws IOException {
     Map<String, Set<S>> lenders = new HashMap<>();
     fields.forEach(it -> lenders.computeIfAbsent(it.name, _ -> new HashSet<>()).addAll(it.lenders));
-    FieldPaths own = FieldPaths.of(Trees.parse(with(it -> it.lenders.isEmpty())));
+    FieldPaths own = FieldPaths.of(Trees.parse(onlyFrom(Set.of())));
     lenders.keySet().removeIf(own::hasAnywhere);
     return lenders;
   }
 
-  private byte[] with(Predicate<Field<S>> stays) {
+  private byte[] with(Predicate<Field<S>> stays) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream(value.length);
     int copied = 0;
     for (Field<S> field :
@@ -83,7 +86,8 @@ final class KeptFields<S> {
       if (!isFirst) {
         out.write(',');
       }
-      out.write(field.json, 1, field.json.length - 2); // Without its braces.
+      byte[] json = Mappers.PLAIN.write(Map.of(field.name, field.json));
+      out.write(json, 1, json.length - 2); // Without its braces.
     }
     out.write(value, copied, value.length - copied);
     return out.toByteArray();

@@ -25,7 +25,9 @@ final class Mappers {
           common(JsonSource.INPUT)
               .annotationIntrospector(new RequiredFields())
               .addModule(OwnJackson.module(true))
-              .addModule(new SimpleModule("aliases").setDeserializerModifier(new Aliases()))
+              .addModule(
+                  new SimpleModule("aliases")
+                      .setDeserializerModifier(new Aliases(JsonSource.INPUT)))
               .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
               .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
@@ -65,6 +67,9 @@ final class Mappers {
         common(JsonSource.RECORD)
             .annotationIntrospector(annotations)
             .addModule(OwnJackson.module(false))
+            // The modifier that is added first is applied last.
+            .addModule(
+                new SimpleModule("aliases").setDeserializerModifier(new Aliases(JsonSource.RECORD)))
             .addModule(
                 new SimpleModule("unknown-fields")
                     .setDeserializerModifier(new UnknownFields.Collecting()))

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,16 @@ public final class PartlyKnownRecords {
   private final List<Object> given = new ArrayList<>(1);
 
   private @Nullable Set<Object> givenObjects;
+
+  /** A record as the run sees it: one that it has put has the fields that may yet move there. */
+  public byte[] withBorrowedFields(String name, byte[] json) {
+    KeptFields<Read> kept = borrowed.get(name);
+    try {
+      return kept == null ? json : kept.whole();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** Binds a record. The array must not change afterwards. */
   public <T> T read(String name, byte[] json, Class<T> type) {
@@ -181,7 +192,7 @@ public final class PartlyKnownRecords {
     if (kept.dependsOnOtherRecords()) {
       borrowed.put(name, kept);
     }
-    return kept.whole();
+    return kept.onlyFrom(superseded);
   }
 
   /** A whole record that is put inside another stands for it there, as its class shows it. */
@@ -230,18 +241,16 @@ public final class PartlyKnownRecords {
    * Ends the run, after the handler has returned, with no application code. A record that stays as
    * it was read gives no unknown field to another.
    *
-   * @return the final JSON of each value that was written with another record's fields, by name
+   * @param store takes the name and the final JSON of each value that has another record's objects
    */
-  public Map<String, byte[]> finish() {
-    Map<String, byte[]> values = new HashMap<>();
+  public void finish(BiConsumer<String, byte[]> store) {
     try {
       for (var value : borrowed.entrySet()) {
-        values.put(value.getKey(), value.getValue().settle(superseded));
+        store.accept(value.getKey(), value.getValue().settle(superseded));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("an object cannot be moved: " + ValueJson.reason(e), e);
     }
-    return values;
   }
 
   /** The read whose next version this is, if it is only partly known. */

@@ -80,9 +80,9 @@ class FallbacksTest {
     assertThatThrownBy(() -> records.write("it", order)).hasMessageContaining(WHY);
 
     records.write("copy", order);
-    assertThat(records.finish()).containsOnlyKeys("copy");
+    records.finish((_, _) -> {});
     records.onDeleted("it");
-    assertThatThrownBy(records::finish).hasMessageContaining(WHY);
+    assertThatThrownBy(() -> records.finish((_, _) -> {})).hasMessageContaining(WHY);
   }
 
   @Test

@@ -257,6 +257,23 @@ class PartlyKnownRecordsTest {
   }
 
   @Test
+  void aRenamedFieldHasWhatAnOlderJarLastSetUnderItsAlias() {
+    record Older(String tel, long cents, List<Line> lines) {}
+    record Newer(
+        @JsonAlias("tel") String phone,
+        @JsonAlias("cents") long pence,
+        @JsonAlias("lines") List<Line> items,
+        double rate) {}
+    String stored = "{'phone':'1','pence':5,'items':[" + TEA + "],'rate':-0.0}";
+    String untouched = rewrite(stored, Older.class, _ -> new Older(null, 0, List.of()));
+    String changed = rewrite(untouched, Older.class, old -> new Older("2", old.cents, old.lines));
+    assertThat(new PartlyKnownRecordsTest().rewrite(untouched, Newer.class, old -> old))
+        .isEqualTo(stored);
+    assertThat(new PartlyKnownRecordsTest().rewrite(changed, Newer.class, old -> old))
+        .isEqualTo(stored.replace("'1'", "'2'"));
+  }
+
+  @Test
   void aNullIsKeptButFailsNoWrite() {
     String stored = SHELF.replace("'x':1", "'x':null");
     assertThat(rewrite(stored, Shelf.class, old -> old)).isEqualTo(stored);

@@ -6,6 +6,7 @@ import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
+import dev.semel.engine.command.Handlers;
 import dev.semel.engine.json.ValueJson;
 import dev.semel.server.settings.BadSetting;
 import java.util.Set;
@@ -84,12 +85,7 @@ final class GuardedApplication implements Application {
           name,
           byte[].class,
           destinations,
-          (tx, _) ->
-              guard.run(
-                  tx,
-                  () ->
-                      ValueJson.write(
-                          handler.handle(tx, ValueJson.readInput(tx.rawInput(), input)))));
+          (tx, _) -> guard.run(tx, () -> ValueJson.write(Handlers.run(handler, input, tx))));
     }
 
     @Override

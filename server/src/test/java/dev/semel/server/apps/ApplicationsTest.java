@@ -15,6 +15,7 @@ import dev.semel.server.fixtures.Backtracker;
 import dev.semel.server.fixtures.Blocker;
 import dev.semel.server.fixtures.Jars;
 import dev.semel.server.fixtures.Librarian;
+import dev.semel.server.fixtures.Payees;
 import dev.semel.server.fixtures.SlowStarter;
 import dev.semel.server.fixtures.Spinner;
 import dev.semel.server.fixtures.Thrower;
@@ -60,6 +61,16 @@ class ApplicationsTest {
     if (applications != null) {
       applications.close();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Ada", "Bob"})
+  void aJarsInputTakesNoUnknownFieldsOfTheObjectThatItReplaces(String holder) throws IOException {
+    Sandbox semel = new Sandbox(load(Payees.class, "payees"));
+    String account = "{\"holder\":\"%s\",\"number\":2}".formatted(holder);
+
+    assertThat(semel.command("key", "change", account).json())
+        .isEqualTo("{\"name\":\"Ada\",\"account\":" + account + ",\"tier\":2}");
   }
 
   @Test
