@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.semel.api.Transaction;
 import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.request.GroupReply;
@@ -102,15 +105,51 @@ class SeveralReadsTest {
     }
   }
 
+  @SuppressWarnings("unused") // Jackson calls it.
+  static class WithSetter {
+    public String status;
+
+    public void setPoints(long points) {}
+  }
+
+  static class WithCreator {
+    final long left;
+
+    @JsonCreator
+    WithCreator(@JsonProperty("points") long left) {
+      this.left = left;
+    }
+  }
+
   @Test
-  void aFieldThatAnotherClassReadsUnderAnAliasIsMigrated() {
-    record Old(@JsonAlias("points") long score) {}
+  void aFieldIsMigratedHoweverAnotherClassTakesIt() {
+    record WithAlias(@JsonAlias("points") long score) {}
+    for (Class<?> old : List.of(WithAlias.class, WithSetter.class, WithCreator.class)) {
+      run(tx -> tx.put("order", ORDER.replace('\'', '"').getBytes(UTF_8)));
+      run(
+          tx -> {
+            tx.get("order", old);
+            tx.put("order", order(tx));
+          });
+      assertThat(stored("order")).isEqualTo(ORDER.replace(",'points':5", ""));
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, defaultImpl = Placed.class)
+  interface Stage {}
+
+  record Placed(String status) implements Stage {}
+
+  @Test
+  void aRecordThatIsReadAsAClassAndItsSupertypeMovesWithItsFields() {
     run(
         tx -> {
-          tx.get("order", Old.class);
-          tx.put("order", order(tx));
+          Stage stage = tx.get("order", Stage.class).orElseThrow();
+          tx.get("order", Placed.class);
+          tx.put("moved", stage);
+          tx.delete("order");
         });
-    assertThat(stored("order")).isEqualTo(ORDER.replace(",'points':5", ""));
+    assertThat(stored("moved")).contains(LINES, "'points':5");
   }
 
   @Test

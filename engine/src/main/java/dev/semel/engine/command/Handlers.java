@@ -146,7 +146,7 @@ public final class Handlers {
     QueryHandler handler = queries.get(name);
     return handler == null
         ? null
-        : records -> handler.handle(records, new LinkedHashMap<>(parameters));
+        : records -> handler.handle(WriteSet.readOnly(records), new LinkedHashMap<>(parameters));
   }
 
   /** The outcome handler that an effect names, ready to run on this answer. */

@@ -151,6 +151,14 @@ public abstract class WriteSet<R> implements Transaction {
     return value;
   }
 
+  /** Notes that the run is a query's. */
+  static Transaction readOnly(Transaction transaction) {
+    if (transaction instanceof WriteSet<?> run) {
+      run.partlyKnown.onReadOnly();
+    }
+    return transaction;
+  }
+
   private boolean isOnOwnThread() {
     synchronized (lock) {
       return isOnOwnThread.getAsBoolean();
@@ -299,9 +307,9 @@ public abstract class WriteSet<R> implements Transaction {
   private void complete(String name, byte[] value) {
     synchronized (lock) {
       int index = placeOf(name);
-      if (index < records.size() && records.get(index).value instanceof byte[] put) {
-        Touched<R> record = records.get(index);
-        spend(value.length - put.length);
+      Touched<R> record = index < records.size() ? records.get(index) : null;
+      if (record != null && record.value != null) {
+        spend(value.length - record.value.length);
         records.set(index, new Touched<>(name, record.row, true, value, record.lifetime));
       }
     }

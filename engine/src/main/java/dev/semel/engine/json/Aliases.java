@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -33,16 +34,18 @@ final class Aliases extends BeanDeserializerModifier {
     this.source = source;
   }
 
+  static List<String> of(BeanPropertyDefinition property) {
+    AnnotatedMember member = property.getPrimaryMember();
+    JsonAlias aliases = member == null ? null : member.getAnnotation(JsonAlias.class);
+    return aliases == null ? List.of() : List.of(aliases.value());
+  }
+
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
     Map<String, String> fields = new HashMap<>();
     for (BeanPropertyDefinition property : description.findProperties()) {
-      AnnotatedMember member = property.getPrimaryMember();
-      JsonAlias aliases = member == null ? null : member.getAnnotation(JsonAlias.class);
-      for (String alias : aliases == null ? new String[0] : aliases.value()) {
-        fields.put(alias, property.getName());
-      }
+      of(property).forEach(alias -> fields.put(alias, property.getName()));
     }
     description.findProperties().forEach(property -> fields.remove(property.getName()));
     // Jackson can construct an inner class only if it sees its own deserializer.

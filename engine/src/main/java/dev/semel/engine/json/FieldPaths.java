@@ -1,8 +1,6 @@
 package dev.semel.engine.json;
 
-import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,29 +15,11 @@ final class FieldPaths {
     return paths;
   }
 
-  /** Only the fields of an application's classes, under all their names, and no keys of maps. */
-  static FieldPaths declaredBy(List<WrittenObject> objects) {
-    FieldPaths paths = new FieldPaths();
-    for (WrittenObject object : objects) {
-      FieldPaths place = paths;
-      for (String name : object.names()) {
-        place = place.add(name);
-      }
-      object.json().fieldNames().forEachRemaining(place::add);
-      for (Field field : HiddenFields.ownState(object.type())) {
-        for (JsonAlias aliases : field.getAnnotationsByType(JsonAlias.class)) {
-          List.of(aliases.value()).forEach(place::add);
-        }
-      }
-    }
-    return paths;
-  }
-
-  private FieldPaths add(String name) {
+  FieldPaths add(String name) {
     return fields.computeIfAbsent(name, _ -> new FieldPaths());
   }
 
-  private void add(JsonNode json) {
+  void add(JsonNode json) {
     if (json.isArray()) {
       json.forEach(this::add);
     }

@@ -63,6 +63,9 @@ public final class PartlyKnownRecords {
   /** How often each record has been deleted. */
   private final Map<String, Integer> deletions = new HashMap<>();
 
+  /** By name, the reads since the run last put or deleted it. */
+  private final Map<String, List<Read>> current = new HashMap<>();
+
   /** The reads whose records the run has since put or deleted, so that their objects may move. */
   private final Set<Read> superseded = new HashSet<>();
 
@@ -77,6 +80,11 @@ public final class PartlyKnownRecords {
 
   private @Nullable Set<Object> givenObjects;
 
+  /** Of the records that lend fields, only this one holds them in memory. */
+  private @Nullable Read lastLender;
+
+  private boolean isReadOnly;
+
   /** A record as the run sees it: one that it has put has the fields that may yet move there. */
   public byte[] withBorrowedFields(String name, byte[] json) {
     KeptFields<Read> kept = borrowed.get(name);
@@ -87,9 +95,17 @@ public final class PartlyKnownRecords {
     }
   }
 
+  /** Says that the run will write nothing, so that its reads need not be remembered. */
+  public void onReadOnly() {
+    isReadOnly = true;
+  }
+
   /** Binds a record. The array must not change afterwards. */
   public <T> T read(String name, byte[] json, Class<T> type) {
     StoredRecord<T> record = new StoredRecord<>(json, type);
+    if (isReadOnly) {
+      return record.value();
+    }
     Map<Class<?>, Read> sameName = reads.computeIfAbsent(name, _ -> new LinkedHashMap<>());
     Read earlier = sameName.get(record.value().getClass());
     if (earlier != null && !isDeleted(earlier) && earlier.record.isRepeatedBy(record)) {
@@ -100,6 +116,7 @@ public final class PartlyKnownRecords {
     Read read = new Read(name, record, deletions.getOrDefault(name, 0), lendersOf(name));
     sameName.put(record.value().getClass(), read);
     allReads.add(read);
+    current.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(read);
     if (origins != null) {
       index(read, origins);
     } else if (record.isPartlyKnown()) {
@@ -142,10 +159,11 @@ public final class PartlyKnownRecords {
   }
 
   private void onWritten(String name) {
-    if (origins != null) {
-      superseded.addAll(reads.getOrDefault(name, Map.of()).values());
-      borrowed.remove(name);
+    List<Read> ended = current.remove(name);
+    if (origins != null && ended != null) {
+      superseded.addAll(ended);
     }
+    borrowed.remove(name);
   }
 
   /** The JSON of a value that is to be stored, with the unknown fields of its objects. */
@@ -169,6 +187,7 @@ public final class PartlyKnownRecords {
     Read replaced = replacedBy(name, value);
     Predecessors predecessors = replaced == null ? null : search(replaced, next, origins);
     KeptFields<Read> kept = new KeptFields<>(next.bytes());
+    Map<Read, List<WrittenObject>> byLender = new LinkedHashMap<>();
     for (WrittenObject object : next.objects()) {
       WrittenObject old = predecessors == null ? null : predecessors.of(object);
       Object instance = firstOf(object.value);
@@ -180,19 +199,33 @@ public final class PartlyKnownRecords {
           keep(kept, object, unknownFields(origin, instance), false);
         }
       } else if (origin != null) {
-        Unknown none = new Unknown(origin, instance, Map.of());
-        keep(
-            kept,
-            object,
-            isSummary(origin, instance, object) ? none : unknownFields(origin, instance),
-            true);
+        byLender.computeIfAbsent(origin, _ -> new ArrayList<>()).add(object);
       }
+    }
+    for (var lender : byLender.entrySet()) {
+      borrow(kept, lender.getKey(), lender.getValue());
     }
     onWritten(name);
     if (kept.dependsOnOtherRecords()) {
       borrowed.put(name, kept);
     }
     return kept.onlyFrom(superseded);
+  }
+
+  private void borrow(KeptFields<Read> kept, Read lender, List<WrittenObject> objects)
+      throws IOException {
+    if (lastLender != null && !lastLender.equals(lender)) {
+      lastLender.record.releaseFields();
+    }
+    lastLender = lender;
+    for (WrittenObject object : objects) {
+      Object instance = firstOf(object.value);
+      Unknown unknown =
+          isSummary(lender, instance, object)
+              ? new Unknown(lender, instance, Map.of())
+              : unknownFields(lender, instance);
+      keep(kept, object, unknown, true);
+    }
   }
 
   /** A whole record that is put inside another stands for it there, as its class shows it. */
@@ -228,8 +261,8 @@ public final class PartlyKnownRecords {
       throws IOException {
     for (StoredRecord<?> other : otherClassesOf(read)) {
       for (String field : fields) {
-        if (read.record.isAmong(other.boundPaths(), instance, field)) {
-          return "a stored %s has the unknown field %s, and was also read as a map, so it is not clear whether that field was migrated; %s"
+        if (read.record.isAmong(other.fieldsRead().possible(), instance, field)) {
+          return "a stored %s has the unknown field %s, and was also read as a map or as a class with no getters, so it is not clear whether that field was migrated; %s"
               .formatted(instance.getClass().getName(), field, IF_REMOVED);
         }
       }
@@ -312,7 +345,7 @@ public final class PartlyKnownRecords {
     Map<String, TokenBuffer> fields = new LinkedHashMap<>(read.record.unknownFieldsOf(instance));
     for (StoredRecord<?> other : otherClassesOf(read)) {
       for (String field : List.copyOf(fields.keySet())) {
-        if (read.record.isAmong(other.declaredPaths(), instance, field)) {
+        if (read.record.isAmong(other.fieldsRead().declared(), instance, field)) {
           fields.remove(field);
         }
       }

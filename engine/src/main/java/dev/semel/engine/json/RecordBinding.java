@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
  *     newer jar's type ID under {@code defaultImpl}; or null
  */
 record RecordBinding<T>(T value, UnknownFields unknown, @Nullable String misfit) {
-  static <T> RecordBinding<T> of(byte[] json, Class<T> type) {
+  static <T> RecordBinding<T> of(byte[] json, Class<T> type, boolean copiesValues) {
     try {
       try {
-        return bind(json, Mappers.RECORDS.reader(type), null);
+        return bind(json, Mappers.RECORDS.reader(type), copiesValues, null);
       } catch (MismatchedInputException misfit) {
-        return bind(json, Mappers.RECORDS_WITH_FALLBACKS.reader(type), misfit.getOriginalMessage());
+        return bind(
+            json,
+            Mappers.RECORDS_WITH_FALLBACKS.reader(type),
+            copiesValues,
+            misfit.getOriginalMessage());
       }
     } catch (IOException e) {
       throw ValueJson.doesNotFit(type, e);
@@ -26,22 +30,24 @@ record RecordBinding<T>(T value, UnknownFields unknown, @Nullable String misfit)
   }
 
   private static <T> RecordBinding<T> bind(
-      byte[] json, ObjectReader reader, @Nullable String misfit) throws IOException {
+      byte[] json, ObjectReader reader, boolean copiesValues, @Nullable String misfit)
+      throws IOException {
     try {
-      return bind(JsonSource.RECORD.newFactory().createParser(json), reader, misfit);
+      return bind(JsonSource.RECORD.newFactory().createParser(json), reader, copiesValues, misfit);
     } catch (IOException e) {
       // Jackson tells this failure from others only in its message.
       if (String.valueOf(e.getMessage()).contains("surrogate")) {
-        return bind(Trees.parserOfText(json), reader, misfit);
+        return bind(Trees.parserOfText(json), reader, copiesValues, misfit);
       }
       throw e;
     }
   }
 
   private static <T> RecordBinding<T> bind(
-      JsonParser parser, ObjectReader reader, @Nullable String misfit) throws IOException {
+      JsonParser parser, ObjectReader reader, boolean copiesValues, @Nullable String misfit)
+      throws IOException {
     try (parser) {
-      UnknownFields unknown = new UnknownFields();
+      UnknownFields unknown = new UnknownFields(copiesValues);
       T value = reader.withHandler(unknown).readValue(parser);
       return new RecordBinding<>(value, unknown, misfit == null ? unknown.unnamed() : misfit);
     }

@@ -1,22 +1,31 @@
 package dev.semel.engine.json;
 
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A record that a handler has read, with the fields that its classes lack. */
 final class StoredRecord<T> {
   private final byte[] json;
   private final Class<T> type;
-  private final UnknownFields unknown;
+  private final List<Object> objects;
+  private final boolean hasUnknownFields;
   private final T value;
   private final @Nullable String misfit;
+
+  /** By the instance that the handler was given. They are bound only once they are needed. */
+  private @Nullable IdentityHashMap<Object, Map<String, TokenBuffer>> unknownFields;
 
   private WrittenObject.@Nullable Tree unchanged;
 
@@ -30,17 +39,17 @@ final class StoredRecord<T> {
   private final IdentityHashMap<Object, WrittenObject> places = new IdentityHashMap<>(0);
 
   private @Nullable FieldPaths storedPaths;
-  private @Nullable FieldPaths boundPaths;
-  private @Nullable FieldPaths declaredPaths;
+  private @Nullable FieldsRead fieldsRead;
   private @Nullable Boolean survives;
 
   /** Binds a record. The array must not change afterwards. */
   StoredRecord(byte[] json, Class<T> type) {
     this.json = json;
     this.type = type;
-    RecordBinding<T> binding = RecordBinding.of(json, type);
+    RecordBinding<T> binding = RecordBinding.of(json, type, false);
     value = binding.value();
-    unknown = binding.unknown();
+    objects = binding.unknown().objects();
+    hasUnknownFields = !binding.unknown().isEmpty();
     misfit = binding.misfit();
   }
 
@@ -49,19 +58,22 @@ final class StoredRecord<T> {
   }
 
   List<Object> objects() {
-    return unknown.objects();
+    return objects;
   }
 
   /** Whether its classes lack some field, constant or type that it has. */
   boolean isPartlyKnown() {
-    return !unknown.isEmpty() || misfit != null;
+    return hasUnknownFields || misfit != null;
   }
 
   /** Why its classes would overwrite a part of it with a fallback; or null. */
   @Nullable String whyNotRewritable() throws IOException {
     if (misfit != null && survives == null) {
       // A default class may carry the type ID, and write it back.
-      survives = Trees.survives(Trees.parse(json), unchanged().json(), unknown.names());
+      JsonNode rewritten = unchanged().json();
+      Set<String> kept = new HashSet<>();
+      objects.forEach(object -> kept.addAll(unknownFieldsOf(object).keySet()));
+      survives = Trees.survives(Trees.parse(json), rewritten, kept);
     }
     return Boolean.FALSE.equals(survives)
         ? "a stored %s has a value that its classes would overwrite: %s"
@@ -70,29 +82,46 @@ final class StoredRecord<T> {
   }
 
   Map<String, TokenBuffer> unknownFieldsOf(Object instance) {
-    return unknown.of(instance);
+    if (unknownFields == null && hasUnknownFields) {
+      var _ = bindAgain();
+    }
+    return unknownFields == null ? Map.of() : unknownFields.getOrDefault(instance, Map.of());
   }
 
-  /** Whether both are bindings of the same bytes to the same type. */
+  /** Frees the unknown fields until they are next needed. */
+  void releaseFields() {
+    unknownFields = null;
+  }
+
+  private RecordBinding<T> bindAgain() {
+    RecordBinding<T> binding = RecordBinding.of(json, type, true);
+    unknownFields = new IdentityHashMap<>();
+    for (int i = 0; i < binding.unknown().objects().size(); i++) {
+      unknownFields.put(objects.get(i), binding.unknown().of(binding.unknown().objects().get(i)));
+    }
+    return binding;
+  }
+
+  /** Whether both bound the same bytes to objects of the same classes. */
   boolean isRepeatedBy(StoredRecord<?> other) {
-    return type == other.type
-        && Arrays.equals(json, other.json)
-        && objects().size() == other.objects().size();
+    return Arrays.equals(json, other.json)
+        && isPartlyKnown() == other.isPartlyKnown()
+        && objects.size() == other.objects.size()
+        && IntStream.range(0, objects.size())
+            .allMatch(i -> objects.get(i).getClass() == other.objects.get(i).getClass());
   }
 
-  /** The fields that a handler was given, also as the entries of maps. */
-  FieldPaths boundPaths() throws IOException {
-    if (boundPaths == null) {
-      boundPaths = FieldPaths.of(unchanged().json());
+  FieldsRead fieldsRead() throws IOException {
+    if (fieldsRead == null) {
+      JsonNode stored = Trees.parse(json);
+      try {
+        fieldsRead = FieldsRead.of(value.getClass(), stored, unchanged());
+      } catch (JsonMappingException _) {
+        fieldsRead =
+            FieldsRead.ofUnwritable(value.getClass(), stored, unknownFieldsOf(value).keySet());
+      }
     }
-    return boundPaths;
-  }
-
-  FieldPaths declaredPaths() throws IOException {
-    if (declaredPaths == null) {
-      declaredPaths = FieldPaths.declaredBy(unchanged().objects());
-    }
-    return declaredPaths;
+    return fieldsRead;
   }
 
   /** Whether an instance's unknown field is among those of another read of the record. */
@@ -125,13 +154,13 @@ final class StoredRecord<T> {
   /** The handler may have changed the value that it was given, so the record is bound again. */
   WrittenObject.Tree unchanged() throws IOException {
     if (unchanged == null) {
-      RecordBinding<T> binding = RecordBinding.of(json, type);
+      RecordBinding<T> binding = bindAgain();
       UnknownFields again = binding.unknown();
       unchanged = WrittenObject.treeOf(binding.value());
       for (int i = 0; i < again.objects().size(); i++) {
         instances.put(again.objects().get(i), objects().get(i));
       }
-      if (!unknown.isEmpty()) {
+      if (hasUnknownFields) {
         findCopies(again, unchanged.objects());
         unchanged.objects().forEach(object -> places.put(instanceOf(object), object));
       }
@@ -163,6 +192,6 @@ final class StoredRecord<T> {
         instances.put(copy.value, replaced.remove(original.value));
       }
     }
-    replaced.values().stream().filter(it -> !unknown.of(it).isEmpty()).forEach(placeless::add);
+    replaced.values().stream().filter(it -> !unknownFieldsOf(it).isEmpty()).forEach(placeless::add);
   }
 }

@@ -1,7 +1,6 @@
 package dev.semel.engine.json;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
@@ -24,7 +23,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * as those of a newer jar. It collects them while the record is read.
  */
 final class UnknownFields extends DeserializationProblemHandler {
+  /** Stands for any value but null, where values are not copied. */
+  private static final TokenBuffer SKIPPED = new TokenBuffer(null, false);
+
+  private final boolean copiesValues;
   private final List<Object> objects = new ArrayList<>();
   private Map<Object, Map<String, TokenBuffer>> byObject = Map.of();
 
@@ -39,6 +41,11 @@ final class UnknownFields extends DeserializationProblemHandler {
   private @Nullable Map<String, TokenBuffer> current;
 
   private @Nullable String unnamed;
+
+  /** Copies take about 25 times the stored bytes, so only a write asks for them. */
+  UnknownFields(boolean copiesValues) {
+    this.copiesValues = copiesValues;
+  }
 
   /** Says which class is stored as an array that has more elements than it has fields; or null. */
   @Nullable String unnamed() {
@@ -56,10 +63,6 @@ final class UnknownFields extends DeserializationProblemHandler {
 
   Map<String, TokenBuffer> of(Object object) {
     return byObject.getOrDefault(object, Map.of());
-  }
-
-  Set<String> names() {
-    return byObject.values().stream().flatMap(it -> it.keySet().stream()).collect(toSet());
   }
 
   /** A null is kept, since a class may have another default, but nothing fails for its sake. */
@@ -86,7 +89,12 @@ final class UnknownFields extends DeserializationProblemHandler {
     } else {
       fields = current = current == null ? new LinkedHashMap<>() : current;
     }
-    fields.put(name, context.bufferAsCopyOfValue(parser));
+    if (copiesValues || parser.hasToken(JsonToken.VALUE_NULL)) {
+      fields.put(name, context.bufferAsCopyOfValue(parser));
+    } else {
+      parser.skipChildren();
+      fields.put(name, SKIPPED);
+    }
     return true;
   }
 
@@ -167,7 +175,7 @@ final class UnknownFields extends DeserializationProblemHandler {
         throws IOException {
       var handlers = context.getConfig().getProblemHandlers();
       UnknownFields unknown =
-          handlers == null ? new UnknownFields() : (UnknownFields) handlers.value();
+          handlers == null ? new UnknownFields(false) : (UnknownFields) handlers.value();
       Map<String, TokenBuffer> outer = unknown.current;
       unknown.current = null;
       JsonStreamContext array =

@@ -1,0 +1,76 @@
+package dev.semel.engine.json;
+
+import static dev.semel.engine.json.PartlyKnownRecordsTest.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a run holds on to of the records that it has read through a smaller class. */
+class ReadMemoryTest {
+  record Amount(int cents) {}
+
+  private static final int RECORDS = 10;
+  private static final int SALES = 100;
+  private static final byte[] DAY =
+      json(Collections.nCopies(SALES, "{'cents':1,'till':2}").toString());
+
+  private final PartlyKnownRecords records = new PartlyKnownRecords();
+
+  @Test
+  void itHoldsTheUnknownFieldsOfAtMostOneRecordThatItOnlyCopiesFrom() {
+    List<Amount> firsts = readAll();
+    assertThat(held()).noneMatch(TokenBuffer.class::isInstance);
+
+    records.write("firsts", firsts);
+    assertThat(held())
+        .filteredOn(TokenBuffer.class::isInstance)
+        .hasSizeBetween(RECORDS, SALES + RECORDS);
+  }
+
+  @Test
+  void aQueryHoldsNothing() {
+    records.onReadOnly();
+    readAll();
+    assertThat(held()).noneMatch(Amount.class::isInstance);
+  }
+
+  private List<Amount> readAll() {
+    List<Amount> firsts = new ArrayList<>();
+    for (int day = 0; day < RECORDS; day++) {
+      firsts.add(records.read("day " + day, DAY, Amount[].class)[0]);
+    }
+    return firsts;
+  }
+
+  private List<Object> held() {
+    Set<Object> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+    reach(records, reached);
+    return new ArrayList<>(reached);
+  }
+
+  private static void reach(@Nullable Object value, Set<Object> reached) {
+    if (value == null || !reached.add(value) || value instanceof TokenBuffer) {
+      return;
+    }
+    if (value instanceof Map<?, ?> map) {
+      map.keySet().forEach(key -> reach(key, reached));
+    }
+    Collection<?> elements = RoundTrip.elementsOf(value);
+    if (elements != null) {
+      elements.forEach(each -> reach(each, reached));
+    }
+    for (Field field : HiddenFields.ownState(value.getClass())) {
+      reach(HiddenFields.valueOf(field, value), reached);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+# Narrow reads filled the heap
+
+**Found by** a model, testing [the keeping of unknown fields](bug-older-jar-drops-fields.md) from outside.
+
+**How it showed.** With a heap of 1 GB, a query summed 60 MB of records through a class that had one field in eight. Its primary went silent and was deposed.
+
+**Cause.** Each read copied its unknown fields, at about 25 times their stored size, and the run held them until it ended.
+
+**Fix.** A read only notes that there are some. A write binds the record again to get them, and of the records that it copies from, it holds one's at a time. A query remembers no reads.
+
+**Cost.** A write that copies objects from several records binds each again. Any other handler still holds the objects that it has read until it ends, and those count only as their stored bytes.
+
+**Test.** `ReadMemoryTest`.

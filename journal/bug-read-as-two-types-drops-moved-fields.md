@@ -1,0 +1,13 @@
+# A record that was read as two types moved without its fields
+
+**Found by** a model, testing [the keeping of unknown fields](bug-older-jar-drops-fields.md) from outside.
+
+**How it showed.** An older jar read an order as a sealed type and as its subtype, and moved it to another name. The newer jar's fields were gone.
+
+**Cause.** The second read displaced the first, so deleting the record did not count as a move of the first one's objects.
+
+**Fix.** A write ends every read of its record. Two reads that give objects of the same classes count as one.
+
+**Cost.** None.
+
+**Test.** `SeveralReadsTest.aRecordThatIsReadAsAClassAndItsSupertypeMovesWithItsFields`.
