@@ -641,6 +641,7 @@ components:
         listens: { $ref: "#/components/schemas/Node" }
         mapVersion: { type: integer, format: int64 }
         restoredMillis: { type: integer, format: int64, description: "When the latest restore from copies that it knows of took place, since 1970; or 0." }
+        clockMillis: { type: integer, format: int64, description: "The node's wall clock, since 1970." }
         groupCount: { type: integer }
         nodeCount: { type: integer }
         nodes:

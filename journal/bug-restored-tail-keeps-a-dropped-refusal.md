@@ -9,7 +9,11 @@ repeated the call, and the card was charged. After a restore the outcome was `re
 
 **Cause.** A restore doubts the effects that those last entries emit, and trusts the outcomes by which they close earlier ones.
 
-**Tried and failed.** No fix was built. The same copies come from a run in which that entry committed just after the backup, and clients read the refusal. Dropping
-the entry there loses confirmed commands that the newest copy holds. Opening the effect again runs its handler twice. Naming such effects to the operator is left to try.
+**No fix exists** that keeps the other promises. The same copies come from a run in which that entry committed, and clients read the refusal and got replies to the
+entry's commands. Dropping the entry there loses commands that were confirmed before the newest copy was taken, even of folders that were only moved.
+Keeping it and opening the effect again runs its handler twice.
 
-**Test.** `UncertainEffectsTest.aRefusalThatWasDroppedDoesNotCloseAnEffectThatActedLater`, which is expected to fail.
+**What was done.** The primary that marks the restore logs the ID of each third party's effect that ends after the common entry, and of each fenced one that an operator gave up there.
+`semel recover` points to those lines. A close does not say how the effect ended, so successes are listed too.
+
+**Test.** `UncertainEffectsTest.aRefusalThatWasDroppedDoesNotCloseAnEffectThatActedLater`, which is expected to fail, and `theOutcomesAfterTheCommonEntryAreNamed`.

@@ -70,7 +70,7 @@ final class RecoverCommand {
         groups.isEmpty()
             ? "No group is waiting for this; nothing was changed in any."
             : ("Groups %s serve again. Their open effects may be in doubt or unknown;"
-                    + " see `semel effects list`.")
+                    + " see `semel effects list`. Search the nodes' logs for \"check these outcomes\" too.")
                 .formatted(groups));
   }
 }

@@ -3,9 +3,11 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.entry.UnprovedOutcomes;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
@@ -59,10 +61,8 @@ class UncertainEffectsTest {
     assertThat(group.report("pay").unknown()).isEqualTo(1);
   }
 
-  @Test
-  @ExpectedToFail("Known issue: restored-tail-keeps-a-dropped-refusal")
-  void aRefusalThatWasDroppedDoesNotCloseAnEffectThatActedLater() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+  /** Copies the log with a refusal that has not committed. */
+  private void copyWithARefusal() {
     pay.instead =
         _ -> {
           group.backupsAnswer = false;
@@ -71,6 +71,38 @@ class UncertainEffectsTest {
     group.order("o");
     common = group.commit;
     copy = List.copyOf(group.log);
+  }
+
+  @Test
+  void theOutcomesAfterTheCommonEntryAreNamed() {
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.order("paid before");
+    copyWithARefusal();
+
+    assertThat(UnprovedOutcomes.after(group.rows, common, copy))
+        .containsExactly(new UnprovedOutcomes(1, "pay", List.of(2L)));
+    assertThat(UnprovedOutcomes.after(group.rows, copy.size(), copy)).isEmpty();
+  }
+
+  @Test
+  void ofAFencedReceiversOnlyThoseThatAnOperatorGaveAre() {
+    group.startWithPay(Kind.FENCED);
+    pay.instead = body -> body.equals("given up") ? FakeServices.REFUSED : null;
+    group.order("paid");
+    group.order("given up");
+    group.backupsAnswer = false;
+    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
+    group.ask(new GroupRequest.ResolveEffect(EffectId.parse("000000c0ffee-0-1-2"), no, null, 0));
+
+    assertThat(UnprovedOutcomes.after(group.rows, 0, group.log))
+        .containsExactly(new UnprovedOutcomes(1, "pay", List.of(2L)));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: restored-tail-keeps-a-dropped-refusal")
+  void aRefusalThatWasDroppedDoesNotCloseAnEffectThatActedLater() {
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    copyWithARefusal();
     pay.instead = _ -> null;
     group.newView().runSeconds(20);
     String outcome = group.read("o");
@@ -97,6 +129,44 @@ class UncertainEffectsTest {
     assertThat(group.read("alice")).isNotEqualTo("\"paid\"");
     assertThat(group.report("pay").unknown()).isEqualTo(1);
     assertThat(pay.actions).containsExactly("bob");
+  }
+
+  @Test
+  void anIdThatAnotherActionHasClosedIsNotSaidToBeThisOnes() {
+    group.startWithPay(Kind.FENCED);
+    EffectId id = copyAndDrop("alice");
+    group.order("bob");
+    group.runSeconds(3);
+    assertThat(pay.closed).containsExactly(id.sequence());
+
+    restoreTheCopy();
+    repeat(id);
+    group.runSeconds(3);
+
+    GroupReply listed = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
+    assertThat(((GroupReply.Effects) listed).effects())
+        .singleElement()
+        .satisfies(effect -> assertThat(effect.detail()).contains("may be another action's"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void aRepeatFromBeforeARestoreDoesNotCountAfterIt(Kind kind) {
+    group.startWithPay(kind);
+    EffectId id = copyAndDrop("o");
+    restoreTheCopy();
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    repeat(id);
+
+    group.restore(0, group.commit);
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(3);
+    assertThat(pay.actions).isEmpty();
+
+    group.runSeconds(40);
+    group.ask(new GroupRequest.RepeatEffect(id, 1));
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactly("o");
   }
 
   @ParameterizedTest

@@ -64,6 +64,7 @@ final class StatusReporter {
         HexFormat.of().toHexDigits(now.disk()),
         map == null ? 0 : map.version(),
         host == null ? 0 : host.restoredMillis(),
+        System.currentTimeMillis(),
         map == null ? 0 : map.groups(),
         map == null ? 0 : map.nodes().size(),
         map == null ? List.of() : map.nodesAround(self.id()),

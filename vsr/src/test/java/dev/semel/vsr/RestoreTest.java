@@ -14,6 +14,7 @@ import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.recovery.GroupLogs;
 import dev.semel.vsr.recovery.LogOutline;
+import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.RestoreViews;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,17 @@ class RestoreTest extends RestoreScript {
     runMillis(5_000);
 
     assertThat(primary().committed()).containsExactly("only in the newest copy");
+  }
+
+  @Test
+  void aRestoreThatAnEarlierReleaseBeganEndsInMembersThatItCanRead() {
+    five.forEach(ScriptedNode::restartAsCopy);
+    RestorePoint unnamed = new RestorePoint(0, EntryId.NONE, EntryId.NONE);
+    five.forEach(node -> node.replica.restore(RESTORE_VIEW, /* wallMillis= */ 0, unnamed));
+    runMillis(3_000);
+
+    assertThat(primary().replica.members().epoch()).isEqualTo(Members.epochOf(RESTORE_VIEW));
+    assertThat(primary().replica.members().timeline()).isEqualTo(LogTimeline.FIRST);
   }
 
   @Test

@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,16 +132,19 @@ public final class AppliedDestination {
   }
 
   /**
-   * The sequences that a restore adopted from entries that the lost history may not have had. That
+   * How many restores adopted a sequence from entries that the lost history may not have had. That
    * history may then have made the same action under another ID and key, or another action under
    * the same ID.
    */
-  public LongPredicate uncertainEffects() {
+  public LongToIntFunction uncertainEffects() {
     List<Range> ranges = List.copyOf(uncertain);
     return ranges.isEmpty()
-        ? _ -> false
+        ? _ -> 0
         : sequence ->
-            ranges.stream().anyMatch(it -> it.first() <= sequence && sequence <= it.last());
+            (int)
+                ranges.stream()
+                    .filter(it -> it.first() <= sequence && sequence <= it.last())
+                    .count();
   }
 
   void emit(int rowNumber, boolean hasHandler) {
@@ -202,6 +205,12 @@ public final class AppliedDestination {
     long[] touched = amended.keySet().toLongArray();
     Arrays.sort(touched);
     return touched;
+  }
+
+  /** Whether the entries have closed this effect, which they have touched, or logged its answer. */
+  boolean hasEnded(long sequence) {
+    EffectRow row = unpacked.get(sequence);
+    return row == null || row.progress() instanceof EffectProgress.Answered;
   }
 
   ByteReader.Malformed notOpen(long sequence) {

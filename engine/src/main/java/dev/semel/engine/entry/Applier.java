@@ -46,7 +46,7 @@ public final class Applier {
     this(rows, GroupMetadata.read(rows));
   }
 
-  private Applier(Rows rows, GroupMetadata metadata) {
+  Applier(Rows rows, GroupMetadata metadata) {
     this.rows = rows;
     this.metadata = metadata;
   }
@@ -193,15 +193,23 @@ public final class Applier {
    * entry. The list is empty if the rows are past that op, so that every open effect is uncertain.
    */
   public static byte[] summarize(Rows rows, long op, List<Entry> entries) {
-    GroupMetadata metadata = GroupMetadata.read(rows);
-    for (Entry entry : entries) {
-      // Each entry gets a new applier, so that only one is unpacked at a time.
-      new Applier(rows, metadata).follow(List.of(entry), new PackedEffects(), _ -> true);
-    }
+    GroupMetadata metadata = metadataAt(rows, op, entries);
     List<AppliedDestination> known = metadata.op == op ? metadata.destinations : List.of();
     ByteWriter out = new ByteWriter();
     out.list(known, (each, item) -> item.varint(each.sequences().issued()));
     return out.toArray();
+  }
+
+  /** The metadata as of {@code op}, or the rows' own if they are past it. */
+  static GroupMetadata metadataAt(Rows rows, long op, List<Entry> entries) {
+    GroupMetadata metadata = GroupMetadata.read(rows);
+    for (Entry entry : entries) {
+      if (entry.op() <= op) {
+        // Each entry gets a new applier, so that only one is unpacked at a time.
+        new Applier(rows, metadata).follow(List.of(entry), new PackedEffects(), _ -> true);
+      }
+    }
+    return metadata;
   }
 
   private void noteUncertain(byte[] summary) {

@@ -7,7 +7,8 @@ import dev.semel.engine.port.ServiceAnswer;
 /**
  * An effect from its emission until its outcome has been handled, which deletes the row.
  *
- * @param nonce see {@link Nonce}
+ * @param nonce see {@link Nonce}. A fenced effect needs none, and keeps here how many restores had
+ *     made it uncertain when it was last repeated.
  * @param repeats how often an operator has had it sent again while it was unknown
  */
 public record EffectRow(

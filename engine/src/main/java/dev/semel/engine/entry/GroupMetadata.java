@@ -8,6 +8,7 @@ import dev.semel.rows.RowHash;
 import dev.semel.rows.Rows;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row that holds a group's clock, expiry watermark, dictionary and destinations. The {@link
@@ -30,10 +31,19 @@ public final class GroupMetadata {
   private GroupMetadata() {}
 
   public static GroupMetadata read(Rows rows) {
-    GroupMetadata metadata = new GroupMetadata();
     Row row = rows.get(RowKey.ofMetadata());
-    if (row != null) {
-      ByteReader in = new ByteReader(row.value());
+    return decode(row == null ? null : row.value());
+  }
+
+  /** What would be read back after a checkpoint, which forgets what the entries did to effects. */
+  GroupMetadata asStored() {
+    return decode(toChange().value());
+  }
+
+  private static GroupMetadata decode(byte @Nullable [] value) {
+    GroupMetadata metadata = new GroupMetadata();
+    if (value != null) {
+      ByteReader in = new ByteReader(value);
       int version = FeatureLevel.read(in, "the stored state");
       metadata.op = in.varint();
       metadata.clockMillis = in.varint();

@@ -11,7 +11,7 @@ import dev.semel.engine.outbox.effect.ProgressLog;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.state.GroupClock;
-import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 
 /** Brings the logged progress of an inherited effect up to date as the effect is loaded. */
 final class InheritedMarks {
@@ -20,7 +20,7 @@ final class InheritedMarks {
   private final boolean undeclared;
   private final DestinationState destinationState;
   private final ProgressLog progress;
-  private final LongPredicate isUncertain;
+  private final LongToIntFunction timesUncertain;
 
   InheritedMarks(QueueParts parts) {
     clock = parts.clock;
@@ -28,7 +28,7 @@ final class InheritedMarks {
     undeclared = parts.undeclared;
     destinationState = parts.destinationState;
     progress = parts.progress;
-    isUncertain = parts.isUncertain;
+    timesUncertain = parts.timesUncertain;
   }
 
   void update(OpenEffect effect) {
@@ -39,16 +39,16 @@ final class InheritedMarks {
 
   /**
    * Neither its ID nor a drawn key protects an uncertain effect. A key that its handler chose does,
-   * and an operator who has had it repeated has looked at the service's records.
+   * and an operator who has had it repeated since has looked at the service's records.
    */
   private void makeUnknownIfUncertain(OpenEffect effect) {
     EffectRow row = effect.row;
     boolean wouldBeSent =
         row.progress() instanceof EffectProgress.Plain
             || row.progress() instanceof EffectProgress.Marked;
-    if (isUncertain.test(effect.sequence)
+    if (timesUncertain.applyAsInt(effect.sequence) > 0
         && wouldBeSent
-        && row.repeats() == 0
+        && !wasRepeatedSinceTheRestore(effect)
         && row.intent().idempotencyKey().isEmpty()) {
       String why =
           "the history that a restore gave up may have sent it under another ID, or used its ID for"
@@ -56,6 +56,16 @@ final class InheritedMarks {
       progress.amend(effect, new EffectProgress.Unknown(why));
       effect.addDoubt(Doubt.UNANSWERED);
     }
+  }
+
+  /**
+   * No third party's effect can be repeated while its restore is pending. A fenced destination's
+   * restore ends before its effects are loaded, so there the row counts the restores behind it.
+   */
+  private boolean wasRepeatedSinceTheRestore(OpenEffect effect) {
+    return declared.kind() == Kind.FENCED
+        ? effect.row.nonce() >= timesUncertain.applyAsInt(effect.sequence)
+        : effect.row.repeats() > 0 && !destinationState.record().restore().isPending();
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.semel.engine.outbox;
 
 import dev.semel.engine.entry.EffectProgress;
+import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.outbox.close.Acknowledgements;
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.OpenEffect;
@@ -14,7 +15,7 @@ import dev.semel.engine.outbox.send.FencedProtocol;
 import dev.semel.engine.outbox.send.TakeOver;
 import dev.semel.engine.port.ServiceAnswer;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class OperatorControls {
   private final @Nullable FencedProtocol fence;
   private final Dispatcher dispatcher;
   private final TakeOver takeOver;
-  private final LongPredicate isUncertain;
+  private final LongToIntFunction timesUncertain;
 
   OperatorControls(QueueParts parts) {
     destinationState = parts.destinationState;
@@ -44,7 +45,7 @@ public final class OperatorControls {
     fence = parts.fence;
     dispatcher = parts.dispatcher;
     takeOver = parts.takeOver;
-    isUncertain = parts.isUncertain;
+    timesUncertain = parts.timesUncertain;
   }
 
   public void setPaused(boolean paused) {
@@ -79,10 +80,12 @@ public final class OperatorControls {
    */
   public void repeat(OpenEffect effect) {
     scheduler.release(effect);
-    progress.amend(effect, effect.row.repeated());
+    int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
+    EffectRow repeated = effect.row.repeated();
+    progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = 0;
-    if (fence != null && isUncertain.test(effect.sequence)) {
+    if (restores > 0) {
       takeOver.add(List.of(effect)); // A call could be answered with another action's outcome.
     } else {
       scheduler.resume(effect);

@@ -43,6 +43,7 @@ import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +101,7 @@ public abstract class QueueParts {
   public final UnansweredCalls unanswered;
   final @Nullable FencedProtocol fence;
   final SequenceJump jump;
-  final LongPredicate isUncertain;
+  final LongToIntFunction timesUncertain;
   final TakeOver takeOver;
   final CallProtocol protocol;
   final Dispatcher dispatcher;
@@ -122,7 +123,8 @@ public abstract class QueueParts {
     this.number = number;
     this.declared = limiter.destination();
     this.sequences = applied.sequences();
-    this.isUncertain = applied.uncertainEffects();
+    this.timesUncertain = applied.uncertainEffects();
+    LongPredicate isUncertain = sequence -> timesUncertain.applyAsInt(sequence) > 0;
     this.inheritedThrough = sequences.issued();
 
     GroupId group = common.group;
@@ -173,6 +175,7 @@ public abstract class QueueParts {
                 ports,
                 log,
                 restoredCommandId,
+                isUncertain,
                 destinationState,
                 sequences,
                 jump,

@@ -2,11 +2,14 @@ package dev.semel.host.loop;
 
 import dev.semel.engine.entry.Applier;
 import dev.semel.engine.entry.FeatureLevel;
+import dev.semel.engine.entry.UnprovedOutcomes;
+import dev.semel.engine.port.EffectId;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.rows.Rows;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
@@ -17,6 +20,8 @@ import dev.semel.vsr.port.ReplicaHost;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a group's replica sees of its node.
@@ -30,6 +35,8 @@ record ReplicaPorts(
     LongSupplier logPosition,
     LongConsumer whenDurable)
     implements ReplicaHost {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaPorts.class);
+
   @Override
   public long nowNanos() {
     return executor.nanos();
@@ -98,7 +105,17 @@ record ReplicaPorts(
 
   @Override
   public byte[] summarize(long op, List<Entry> entries) {
-    return Applier.summarize(store.rows(executor.group), op, entries);
+    Rows rows = store.rows(executor.group);
+    for (UnprovedOutcomes ended : UnprovedOutcomes.after(rows, op, entries)) {
+      String prefix = EffectId.prefix(cluster.id, executor.group, ended.number());
+      LOG.warn(
+          "group {}: check these outcomes with {}, since the history that the restore gives up may"
+              + " have had others: {}",
+          executor.group,
+          ended.destination(),
+          ended.sequences().stream().map(sequence -> prefix + sequence).toList());
+    }
+    return Applier.summarize(rows, op, entries);
   }
 
   @Override

@@ -37,9 +37,6 @@ public final class GroupRecovery {
   private final Set<Integer> givenUp;
   private final Duration timeout;
 
-  /** The time of the decision, from which every member makes the same view to jump to. */
-  private long atMillis = System.currentTimeMillis();
-
   /** {@code givenUp} are the nodes that need not answer. */
   public GroupRecovery(ClusterAdmin admin, Set<Integer> givenUp, Duration timeout) {
     this.admin = admin;
@@ -56,6 +53,7 @@ public final class GroupRecovery {
     long busyNanos = start;
     Set<Integer> accepted = new TreeSet<>();
     ClusterStatus now = admin.settledStatus();
+    RestoreClock clock = new RestoreClock(now.answers().values(), System::currentTimeMillis);
     TrialGuard guard = new TrialGuard(admin, now);
     requireEveryNode(guard.check(now));
     requireOwnAddresses(now);
@@ -74,7 +72,7 @@ public final class GroupRecovery {
         return List.copyOf(accepted);
       }
       // With a node away, the newest copy that answers need not be the newest.
-      if (forgotten.isEmpty() && absentNode(now).isEmpty() && acceptNewest(now, accepted)) {
+      if (forgotten.isEmpty() && absentNode(now).isEmpty() && acceptNewest(now, accepted, clock)) {
         busyNanos = System.nanoTime();
       }
       boolean onlyStopped =
@@ -93,6 +91,7 @@ public final class GroupRecovery {
    */
   public List<Integer> keep(int node) throws IOException, InterruptedException, TimeoutException {
     ClusterStatus status = admin.settledStatus();
+    RestoreClock clock = new RestoreClock(status.answers().values(), System::currentTimeMillis);
     requireEveryNode(new TrialGuard(admin, status).check(status));
     Set<Integer> groups = new TreeSet<>();
     Map<Integer, Map<Integer, RestorePoint>> byKeeper = new TreeMap<>();
@@ -111,7 +110,7 @@ public final class GroupRecovery {
       }
     }
     for (Map.Entry<Integer, Map<Integer, RestorePoint>> kept : byKeeper.entrySet()) {
-      keepLogs(status, kept.getKey(), kept.getValue());
+      keepLogs(status, kept.getKey(), kept.getValue(), clock);
     }
     // An interrupted run may have left groups that are on their way.
     down(status).stream()
@@ -131,7 +130,8 @@ public final class GroupRecovery {
    * Tells the members of each waiting group which log to go on from, and says whether any group is
    * on its way. Members that have yet to reach that log's epoch accept it in a later round.
    */
-  private boolean acceptNewest(ClusterStatus status, Set<Integer> accepted) throws IOException {
+  private boolean acceptNewest(ClusterStatus status, Set<Integer> accepted, RestoreClock clock)
+      throws IOException {
     Map<Integer, Map<Integer, RestorePoint>> originals = new LinkedHashMap<>();
     Map<Integer, Map<Integer, RestorePoint>> copies = new LinkedHashMap<>();
     boolean busy = false;
@@ -160,7 +160,7 @@ public final class GroupRecovery {
     // An original votes already, so it must know the log before any copy gives it a majority.
     for (Map<Integer, Map<Integer, RestorePoint>> byNode : List.of(originals, copies)) {
       for (Map.Entry<Integer, Map<Integer, RestorePoint>> told : byNode.entrySet()) {
-        admin.tell(status.map(), List.of(told.getKey()), decision(told.getValue(), null));
+        admin.tell(status.map(), List.of(told.getKey()), decision(told.getValue(), null, clock));
       }
     }
     return busy;
@@ -212,9 +212,10 @@ public final class GroupRecovery {
     }
   }
 
-  private void keepLogs(ClusterStatus status, int keeper, Map<Integer, RestorePoint> points)
+  private void keepLogs(
+      ClusterStatus status, int keeper, Map<Integer, RestorePoint> points, RestoreClock clock)
       throws IOException, InterruptedException, TimeoutException {
-    Decision decision = decision(points, keeper);
+    Decision decision = decision(points, keeper, clock);
     List<Integer> others = answering(status).stream().filter(other -> other != keeper).toList();
     admin.tell(status.map(), others, decision);
     // Until the others have dropped their replicas, one of them could spread the wrong log.
@@ -368,11 +369,8 @@ public final class GroupRecovery {
     return System.nanoTime() - sinceNanos > limit.toNanos();
   }
 
-  private Decision decision(Map<Integer, RestorePoint> points, @Nullable Integer keep) {
-    if (System.currentTimeMillis() - atMillis
-        > RecoveryRoutes.MAX_CLOCK_DIFFERENCE.toMillis() / 10) {
-      atMillis = System.currentTimeMillis(); // Nodes refuse an old decision.
-    }
-    return new Decision(new ArrayList<>(points.keySet()), points, keep, atMillis);
+  private static Decision decision(
+      Map<Integer, RestorePoint> points, @Nullable Integer keep, RestoreClock clock) {
+    return new Decision(new ArrayList<>(points.keySet()), points, keep, clock.millis());
   }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster absent until the node has a map
  * @param disk its disk identity in hex; for a blank node, the one that it offers to be founded with
  * @param restoredMillis the time of the latest restore from copies that it knows of, or 0
+ * @param clockMillis its wall clock, since 1970; 0 at an earlier release
  * @param nodes this node, unless it has been removed, and those that the map puts in its groups
  * @param groups those of which it holds a replica
  * @param condition the health of the node
@@ -39,6 +40,7 @@ public record NodeStatus(
     String disk,
     long mapVersion,
     long restoredMillis,
+    long clockMillis,
     int groupCount,
     int nodeCount,
     List<NodeEntry> nodes,

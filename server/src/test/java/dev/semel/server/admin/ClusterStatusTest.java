@@ -158,6 +158,7 @@ class ClusterStatusTest {
             "",
             2,
             0,
+            0,
             1,
             MAP.nodes().size(),
             MAP.nodesAround(node),

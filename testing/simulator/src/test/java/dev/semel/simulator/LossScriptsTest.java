@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults beyond what is promised, in which commits are lost: what whole hosts then do. */
 class LossScriptsTest {
@@ -115,6 +116,28 @@ class LossScriptsTest {
 
       assertThat(primaryStatus().report().view()).isGreaterThan(lostView);
     }
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: clocks-set-back-between-restores")
+  void aNodeOfAnEarlierRestoreWithALaterTimeCostsNoDiskItsIdentity() {
+    List<FakeDataFolder> copies = all.stream().map(machine -> machine.data().copy()).toList();
+    List<Member> members = all.stream().map(Machine::member).toList();
+    putBack(all, copies);
+    semel.run(5 * SECOND);
+    recover.acceptCopies(node(1).wallMillis() + 300_000, _ -> true);
+    count(10);
+    semel.run(2 * SECOND);
+    node(5).kill();
+    putBack(nodes(1, 2, 3, 4), copies);
+    semel.run(5 * SECOND);
+    acceptCopies(nodes(1, 2, 3, 4));
+    count(1);
+
+    node(5).start();
+    semel.run(5 * SECOND);
+
+    assertThat(all.stream().map(Machine::member)).containsExactlyElementsOf(members);
   }
 
   @Test

@@ -4,7 +4,6 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
-import java.util.List;
 
 /** Makes the first entry of a view, which says what the log before it may lack. */
 final class ViewStarts {
@@ -25,10 +24,9 @@ final class ViewStarts {
   private static byte[] commonState(ReplicaState state) {
     ReplicaLog log = state.log;
     long common = commonOp(state);
-    long stored = Math.min(common, log.checkpoint().op());
     return common == log.lastOp()
         ? new byte[0]
-        : state.host.summarize(common, stored == common ? List.of() : log.between(stored, common));
+        : state.host.summarize(common, log.between(log.checkpoint().op(), log.lastOp()));
   }
 
   /**

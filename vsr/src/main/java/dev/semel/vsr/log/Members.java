@@ -71,8 +71,14 @@ public record Members(int epoch, List<Member> slots, LogTimeline timeline) {
     return new Members(laterEpoch, slots, timeline);
   }
 
-  /** The same members in the epoch that a restore jumps to, which starts a timeline. */
+  /**
+   * The same members in the epoch that a restore jumps to, which starts a timeline. A restore with
+   * no time was begun by an earlier release, which a member may still run, and starts none.
+   */
   public Members restoredIn(int laterEpoch, long restoreMillis) {
+    if (restoreMillis == 0) {
+      return in(laterEpoch);
+    }
     long rising = Math.max(restoreMillis, timeline.restoreMillis() + 1);
     return new Members(epoch, slots, new LogTimeline(rising, epoch)).in(laterEpoch);
   }

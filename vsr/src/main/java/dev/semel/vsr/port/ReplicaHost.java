@@ -72,7 +72,7 @@ public interface ReplicaHost {
    * What a restore's entry must say about the state as of {@code op}; never empty. It may wait for
    * a disk, and is called only while the group serves nobody.
    *
-   * @param entries those after the checkpoint, through {@code op}
+   * @param entries all those after the checkpoint
    */
   byte[] summarize(long op, List<Entry> entries);
 

@@ -20,6 +20,7 @@ import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -41,6 +42,7 @@ public final class FencedProtocol implements CallProtocol {
   private final RestoreCheck restoreCheck;
   private final UnansweredCalls unanswered;
   private final long restoredCommandId;
+  private final LongPredicate isUncertain;
 
   /** The longest that the receiver may work on a call that it took from an earlier view. */
   private final long earlierTimeoutNanos;
@@ -78,6 +80,7 @@ public final class FencedProtocol implements CallProtocol {
       PrimaryPorts ports,
       DecisionLog log,
       long restoredCommandId,
+      LongPredicate isUncertain,
       DestinationState destinationState,
       Sequences sequences,
       SequenceJump jump,
@@ -89,6 +92,7 @@ public final class FencedProtocol implements CallProtocol {
     this.restoreCheck = new RestoreCheck(ports, log, destinationState, sequences, jump);
     this.unanswered = unanswered;
     this.restoredCommandId = restoredCommandId;
+    this.isUncertain = isUncertain;
     DestinationRecord record = destinationState.record();
     this.earlierTimeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.max(record.calls().timeoutMillis(), timeoutMillis()));
@@ -260,7 +264,7 @@ public final class FencedProtocol implements CallProtocol {
         // rejected as stale, so the alarm is raised only if the receiver says "closed" twice.
         saidClosed.addLong(effect.sequence);
         effect.addDoubt(Doubt.UNANSWERED);
-        return new Again("the receiver says that it is closed", false, 0);
+        return new Again("the receiver says that its ID is closed", false, 0);
       }
       case Result.Closed _ -> {
         saidClosed.removeLong(effect.sequence);
@@ -268,7 +272,10 @@ public final class FencedProtocol implements CallProtocol {
         if (effect.row.commandId() > restoredCommandId) {
           destinationState.halt("the receiver says that an open effect is closed: " + effect);
         }
-        return new Unknown("the receiver has closed it, and forgotten its outcome");
+        return new Unknown(
+            isUncertain.test(effect.sequence)
+                ? TakeOver.ID_TAKEN
+                : "the receiver has closed it, and forgotten its outcome");
       }
       case Result.Failure failure -> {
         Result.Failed failed = failure instanceof Result.Failed each ? each : null;

@@ -27,6 +27,10 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * answer is final only after the fence: before that, an old primary's call could still land.
  */
 public final class TakeOver {
+  /** Why an uncertain effect stays unknown, although an operator has had it repeated. */
+  static final String ID_TAKEN =
+      "the receiver has taken its ID, which since a restore may be another action's";
+
   private static final int PAGE = 4096;
   private static final int QUESTIONS_IN_FLIGHT = 16;
   private static final int PAGE_SHRINKS_BY = 8;
@@ -221,8 +225,7 @@ public final class TakeOver {
         scheduler.queueInherited(effect);
       } else if (isUncertain.test(effect.sequence)) {
         count(question.again(), -1);
-        scheduler.makeUnknown(
-            effect, "the receiver has taken its ID, which since a restore may be another action's");
+        scheduler.makeUnknown(effect, ID_TAKEN);
       } else if (answer != null) {
         count(question.again(), -1);
         effect.moveTo(Stage.RECOVERED);
