@@ -381,7 +381,7 @@ paths:
               required: [groups, logs, atMillis]
               properties:
                 groups: { type: array, minItems: 1, items: { type: integer, minimum: 0 } }
-                logs: { type: object, description: "For each group, by number, the `epoch` and the `lastEntry` of the log to go on from, and the last `commonEntry` that the lost history holds too." }
+                logs: { type: object, description: "For each group, by number, the `epoch` and the `lastEntry` of the log to go on from, the last `commonEntry` that the lost history holds too, and the `leastEpoch` to jump to." }
                 keep: { type: integer, description: The node whose log ends a stop for a lost commit. Absent to go on from copies. }
                 atMillis: { type: integer, format: int64, description: "When the decision was taken, since 1970. Within 10 minutes of the node's clock." }
       responses:

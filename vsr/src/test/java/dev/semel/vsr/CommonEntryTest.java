@@ -37,11 +37,12 @@ class CommonEntryTest extends RestoreScript {
   void itIsStillCommonWhenAnInterruptedRunIsRepeated() {
     a.append("committed");
     putBackCopiesWithALastEntryAt(4);
-    var first = logsOf(five).newestCopy(5);
+    RestorePoint first = logsOf(five).newestCopy(5).orElseThrow();
 
     acceptCopies(five, List.of(a, b));
 
-    assertThat(logsOf(five).newestCopy(5)).isEqualTo(first);
+    RestorePoint second = logsOf(five).newestCopy(5).orElseThrow();
+    assertThat(second.commonEntry()).isEqualTo(first.commonEntry()).isEqualTo(second.lastEntry());
   }
 
   @Test

@@ -242,7 +242,7 @@ class OldDiskTest extends Script {
 
   private static RestorePoint wholeLogOf(ScriptedNode node) {
     EntryId last = node.replica.outline().last();
-    return new RestorePoint(node.replica.members().epoch(), last, last);
+    return new RestorePoint(node.replica.members().epoch(), last, last, 0);
   }
 
   @Test

@@ -23,11 +23,17 @@ abstract class RestoreScript extends Script {
   }
 
   static void acceptCopies(List<ScriptedNode> up, List<ScriptedNode> reached) {
+    acceptCopies(up, reached, RESTORE_MILLIS);
+  }
+
+  static void acceptCopies(List<ScriptedNode> up, List<ScriptedNode> reached, long wallMillis) {
     GroupLogs logs = logsOf(up);
     RestorePoint newest = logs.newestCopy(5).orElseThrow();
     reached.stream()
         .filter(node -> logs.voters().contains(node.self.node()))
-        .forEach(node -> node.replica.restore(RESTORE_VIEW, RESTORE_MILLIS, newest));
+        .forEach(
+            node ->
+                node.replica.restore(RestoreViews.after(newest, wallMillis), wallMillis, newest));
   }
 
   static GroupLogs logsOf(List<ScriptedNode> nodes) {

@@ -10,6 +10,7 @@ import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.CommitPoint;
 import dev.semel.vsr.message.Message.Diverged;
+import dev.semel.vsr.message.Message.Prepare;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.recovery.GroupLogs;
@@ -79,12 +80,31 @@ class RestoreTest extends RestoreScript {
   @Test
   void aRestoreThatAnEarlierReleaseBeganEndsInMembersThatItCanRead() {
     five.forEach(ScriptedNode::restartAsCopy);
-    RestorePoint unnamed = new RestorePoint(0, EntryId.NONE, EntryId.NONE);
+    RestorePoint unnamed = new RestorePoint(0, EntryId.NONE, EntryId.NONE, 0);
     five.forEach(node -> node.replica.restore(RESTORE_VIEW, /* wallMillis= */ 0, unnamed));
     runMillis(3_000);
 
     assertThat(primary().replica.members().epoch()).isEqualTo(Members.epochOf(RESTORE_VIEW));
     assertThat(primary().replica.members().timeline()).isEqualTo(LogTimeline.FIRST);
+  }
+
+  @Test
+  void copiesFromTheMiddleOfAJumpStartATimelineOfTheirOwn() {
+    five.forEach(ScriptedNode::restartAsCopy);
+    lose(post -> post.message() instanceof Prepare);
+    acceptCopies(five, five);
+    runMillis(300);
+    assertThat(five).anyMatch(node -> node.replica.primaryRole() != null);
+    five.forEach(ScriptedNode::restartAsCopy);
+    heal();
+    runMillis(1_000);
+
+    acceptCopies(five, List.of(d, e), RESTORE_MILLIS + 1_000);
+    acceptCopies(five, five, RESTORE_MILLIS + 1_000);
+    runMillis(3_000);
+
+    LogTimeline timeline = primary().replica.members().timeline();
+    assertThat(timeline.restoreMillis()).isEqualTo(RESTORE_MILLIS + 1_000);
   }
 
   @Test
@@ -271,6 +291,7 @@ class RestoreTest extends RestoreScript {
         true,
         false,
         EntryId.NONE,
+        0,
         false,
         end,
         end,

@@ -146,7 +146,7 @@ public final class Group
         && replica.members().contains(cluster.self)
         && replica.members().epoch() == point.epoch()) {
       LOG.warn("group {}: going on from a copy at op {}", number, point.lastEntry().op());
-      held.restore(RestoreViews.after(replica.view(), wallMillis), wallMillis, point);
+      held.restore(RestoreViews.after(point, wallMillis), wallMillis, point);
     }
   }
 
@@ -169,7 +169,7 @@ public final class Group
       return;
     }
     // Every member jumps from the kept log's epoch, whichever history it had.
-    long restoreView = RestoreViews.after((long) point.epoch() << Integer.SIZE, wallMillis);
+    long restoreView = RestoreViews.after(point, wallMillis);
     if (keeps) {
       LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
       held.restore(restoreView, wallMillis, point);

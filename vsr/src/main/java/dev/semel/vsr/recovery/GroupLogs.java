@@ -44,7 +44,21 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
         .map(node -> logOf(node).last())
         .max(Comparator.naturalOrder())
         .filter(last -> last.compareTo(furthest.commit()) >= 0)
-        .map(last -> new RestorePoint(furthest.epoch(), last, lastCommitted(last, memberCount)));
+        .map(
+            last ->
+                new RestorePoint(
+                    furthest.epoch(), last, lastCommitted(last, memberCount), leastEpoch()));
+  }
+
+  /** Once the restore has begun, a jump that ends a copy's log may be this restore's own. */
+  private int leastEpoch() {
+    List<LogOutline> logs = voters().stream().map(this::logOf).toList();
+    boolean begun = logs.stream().anyMatch(LogOutline::restoring);
+    return logs.stream()
+        .filter(log -> log.restoring() == begun)
+        .mapToInt(LogOutline::leastEpoch)
+        .max()
+        .orElse(0);
   }
 
   /** The last entry of the newest log that is known to have committed. */
@@ -133,7 +147,7 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
    * known, and each has committed entries since, so no entry counts as common.
    */
   public RestorePoint endOf(int node) {
-    return new RestorePoint(logOf(node).epoch(), logOf(node).last(), EntryId.NONE);
+    return new RestorePoint(logOf(node).epoch(), logOf(node).last(), EntryId.NONE, 0);
   }
 
   private int newest(List<Integer> nodes, Comparator<LogOutline> inOneEpoch) {

@@ -1,7 +1,9 @@
 package dev.semel.vsr.recovery;
 
+import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.LogTimeline;
+import dev.semel.vsr.log.Members;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.Objects;
  * @param copy whether it runs on copied files that no operator has accepted
  * @param restoring whether an operator has accepted it, and its group has yet to jump
  * @param commonEntry the {@linkplain RestorePoint#commonEntry common entry} that it was told then
+ * @param leastEpoch for either kind, the least epoch that the restore must jump to; else 0
  * @param inLaterView whether it has left the view of its last entry
  * @param base the last entry that has left memory
  * @param viewStarts the first entry of each view after {@code base}, and of the earlier views that
@@ -28,6 +31,7 @@ public record LogOutline(
     boolean copy,
     boolean restoring,
     EntryId commonEntry,
+    int leastEpoch,
     boolean inLaterView,
     EntryId base,
     EntryId commit,
@@ -57,11 +61,27 @@ public record LogOutline(
         state.isCopy(),
         state.pendingRestoreView() != 0,
         state.provenance().commonEntry(),
+        leastEpoch(state),
         state.view() > log.lastView(),
         entryAt(log, log.baseOp()),
         entryAt(log, log.commit()),
         entryAt(log, log.lastOp()),
         starts);
+  }
+
+  /**
+   * A copy that was taken during a restore may end in that one's jump. A jump to the same epoch
+   * would count as made, and the two histories would share a timeline.
+   */
+  private static int leastEpoch(ReplicaState state) {
+    if (!state.isCopy()) {
+      return Members.epochOf(state.pendingRestoreView());
+    }
+    Members members = state.log.members();
+    for (Entry entry : state.log.between(state.log.commit(), state.log.lastOp())) {
+      members = members.after(entry);
+    }
+    return RestoreViews.leastEpochAfter(members.epoch());
   }
 
   /** Whether this log is sure to hold the entry, or to have held it. */

@@ -11,8 +11,9 @@ import java.util.stream.Stream;
  * @param lastEntry no view starts from a log that is older than this
  * @param commonEntry the last entry of that log which the lost history is sure to hold too. It may
  *     have replaced later ones, and decided their commands again.
+ * @param leastEpoch the restore jumps at least to this epoch
  */
-public record RestorePoint(int epoch, EntryId lastEntry, EntryId commonEntry) {
+public record RestorePoint(int epoch, EntryId lastEntry, EntryId commonEntry, int leastEpoch) {
   public RestorePoint {
     Objects.requireNonNull(lastEntry, "a log has no last entry");
     Objects.requireNonNull(commonEntry, "a log has no common entry");

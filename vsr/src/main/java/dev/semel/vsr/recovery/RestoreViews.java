@@ -22,10 +22,25 @@ public final class RestoreViews {
 
   private RestoreViews() {}
 
+  /** The least epoch to jump to from a log that leads to this one. */
+  static int leastEpochAfter(int epoch) {
+    return epoch + MIN_EPOCHS;
+  }
+
   /** The view to jump to, at this time, from a copy that is in {@code view}. */
   public static long after(long view, long wallMillis) {
+    return from(leastEpochAfter(Members.epochOf(view)), wallMillis);
+  }
+
+  /** The view to jump to, at this time, from the log that an operator has named. */
+  public static long after(RestorePoint point, long wallMillis) {
+    long view = (long) point.epoch() << Integer.SIZE;
+    return Math.max(after(view, wallMillis), from(point.leastEpoch(), wallMillis));
+  }
+
+  private static long from(int leastEpoch, long wallMillis) {
     long byTime = Math.max(0, wallMillis - ORIGIN_MILLIS) << VIEW_BITS_PER_MILLI;
-    long epoch = Math.max(Members.epochOf(byTime), (long) Members.epochOf(view) + MIN_EPOCHS);
+    long epoch = Math.max(Members.epochOf(byTime), leastEpoch);
     // Half of the epoch's views are left for ordinary view changes.
     return epoch << Integer.SIZE | Integer.toUnsignedLong((int) byTime) >>> 1;
   }
