@@ -12,4 +12,4 @@ no alarm.
 **Cost.** Up to two small steps a second in the log for each busy destination. A count that had not committed when the primary died is still
 lost.
 
-**Test.** `RestoreTest.whatOnlyARenewalHasShownIsMissedInALaterViewToo`.
+**Test.** `RestoredReceiverTest.whatOnlyARenewalHasShownIsMissedInALaterViewToo`.

@@ -9,7 +9,6 @@ import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectCall;
 import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.Result;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
@@ -23,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One side has been put back from a copy, and has forgotten what the other side knows. */
+/** A group's log goes on from a copy, and its services have seen more than that holds. */
 class RestoreTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
@@ -336,174 +335,5 @@ class RestoreTest {
     assertThat(pay.actions).containsExactly("o", "new");
     assertThat(group.report("pay").unknown()).isEqualTo(1);
     assertThat(group.report("pay").alarm()).isNull();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void givingUpAnEffectExcusesNoOther(boolean loses, boolean stored) {
-    group.startWithPay(Kind.FENCED);
-    pay.instead = body -> body.equals("poison") ? FakeServices.REFUSED : null;
-    List.of("a", "poison", "c").forEach(group::order);
-    pay.down = true;
-    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
-    assertThat(
-            group.ask(
-                new GroupRequest.ResolveEffect(EffectId.parse("000000c0ffee-0-1-2"), no, null, 0)))
-        .isInstanceOf(GroupReply.Effects.class);
-    if (stored) {
-      group.checkpoint();
-    }
-    if (loses) {
-      pay.taken.remove(1L);
-    }
-    pay.down = false;
-    group.newView().runSeconds(3);
-    assertThat(group.report("pay").alarm() != null).isEqualTo(loses);
-    assertThat(pay.closed).contains(2L);
-  }
-
-  @Test
-  void clearingAnAlarmDoesNotHideASecondLoss() {
-    group.startWithPay(Kind.FENCED);
-    pay.instead = body -> body.equals("late") ? FakeServices.REFUSED : null;
-    List.of("late", "b", "c").forEach(group::order);
-    pay.taken.remove(2L);
-    group.runSeconds(2);
-    group.ask(new GroupRequest.ClearAlarm("pay", group.report("pay").alarm()));
-    pay.instead = _ -> null;
-    group.runSeconds(15);
-    assertThat(pay.actions).containsExactly("b", "c", "late");
-    assertThat(group.report("pay").alarm()).isNull();
-
-    pay.closed.remove(1L);
-    group.newView().runSeconds(3);
-    assertThat(group.report("pay").alarm()).isNotNull();
-  }
-
-  /** The receiver reserves the first effect after it has accepted the second, and says so. */
-  private void reserveBelowTheHighest() {
-    group.startWithPay(Kind.FENCED);
-    pay.instead = body -> body.equals("slow") ? FakeServices.REFUSED : null;
-    List.of("slow", "b").forEach(group::order);
-    pay.reservations = 1;
-    pay.instead = _ -> new Result.InProgress();
-    group.runSeconds(1);
-    pay.instead = _ -> null;
-  }
-
-  @Test
-  void aLostReservationRaisesAnAlarmInALaterViewToo() {
-    reserveBelowTheHighest();
-    pay.reservations = 0;
-    group.newView().runSeconds(6);
-    assertThat(group.report("pay").alarm()).contains("reservations");
-    assertThat(pay.actions).containsExactly("b");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void whatOnlyARenewalHasShownIsMissedInALaterViewToo(boolean countsReservations) {
-    group.startWithPay(Kind.FENCED);
-    pay.withholdsAnswers = true;
-    group.order("slow");
-    pay.highest = countsReservations ? 0 : 1;
-    pay.reservations = countsReservations ? 1 : 0;
-    group.runSeconds(2);
-
-    pay.taken.clear();
-    pay.highest = 0;
-    pay.reservations = 0;
-    group.newView().runSeconds(3);
-
-    assertThat(group.report("pay").alarm()).contains("has lost effects");
-    assertThat(pay.actions).containsExactly("slow");
-  }
-
-  @Test
-  void aReservationThatWasGivenBackRaisesNone() {
-    reserveBelowTheHighest();
-    group.newView().runSeconds(6);
-    assertThat(group.report("pay").alarm()).isNull();
-    assertThat(pay.actions).containsExactly("b", "slow");
-  }
-
-  @Test
-  void aReceiverThatCountsNoReservationsIsHeldToItsHighestSequence() {
-    group.startWithPay(Kind.FENCED);
-    pay.instead =
-        _ -> {
-          pay.highest = 1;
-          return new Result.InProgress();
-        };
-    group.order("slow");
-    group.runSeconds(1);
-    pay.instead = _ -> null;
-    pay.highest = 0;
-    group.newView().runSeconds(6);
-    assertThat(group.report("pay").alarm()).contains("has lost effects");
-    assertThat(pay.actions).isEmpty();
-  }
-
-  @Test
-  void aTransactionThatWasInProgressMayRollBack() {
-    group.startWithPay(Kind.FENCED);
-    pay.instead = _ -> new Result.InProgress();
-    group.order("slow");
-    group.runSeconds(1);
-    pay.instead = _ -> null;
-    group.runSeconds(6);
-    assertThat(group.report("pay").alarm()).isNull();
-    assertThat(pay.actions).containsExactly("slow");
-  }
-
-  @Test
-  void aRestoredReceiverTakesNothingMore() {
-    group.startWithPay(Kind.FENCED);
-    group.order("a");
-    pay.taken.clear();
-    pay.highest = 0;
-    group.order("b");
-    assertThat(group.report("pay").alarm()).isNotNull();
-    assertThat(pay.actions).containsExactly("a");
-  }
-
-  @Test
-  void anEffectThatALaterViewClosedDuringItsCallRaisesNoAlarm() {
-    group.startWithPay(Kind.FENCED);
-    pay.instead =
-        _ -> {
-          pay.fence = Long.MAX_VALUE;
-          return new Result.Closed();
-        };
-    group.order("o");
-    group.runSeconds(1);
-    assertThat(group.report("pay").alarm()).isNull();
-    assertThat(group.report("pay").lastError()).contains("later view");
-  }
-
-  @Test
-  void aLossBelowTheHighestSequenceIsFoundToo() {
-    group.startWithPay(Kind.FENCED);
-    group.order("a");
-    group.order("b");
-    pay.taken.remove(1L);
-    group.runSeconds(2);
-    assertThat(group.report("pay").alarm()).isNotNull();
-  }
-
-  @Test
-  void anOutdatedReceiverIsCheckedAfterAnyFailureBeforeItIsSentMore() {
-    pay.outdated = true;
-    group.startWithPay(Kind.FENCED);
-    group.order("a");
-    assertThat(group.report("pay").outdatedReceiver()).isTrue();
-    pay.down = true;
-    group.order("b");
-    pay.highest = 0;
-    pay.down = false;
-    group.order("c");
-    group.runSeconds(2);
-    assertThat(group.report("pay").alarm()).contains("has lost effects");
-    assertThat(pay.actions).containsExactly("a");
   }
 }
