@@ -228,6 +228,17 @@ class SeveralReadsTest {
   }
 
   @Test
+  void aCopyTakesNoFieldThatTheRunGoesOnToReadThroughAnotherClass() {
+    run(
+        tx -> {
+          tx.put("head", tx.get("order", Head.class).orElseThrow());
+          tx.put("order", order(tx));
+        });
+    assertThat(stored("head")).doesNotContain("lines");
+    assertThat(stored("order")).isEqualTo(ORDER);
+  }
+
+  @Test
   void aRecordThatIsOnlyReadGivesNoUnknownFieldToAnother() {
     run(
         tx -> {

@@ -42,6 +42,11 @@ final class KeptFields<S> {
     whyNotMoved.putIfAbsent(source, why);
   }
 
+  /** Drops some of the fields that only this record has lent. */
+  void withdraw(S lender, Predicate<String> names) {
+    fields.removeIf(it -> it.lenders.equals(Set.of(lender)) && names.test(it.name));
+  }
+
   boolean dependsOnOtherRecords() {
     return !whyNotMoved.isEmpty() || fields.stream().anyMatch(it -> !it.lenders.isEmpty());
   }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -33,6 +32,9 @@ public final class PartlyKnownRecords {
 
     /** By field, if the run has put this version with fields that it borrowed. */
     final Map<String, Set<Read>> lenders;
+
+    /** The instances whose fields other records have borrowed. */
+    final List<Object> lent = new ArrayList<>(0);
 
     Read(String name, StoredRecord<?> record, int deletions, Map<String, Set<Read>> lenders) {
       this.name = name;
@@ -75,10 +77,7 @@ public final class PartlyKnownRecords {
   /** The read that each object came from. It is null until some read is only partly known. */
   private @Nullable IdentityHashMap<Object, Read> origins;
 
-  /** The values that came from outside: the input, or an outcome's body. */
-  private final List<Object> given = new ArrayList<>(1);
-
-  private @Nullable Set<Object> givenObjects;
+  private final GivenObjects given = new GivenObjects();
 
   /** Of the records that lend fields, only this one holds them in memory. */
   private @Nullable Read lastLender;
@@ -150,7 +149,6 @@ public final class PartlyKnownRecords {
 
   public void onGiven(Object value) {
     given.add(value);
-    givenObjects = null;
   }
 
   public void onDeleted(String name) {
@@ -161,9 +159,28 @@ public final class PartlyKnownRecords {
   private void onWritten(String name) {
     List<Read> ended = current.remove(name);
     if (origins != null && ended != null) {
-      superseded.addAll(ended);
+      for (Read read : ended) {
+        withdrawMigrated(read);
+        superseded.add(read);
+      }
     }
     borrowed.remove(name);
+  }
+
+  /** The run may have read a field through another class after it lent that field. */
+  private void withdrawMigrated(Read read) {
+    if (read.lent.isEmpty() || otherClassesOf(read).isEmpty()) {
+      return;
+    }
+    Set<String> unknown = new HashSet<>();
+    try {
+      for (Object instance : read.lent) {
+        unknown.addAll(unknownFields(read, instance).fields.keySet());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    borrowed.values().forEach(kept -> kept.withdraw(read, name -> !unknown.contains(name)));
   }
 
   /** The JSON of a value that is to be stored, with the unknown fields of its objects. */
@@ -225,6 +242,9 @@ public final class PartlyKnownRecords {
               ? new Unknown(lender, instance, Map.of())
               : unknownFields(lender, instance);
       keep(kept, object, unknown, true);
+      if (!unknown.fields.isEmpty()) {
+        lender.lent.add(instance);
+      }
     }
   }
 
@@ -317,7 +337,7 @@ public final class PartlyKnownRecords {
             read.record::instanceOf,
             next.objects(),
             this::firstOf,
-            it -> origins.containsKey(it) || givenObjects().contains(it));
+            it -> origins.containsKey(it) || given.contains(it));
     WrittenObject doubtful = predecessors.inDoubt(withFields::contains);
     if (doubtful != null) {
       failIfAny(unknownFields(read, doubtful));
@@ -358,24 +378,5 @@ public final class PartlyKnownRecords {
         .<StoredRecord<?>>map(other -> other.record)
         .filter(other -> other.value().getClass() != read.record.value().getClass())
         .toList();
-  }
-
-  private Set<Object> givenObjects() {
-    if (givenObjects == null) {
-      givenObjects = Collections.newSetFromMap(new IdentityHashMap<>());
-      addWithParts(given, givenObjects);
-    }
-    return givenObjects;
-  }
-
-  private static void addWithParts(@Nullable Object value, Set<Object> objects) {
-    if (value != null && objects.add(value)) {
-      var elements = RoundTrip.elementsOf(value);
-      if (elements != null) {
-        elements.forEach(each -> addWithParts(each, objects));
-      }
-      HiddenFields.ownState(value.getClass())
-          .forEach(field -> addWithParts(HiddenFields.valueOf(field, value), objects));
-    }
   }
 }
