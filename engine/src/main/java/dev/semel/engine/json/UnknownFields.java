@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * as those of a newer jar. It collects them while the record is read.
  */
 final class UnknownFields extends DeserializationProblemHandler {
-  /** Stands for any value but null, where values are not copied. */
-  private static final TokenBuffer SKIPPED = new TokenBuffer(null, false);
-
   private final boolean copiesValues;
   private final List<Object> objects = new ArrayList<>();
   private Map<Object, Map<String, TokenBuffer>> byObject = Map.of();
@@ -40,9 +37,13 @@ final class UnknownFields extends DeserializationProblemHandler {
   /** Those of the object that is being bound, or null if none has been reported. */
   private @Nullable Map<String, TokenBuffer> current;
 
+  /** Whether that object is an unwrapped part of another. */
+  private boolean isInPart;
+
+  private boolean hasSkipped;
   private @Nullable String unnamed;
 
-  /** Copies take about 25 times the stored bytes, so only a write asks for them. */
+  /** Copies take about 25 times the stored bytes, so only a write asks for them all. */
   UnknownFields(boolean copiesValues) {
     this.copiesValues = copiesValues;
   }
@@ -53,7 +54,7 @@ final class UnknownFields extends DeserializationProblemHandler {
   }
 
   boolean isEmpty() {
-    return byObject.isEmpty();
+    return byObject.isEmpty() && !hasSkipped;
   }
 
   /** In an order that is the same for each binding of the record. */
@@ -86,15 +87,17 @@ final class UnknownFields extends DeserializationProblemHandler {
         add(bean, new LinkedHashMap<>());
       }
       fields = of(bean);
+    } else if (!copiesValues && !isInPart) {
+      if (!parser.hasToken(JsonToken.VALUE_NULL)) {
+        OwnJackson.checkAnnotations(bean instanceof Class<?> type ? type : bean.getClass());
+      }
+      hasSkipped = true;
+      parser.skipChildren();
+      return true;
     } else {
       fields = current = current == null ? new LinkedHashMap<>() : current;
     }
-    if (copiesValues || parser.hasToken(JsonToken.VALUE_NULL)) {
-      fields.put(name, context.bufferAsCopyOfValue(parser));
-    } else {
-      parser.skipChildren();
-      fields.put(name, SKIPPED);
-    }
+    fields.put(name, context.bufferAsCopyOfValue(parser));
     return true;
   }
 
@@ -177,7 +180,9 @@ final class UnknownFields extends DeserializationProblemHandler {
       UnknownFields unknown =
           handlers == null ? new UnknownFields(false) : (UnknownFields) handlers.value();
       Map<String, TokenBuffer> outer = unknown.current;
+      boolean wasInPart = unknown.isInPart;
       unknown.current = null;
+      unknown.isInPart = isPart;
       JsonStreamContext array =
           parser.hasToken(JsonToken.START_ARRAY) ? parser.getParsingContext() : null;
       Object object =
@@ -191,6 +196,7 @@ final class UnknownFields extends DeserializationProblemHandler {
       }
       Map<String, TokenBuffer> own = unknown.current;
       unknown.current = outer;
+      unknown.isInPart = wasInPart;
       if (isPart) {
         unknown.addPart(own);
       } else if (object != null) {
