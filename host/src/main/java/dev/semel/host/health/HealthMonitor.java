@@ -64,7 +64,7 @@ public final class HealthMonitor {
   private long readNanos;
   private boolean readsAreStuck;
 
-  /** Which read was the oldest at the last tick, and since when by the loop's clock. */
+  /** The oldest task's last progress as of the last tick, and since when by the loop's clock. */
   private @Nullable Long oldestRead;
 
   private long oldestReadSinceNanos;
@@ -133,7 +133,7 @@ public final class HealthMonitor {
     syncs.sample(syncNanos, periodNanos);
     lag.sample(lateNanos, periodNanos);
     readNanos = primariesReads.oldestNanos();
-    Long oldest = primariesReads.oldestStartNanos();
+    Long oldest = primariesReads.oldestProgressNanos();
     if (oldest == null || !oldest.equals(oldestRead)) {
       oldestRead = oldest;
       oldestReadSinceNanos = clock.nanos();

@@ -9,6 +9,7 @@ import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.LogRetention;
+import dev.semel.host.runtime.TimedTasks;
 import dev.semel.host.snapshot.Snapshots;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
@@ -56,7 +57,7 @@ public final class GroupLoops {
       SharedLog log,
       FrameSender frames,
       Executor writers,
-      Executor readers,
+      TimedTasks readers,
       Engine engine,
       Lifecycle lifecycle,
       HostSettings settings,

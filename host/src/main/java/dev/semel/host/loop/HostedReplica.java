@@ -15,6 +15,7 @@ import dev.semel.host.membership.ReconfigurationCooldown;
 import dev.semel.host.membership.ReconfigurationPlanner;
 import dev.semel.host.port.HostListener;
 import dev.semel.host.port.HostPorts;
+import dev.semel.host.runtime.TimedTasks;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
@@ -35,7 +36,6 @@ import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
 import dev.semel.vsr.recovery.RestorePoint;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -99,7 +99,7 @@ public final class HostedReplica {
       Provenance provenance,
       KnownCluster cluster,
       Engine engines,
-      Executor readers,
+      TimedTasks readers,
       LongSupplier logPosition,
       ReplicaSettings settings,
       HostPorts ports) {
@@ -116,7 +116,8 @@ public final class HostedReplica {
         new EnginePorts(ports.log().nanoTime(), ports.wallMillis(), readers, executor, calls, room);
     prewarmer =
         new Prewarmer(
-            () -> engines.newRecoveredState(store.rows(group), enginePorts), executor::nanos);
+            () -> engines.newRecoveredState(readers.watch(store.rows(group)), enginePorts),
+            executor::nanos);
     requests = engines.newRequestQueue();
     cooldown = new ReconfigurationCooldown(executor::nanos, executor.random);
     replica =

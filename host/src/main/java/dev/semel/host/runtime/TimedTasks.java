@@ -1,16 +1,35 @@
 package dev.semel.host.runtime;
 
+import dev.semel.rows.KeyPage;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** An executor that knows how long its oldest unfinished task has taken so far. Thread-safe. */
+/**
+ * An executor that knows how long its oldest unfinished task has taken so far, and when that task
+ * last got an answer from the store. Thread-safe.
+ */
 public final class TimedTasks implements Executor {
+  private static final ThreadLocal<@Nullable Task> RUNNING = new ThreadLocal<>();
+
+  private static final class Task {
+    final long startNanos;
+    volatile long progressNanos;
+
+    Task(long startNanos) {
+      this.startNanos = startNanos;
+      progressNanos = startNanos;
+    }
+  }
+
   private final Executor executor;
   private final LongSupplier nanoTime;
-  private final Queue<Long> startNanos = new ConcurrentLinkedQueue<>();
+  private final Queue<Task> unfinished = new ConcurrentLinkedQueue<>();
 
   public TimedTasks(Executor executor, LongSupplier nanoTime) {
     this.executor = executor;
@@ -18,23 +37,76 @@ public final class TimedTasks implements Executor {
   }
 
   @Override
-  public void execute(Runnable task) {
-    Long start = nanoTime.getAsLong();
-    startNanos.add(start);
+  public void execute(Runnable work) {
+    Task task = new Task(nanoTime.getAsLong());
+    unfinished.add(task);
     executor.execute(
         () -> {
-          task.run();
-          startNanos.remove(start);
+          RUNNING.set(task);
+          work.run();
+          RUNNING.set(null);
+          unfinished.remove(task);
         });
   }
 
-  /** When the oldest unfinished task was handed in, or null if there is none. */
-  public @Nullable Long oldestStartNanos() {
-    return startNanos.peek();
+  /** The same rows, each read of which counts as progress of the task that makes it. */
+  public Rows watch(Rows rows) {
+    return new WatchedRows(rows);
+  }
+
+  /**
+   * When the oldest unfinished task last finished a read, or else was handed in; null if there is
+   * no task.
+   */
+  public @Nullable Long oldestProgressNanos() {
+    Task oldest = unfinished.peek();
+    return oldest == null ? null : oldest.progressNanos;
   }
 
   public long oldestNanos() {
-    Long oldest = startNanos.peek();
-    return oldest == null ? 0 : nanoTime.getAsLong() - oldest;
+    Task oldest = unfinished.peek();
+    return oldest == null ? 0 : nanoTime.getAsLong() - oldest.startNanos;
+  }
+
+  private <T extends @Nullable Object> T afterRead(T result) {
+    Task task = RUNNING.get();
+    if (task != null) {
+      task.progressNanos = nanoTime.getAsLong();
+    }
+    return result;
+  }
+
+  private final class WatchedRows implements Rows {
+    private final Rows rows;
+
+    WatchedRows(Rows rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public @Nullable Row peek(byte[] key) {
+      return rows.peek(key);
+    }
+
+    @Override
+    public @Nullable Row get(byte[] key) {
+      return afterRead(rows.get(key));
+    }
+
+    @Override
+    public boolean mayHoldVersion1Rows() {
+      return rows.mayHoldVersion1Rows();
+    }
+
+    @Override
+    public List<Row> scan(byte[] from, byte[] until, int limit) {
+      return afterRead(rows.scan(from, until, limit));
+    }
+
+    @Override
+    public KeyPage expiringKeys(
+        byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
+      return afterRead(rows.expiringKeys(family, throughSeconds, cursor, limit));
+    }
   }
 }
