@@ -1,14 +1,16 @@
-# A bare give-up closes an effect that got a 403 after the operator's look
-
-Open.
+# A bare give-up closed an effect that got a 403 after the operator's look
 
 **Found by** a model, testing [the fix for a lost reply](bug-give-up-closes-a-new-unknown.md) from outside.
 
 **How it showed.** An operator saw an effect that had only got 429. A gateway then passed it on and answered 403, and `resolve --refused` closed it as refused.
 
-**Cause.** With no `--expect`, a refusal applies to any effect whose attempts were all turned away, and a 403 counts as that.
+**Cause.** With no `--expect`, a refusal applied to any effect whose attempts were all turned away, and a 403 counts as that.
 
-**Tried and failed.** Requiring `--expect` for every unknown effect closed the gap for at-most-once effects, but broke the documented way to give up a call that always
-gets 403, and was undone. The two requests are the same bytes. A primary could remember which effects it has shown as not having acted, though not across a fail-over.
+**Fix.** The two requests are the same bytes, but the primary knows what it has shown. After a 403, a refusal with no `--expect` applies only if the effect has been in this
+primary's memory since it was emitted, and was never shown as not having acted.
 
-**Test.** `OperatorTest.soIsOneThatGotARejectionAfterTheOperatorLooked`, which is expected to fail.
+**Cost.** After such a look, a fail-over or a spill, giving up an effect that always gets 403 needs `--expect`. The refused command prints the one that fits.
+
+**Tried and failed.** Requiring `--expect` for every unknown effect broke the documented way to give up a call that always gets 403, and was undone.
+
+**Test.** `OperatorTest.soIsOneThatGotARejectionAfterTheOperatorLooked`, and the test after it.

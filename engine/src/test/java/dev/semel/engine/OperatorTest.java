@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator can end any effect, and changes nothing that is not as they saw it. */
 class OperatorTest {
@@ -235,7 +235,6 @@ class OperatorTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: give-up-closes-an-unknown-after-403")
   void soIsOneThatGotARejectionAfterTheOperatorLooked() {
     start(Kind.AT_MOST_ONCE);
     pay.instead = _ -> response(429, "{}");
@@ -246,6 +245,26 @@ class OperatorTest {
     group.runSeconds(40);
 
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsAKeyedOneWhoseFirstCallWasRejectedAfterTheLook(boolean failsOver) {
+    start(Kind.IDEMPOTENCY_KEY);
+    pay.instead = _ -> response(403, "{}");
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.order("o");
+    assertThat(ask(new GroupRequest.ShowEffect(CHARGE)).getFirst().mayHaveActed()).isFalse();
+    if (failsOver) {
+      group.newView();
+    }
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.runSeconds(40);
+
+    assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, null, 0));
+    ask(new GroupRequest.ResolveEffect(CHARGE, NO, State.IN_DOUBT, 0));
   }
 
   @Test

@@ -132,6 +132,7 @@ final class EffectReports {
             ? queue.status.whyWaiting()
             : effect.detail;
     boolean mayHaveActed = effect.isInDoubt() || state == State.IN_FLIGHT;
+    effect.mayHaveBeenSeenUndone |= !mayHaveActed;
     Status status =
         new Status(
             state, effect.attempts, mayHaveActed, queue.status.mayHaveEarlierCall(effect), detail);

@@ -207,11 +207,15 @@ public final class Operations {
   }
 
   /**
-   * Whether the effect is as a request that names no state implies. A refusal implies only that
-   * every attempt was turned away, because one unanswered call can make such an effect unknown.
+   * Whether the effect is as a request that names no state implies. A refusal implies that every
+   * attempt was turned away. A rejection that is no proof must not have come since the operator
+   * looked, because the operator may then believe that nothing was done.
    */
   private static boolean isImplied(boolean succeeded, State state, OpenEffect effect) {
-    return succeeded ? state == State.UNKNOWN : effect.doubt != Doubt.UNANSWERED;
+    return succeeded
+        ? state == State.UNKNOWN
+        : effect.doubt == Doubt.NONE
+            || (effect.doubt == Doubt.REJECTED && !effect.mayHaveBeenSeenUndone);
   }
 
   /**

@@ -132,6 +132,12 @@ public final class OpenEffect {
 
   public Doubt doubt = Doubt.NONE;
 
+  /**
+   * Whether an operator may have seen that it had not acted. That can be ruled out only while it
+   * has been in this primary's memory since it was emitted.
+   */
+  public boolean mayHaveBeenSeenUndone = true;
+
   /** The memory that its call in flight holds for the answer. */
   public int reservedBytes;
 
@@ -156,6 +162,7 @@ public final class OpenEffect {
   public void onEmitted(long nowNanos) {
     recent = true;
     passing = true;
+    mayHaveBeenSeenUndone = false;
     dueNanos = nowNanos + RECENT_NANOS;
   }
 
