@@ -70,7 +70,12 @@ public final class FileJournal implements Journal, Closeable {
 
   // The writer's own.
   private Batch writing = new Batch();
-  private long firstFileOfCompaction;
+
+  /**
+   * The file of the compaction that is being written, or 0. A compaction has only one, so that a
+   * copy of the journal that holds its end holds all of it.
+   */
+  private long fileOfCompaction;
 
   /** Opens or creates a journal in the folder, with the default settings. */
   public static FileJournal open(Path folder) throws IOException {
@@ -192,7 +197,9 @@ public final class FileJournal implements Journal, Closeable {
   private void writeBatch() throws IOException {
     long position = participant.prepare(this::cut);
     if (writing.beginsCompaction) {
-      firstFileOfCompaction = files.beginFile();
+      fileOfCompaction = files.beginFile();
+    } else if (fileOfCompaction == 0 && files.isTailFull()) {
+      files.beginFile();
     }
     if (writing.records.position() > 0 || position != files.participantPosition()) {
       files.commit(writing.records.flip(), position);
@@ -200,7 +207,8 @@ public final class FileJournal implements Journal, Closeable {
     participant.committed(position);
     writing.tasks.forEach(FileJournal::runTask);
     if (writing.endsCompaction) {
-      files.deleteBefore(firstFileOfCompaction);
+      files.deleteBefore(fileOfCompaction);
+      fileOfCompaction = 0;
       compacting = false;
     }
     writing.clear();

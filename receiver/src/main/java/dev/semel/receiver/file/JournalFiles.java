@@ -92,13 +92,14 @@ public final class JournalFiles implements Closeable {
 
   /** Appends one atomic batch and syncs it. */
   void commit(ByteBuffer records, long participantPosition) throws IOException {
-    if (tail.position() > MAX_FILE_BYTES) {
-      beginFile();
-    }
     Segment.write(tail, new Segment.Batch(records, participantPosition));
     tail.force(false);
     noteSyncedEnd();
     this.participantPosition = participantPosition;
+  }
+
+  boolean isTailFull() throws IOException {
+    return tail.position() > MAX_FILE_BYTES;
   }
 
   /** Sends later batches to a new file, and returns its number. */

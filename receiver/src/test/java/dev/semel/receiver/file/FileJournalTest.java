@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -183,6 +184,25 @@ class FileJournalTest {
     Files.delete(firstFile());
 
     assertThatThrownBy(this::openInNewLife).hasMessageContaining("lost its older part");
+  }
+
+  /** A copy of a running journal lacks the files that a later compaction deleted meanwhile. */
+  @Test
+  void soIsOneThatHasLostTheStartOfALargeCompaction() throws Exception {
+    Outcome large = Outcome.of(200, "x".repeat(60_000));
+    FileJournal.Settings late = new FileJournal.Settings(Duration.ZERO, 260L << 20);
+    try (FileJournal journal =
+        FileJournal.start(JournalFiles.open(folder), Participant.NONE, late)) {
+      Receiver receiver = Receiver.open(journal, STORE);
+      for (int sequence = 1; Files.exists(firstFile()); sequence++) {
+        CompletableFuture<Answer> reply = new CompletableFuture<>();
+        receiver.transact(effect(sequence), () -> large, reply::complete);
+        reply.get(1, TimeUnit.MINUTES);
+      }
+    }
+    Files.delete(Collections.min(journalFiles()));
+
+    assertThatThrownBy(this::openInNewLife).hasMessageMatching(".*(older part|is missing).*");
   }
 
   @Test
