@@ -164,15 +164,16 @@ class LargeRowsTest {
   void namesThatEachExtendTheLastAreStoredOnASmallStack() throws Exception {
     group.limits = Limits.DEFAULT;
     group.newView();
-    for (int length = 4; length <= 12_000; length += 4) {
+    for (int length = 2; length <= 12_000; length += 2) {
       String name = "x".repeat(length);
       group.submit(app.command(tx -> write(() -> tx.put(name, 1))));
     }
     group.drain();
     FutureTask<Void> checkpoint = new FutureTask<>(group::checkpoint, null);
-    new Thread(null, checkpoint, "writer", 128 << 10).start();
+    // The JVM keeps about 100 KiB of any stack, and one compiled frame can take much of the rest.
+    new Thread(null, checkpoint, "writer", 256 << 10).start();
     checkpoint.get();
-    assertThat(group.rows.rows).hasSizeGreaterThan(3_000);
+    assertThat(group.rows.rows).hasSizeGreaterThan(6_000);
   }
 
   @Test
