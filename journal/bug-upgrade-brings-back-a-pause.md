@@ -10,4 +10,4 @@
 
 **Cost.** Such a leftover still pauses the destination at its next change of kind, which `semel status` shows and a resume ends.
 
-**Test.** The script that showed it, on both releases. This build cannot write such records, so no test of the project does.
+**Test.** `FencedOutboxTest.aPauseThatAnEarlierReleaseLeftInAnUnusedRecordPausesNothing`.

@@ -4,6 +4,9 @@ import static dev.semel.engine.TestGroup.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
+import dev.semel.engine.entry.DestinationRecord;
+import dev.semel.engine.entry.EntryWriter;
+import dev.semel.engine.entry.GroupMetadata;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
@@ -13,6 +16,7 @@ import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupReply.Problem;
 import dev.semel.engine.request.GroupRequest;
+import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -286,6 +290,23 @@ class FencedOutboxTest {
       assertThat(group.report("ship").paused()).isFalse();
       group.ask(new GroupRequest.SetPaused("ship", true));
     }
+  }
+
+  @Test
+  void aPauseThatAnEarlierReleaseLeftInAnUnusedRecordPausesNothing() {
+    group.newView().checkpoint();
+    GroupMetadata metadata = GroupMetadata.read(group.rows);
+    EntryWriter writer = new EntryWriter(metadata, metadata.rowHash());
+    Destination unused = Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO);
+    writer.destination(3, DestinationRecord.of(unused).withPaused(true));
+    byte[] body = writer.seal(metadata.clockMillis(), metadata.watermarkSeconds());
+    group.log.add(new Entry(metadata.op() + 1, group.view, group.view, Entry.Kind.DECISIONS, body));
+    group.commit++;
+
+    group.newView().order("o");
+    group.runSeconds(2);
+    assertThat(ship.actions).containsExactly("o");
+    assertThat(group.primary.report().destinations()).noneMatch(it -> it.paused());
   }
 
   @Test
