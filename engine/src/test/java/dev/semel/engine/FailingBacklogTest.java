@@ -103,6 +103,22 @@ class FailingBacklogTest {
     assertThat(pay.actions).hasSize(GOOD + BAD);
   }
 
+  @ParameterizedTest
+  @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 0", "IDEMPOTENCY_KEY, 1000"})
+  void itSlowsAllTheSameIfNoCallSucceeds(Kind kind, long retryAfterMillis) {
+    start(kind, 503, retryAfterMillis);
+    gatherBadOnes("bad");
+    group.newView();
+    runWithCheckpoints(10);
+    pay.calls.clear();
+    runWithCheckpoints(20);
+    assertThat(pay.calls).hasSizeBetween(38, 42);
+
+    emit(GOOD, "good");
+    group.runSeconds(5);
+    assertThat(pay.actions).hasSize(GOOD);
+  }
+
   @Test
   void theRepeatsOfKeyedEffectsInDoubtAreNoFirstAttempts() {
     start(Kind.IDEMPOTENCY_KEY, 500, 0);

@@ -197,7 +197,7 @@ class AdaptiveRateTest {
         if (first) {
           group.permits.onFirstAttemptFailed(live, true);
         } else {
-          group.permits.onRetryFailed(calls);
+          group.permits.onRetryFailed(calls, true);
         }
       }
     }

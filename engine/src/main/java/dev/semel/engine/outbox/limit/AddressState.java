@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * failing. Thread-safe.
  *
  * <p>When a quarter of first attempts fail, the rate falls to that of the successes, and then rises
- * as in TCP. Retries do not count, so effects that always fail do not look like an outage. Nor do a
- * backlog's first attempts, while the {@link RetryRecord} blames their effects.
+ * as in TCP. Retries do not count while any call succeeds, so effects that always fail do not look
+ * like an outage. Nor do a backlog's first attempts, while the {@link RetryRecord} blames their
+ * effects.
  */
 public final class AddressState {
   private enum State {
@@ -88,10 +89,11 @@ public final class AddressState {
     int blameableFailures;
 
     boolean retrySuccess;
+    int retryFailures;
     final List<RetryRecord.Effect> failedRetries = new ArrayList<>();
 
     boolean isEmpty() {
-      return (firstAttempts | successes | failures) == 0 && failedRetries.isEmpty();
+      return (firstAttempts | successes | failures | retryFailures) == 0;
     }
 
     void add(Counts more) {
@@ -258,6 +260,9 @@ public final class AddressState {
     retries.onRetries(counts.retrySuccess, counts.failedRetries, nowNanos);
     if (counts.successes > 0) {
       retries.onSuccess(nowNanos);
+    }
+    if (retries.showOutage(counts.retryFailures, nowNanos)) {
+      slowTo(0, nowNanos);
     }
     // A healthy address counts every failure, so that it slows at once when an outage begins.
     if (closedState != State.HEALTHY && retries.blamesEffects(nowNanos)) {

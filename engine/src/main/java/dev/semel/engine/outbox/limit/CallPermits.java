@@ -93,9 +93,16 @@ public final class CallPermits {
     counts.blameableFailures += blameable && !live ? 1 : 0;
   }
 
-  /** Counts a retry whose failure could be the fault of its effect. */
-  public void onRetryFailed(long sequence) {
-    counts.failedRetries.add(new RetryRecord.Effect(group, sequence));
+  /**
+   * Counts a retry that failed.
+   *
+   * @param blameable whether the effect could be at fault
+   */
+  public void onRetryFailed(long sequence, boolean blameable) {
+    counts.retryFailures++;
+    if (blameable) {
+      counts.failedRetries.add(new RetryRecord.Effect(group, sequence));
+    }
   }
 
   /** Reports to the node's rate. {@code waiting} is whether any effect waits for a call. */

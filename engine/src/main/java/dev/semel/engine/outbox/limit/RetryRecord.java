@@ -25,11 +25,20 @@ final class RetryRecord {
   /** An outage may have begun after so long with no success. Less would lose rare good effects. */
   private static final long SUCCESS_NANOS = SECONDS.toNanos(5);
 
+  /**
+   * This many failed retries in that time are three times what a service that is down should get.
+   */
+  private static final int FAILURES_OF_OUTAGE = 30;
+
   /** The latest effects to fail since a retry succeeded, and when each last did, oldest first. */
   private final SequencedMap<Effect, Long> failedNanos = new LinkedHashMap<>();
 
   private long firstFailureNanos;
   private long successNanos;
+
+  // The retries that have failed in a period with no success, and when the first of them did.
+  private int periodFailures;
+  private long periodNanos;
 
   RetryRecord(long nowNanos) {
     successNanos = nowNanos - SUCCESS_NANOS;
@@ -52,6 +61,22 @@ final class RetryRecord {
   /** Notes the success of any call. */
   void onSuccess(long nowNanos) {
     successNanos = nowNanos;
+    periodFailures = 0;
+  }
+
+  /**
+   * Counts failed retries, and returns whether a period has just ended in which many failed and no
+   * call succeeded. Nothing else shows an outage to a node whose effects have all had a call.
+   */
+  boolean showOutage(int failures, long nowNanos) {
+    periodNanos = periodFailures == 0 ? nowNanos : periodNanos;
+    periodFailures += failures;
+    if (nowNanos - periodNanos < SUCCESS_NANOS) {
+      return false;
+    }
+    boolean isOutage = periodFailures >= FAILURES_OF_OUTAGE;
+    periodFailures = 0;
+    return isOutage;
   }
 
   boolean blamesEffects(long nowNanos) {

@@ -333,8 +333,8 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (effect.attempts == 1) {
       permits.onFirstAttemptFailed(effect.recent && effect.passing, blameable);
       trials.onFirstFailure(effect);
-    } else if (blameable) {
-      permits.onRetryFailed(effect.sequence);
+    } else {
+      permits.onRetryFailed(effect.sequence, blameable);
     }
   }
 

@@ -1,0 +1,14 @@
+# A restart in an outage ended the slow-down
+
+**Found by** a model, testing from outside.
+
+**How it showed.** A provider answered 503 to everything, and 400 effects that had each had a call waited. Three nodes made 6 calls a second, and after a rolling restart 46 to 150.
+
+**Cause.** Since [inherited effects count as retries](bug-failing-effects-throttle-a-new-primary.md), a node with no untried effect saw no failure that lowered its rate.
+
+**Fix.** If 30 retries fail within 5 s in which no call succeeds, the node slows as in any outage. Each success raises the rate again.
+
+**Cost.** A quiet service with dozens of effects that always fail passes for one that is down, so its next burst of calls ramps up for a few seconds. A node with fewer failing
+retries than that is not slowed, and makes up to six calls a second.
+
+**Test.** `FailingBacklogTest.itSlowsAllTheSameIfNoCallSucceeds`.
