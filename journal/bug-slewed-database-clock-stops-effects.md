@@ -12,7 +12,7 @@ One that was idle while the count changed ends the leases, since a step may have
 of the true rate at least. On `lease-expired` the sender renews at once, and an effect's first 32 attempts wait for nothing else.
 
 **Cost.** A `JdbcReceiver` ends each lease 200 ms early, which covers what another process may have seen between two readings. While the clock is slewed, each process
-writes a row for every 40 ms of drift, and seldom-called processes still end leases. A sender of e92b62ad is slow to renew those.
+writes a row for every 40 ms of drift, and seldom-called processes [needed another fix](bug-slewed-clock-still-stops-quiet-receivers.md). A sender of e92b62ad is slow to renew those.
 
 **Rejected.** Allowing a tenth of any gap between readings: after 100 s without a call, a step back of 10 s would pass.
 

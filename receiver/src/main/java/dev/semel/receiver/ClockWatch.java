@@ -33,7 +33,7 @@ final class ClockWatch {
   /**
    * Leases end this much early, since another process may have shown a time that was ahead of what
    * this one saw. It covers a fifth of {@link #IDLE_MILLIS} and the tolerance of both processes,
-   * with room to spare. A sender renews a lease at least 250 ms before its end.
+   * with room to spare. A sender shows a renewal about 330 ms before the last lease ends.
    */
   private static final long MARGIN_MILLIS = 200;
 
@@ -72,6 +72,7 @@ final class ClockWatch {
   private long lastAskedMillis;
   private long drifts;
   private boolean lost;
+  private boolean sawStep;
 
   ClockWatch(Reading first) {
     floor = first;
@@ -93,7 +94,8 @@ final class ClockWatch {
         millis < floor.leastAt(asked) - TOLERANCE_MILLIS
             || millis > ceiling.mostAt(answered) + TOLERANCE_MILLIS;
     boolean wasIdle = answered - lastAskedMillis > IDLE_MILLIS;
-    lost |= (parted && stepped) || (wasIdle && (parted || reading.drifts() != drifts));
+    sawStep |= parted && stepped;
+    lost |= sawStep || (wasIdle && (parted || reading.drifts() != drifts));
 
     floor = reading.leastAt(answered) > floor.leastAt(answered) ? reading : floor;
     ceiling = reading.mostAt(answered) < ceiling.mostAt(answered) ? reading : ceiling;
@@ -103,6 +105,11 @@ final class ClockWatch {
       return Pace.LOST;
     }
     return parted ? Pace.DRIFTED : Pace.STEADY;
+  }
+
+  /** False if drift could explain all the readings. */
+  synchronized boolean sawStep() {
+    return sawStep;
   }
 
   /** Measures drift anew, once that which the reading showed has been announced. */

@@ -2,10 +2,12 @@ package dev.semel.receiver;
 
 import dev.semel.receiver.Answer.Refusal;
 import dev.semel.receiver.ClockWatch.Pace;
+import dev.semel.receiver.DriftPoller.Poll;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +42,18 @@ public final class JdbcReceiver {
   private final DataSource database;
   private final PrepareThreshold threshold;
   private final LongSupplier nanos;
+  private final Consumer<Poll> onDrift;
   private final LockWait lockWait = new LockWait(System::nanoTime);
   private volatile @Nullable Era joined;
 
   /** Creates the {@code semel_*} tables and the store's identity, unless they exist. */
   public static JdbcReceiver open(DataSource database) throws SQLException {
-    return open(database, System::nanoTime);
+    return open(database, System::nanoTime, new DriftPoller());
   }
 
-  /** As above, with the monotonic clock on which the database's is followed. */
-  static JdbcReceiver open(DataSource database, LongSupplier nanos) throws SQLException {
+  /** As above, with the monotonic clock on which the database's is followed, and a poller. */
+  static JdbcReceiver open(DataSource database, LongSupplier nanos, Consumer<Poll> onDrift)
+      throws SQLException {
     try (Connection connection = database.getConnection()) {
       PrepareThreshold threshold = PrepareThreshold.of(connection);
       try (JdbcTransaction transaction = new JdbcTransaction(connection, threshold)) {
@@ -57,12 +61,14 @@ public final class JdbcReceiver {
         new JdbcTables(new Statements(connection), LOCK_WAIT_AT_START).createIfAbsent();
         transaction.commit();
       }
-      return new JdbcReceiver(database, threshold, nanos);
+      return new JdbcReceiver(database, threshold, nanos, onDrift);
     }
   }
 
-  private JdbcReceiver(DataSource database, PrepareThreshold threshold, LongSupplier nanos) {
+  private JdbcReceiver(
+      DataSource database, PrepareThreshold threshold, LongSupplier nanos, Consumer<Poll> onDrift) {
     this.nanos = nanos;
+    this.onDrift = onDrift;
     this.database = database;
     this.threshold = threshold;
   }
@@ -129,16 +135,11 @@ public final class JdbcReceiver {
       if (call.view() < gate.fence()) {
         return new Answer.StaleView(gate.fence());
       }
-      Pace pace = era == null ? Pace.LOST : era.watch().follow(gate.reading());
-      if (era == null || pace == Pace.LOST) {
-        join(leases.renameClock(true), new ClockWatch(gate.reading()), transaction);
-      } else if (pace == Pace.DRIFTED) {
-        leases.announceDrift();
-        transaction.commit();
-        era.watch().restartFrom(gate.reading());
-      } else if (!era.name().equals(JdbcLeases.eraOf(clock))) {
-        join(leases.renameClock(false), era.watch(), transaction);
-      } else if (call.view() > gate.fence()) {
+      ClockWatch watch = followClock(call, era, gate.reading(), leases, transaction);
+      if (watch == null) {
+        continue;
+      }
+      if (call.view() > gate.fence()) {
         // Two callers that kept their shares while waiting for the whole lock would deadlock.
         transaction.rollback();
         transaction.begin();
@@ -153,10 +154,53 @@ public final class JdbcReceiver {
       } else if (call instanceof Call.Effect effect) {
         return effect.acknowledged() > gate.highest()
             ? Refusal.RESTORED
-            : take(effect, tables, era.watch(), gate.reading());
+            : take(effect, tables, watch, gate.reading());
       } else {
         return control(call, gate, tables);
       }
+    }
+  }
+
+  /**
+   * Returns the watch by which leases can be judged, or null if it has first had to commit a
+   * change.
+   *
+   * @param era the one that had been joined before the reading was taken
+   */
+  private @Nullable ClockWatch followClock(
+      Call call,
+      @Nullable Era era,
+      ClockWatch.Reading reading,
+      JdbcLeases leases,
+      JdbcTransaction transaction)
+      throws SQLException {
+    Pace pace = era == null ? Pace.LOST : era.watch().follow(reading);
+    if (era != null && pace != Pace.STEADY && !era.watch().sawStep()) {
+      onDrift.accept(() -> pollClock(call));
+    }
+    if (era == null || pace == Pace.LOST) {
+      join(leases.renameClock(true), new ClockWatch(reading), transaction);
+    } else if (pace == Pace.DRIFTED) {
+      leases.announceDrift();
+      transaction.commit();
+      era.watch().restartFrom(reading);
+    } else if (!era.name().equals(JdbcLeases.eraOf(reading.time().clock()))) {
+      join(leases.renameClock(false), era.watch(), transaction);
+    } else {
+      return era.watch();
+    }
+    return null;
+  }
+
+  /** Follows the clock as a repeat of this call would, and does nothing else. */
+  private void pollClock(Call call) throws SQLException {
+    try (Connection connection = database.getConnection();
+        JdbcTransaction transaction = new JdbcTransaction(connection, threshold)) {
+      Statements statements = new Statements(connection);
+      transaction.begin();
+      Era era = joined;
+      JdbcTables.Gate gate = new JdbcTables(statements, lockWait.limit()).shareGate(call, nanos);
+      followClock(call, era, gate.reading(), new JdbcLeases(statements), transaction);
     }
   }
 

@@ -10,6 +10,8 @@ import dev.semel.receiver.Answer.Position;
 import dev.semel.receiver.Answer.Refusal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,10 @@ class JdbcClockTest {
       "CREATE OR REPLACE FUNCTION public.clock_timestamp() RETURNS timestamptz RETURN ";
 
   private final PGSimpleDataSource database = new PGSimpleDataSource();
+
+  /** By process, what its poller would run since it has seen drift. */
+  private final Map<Integer, DriftPoller.Poll> polls = new ConcurrentSkipListMap<>();
+
   private JdbcReceiver receiver;
   private long ownMillis;
   private long databaseMillis = 1_000_000;
@@ -117,6 +123,25 @@ class JdbcClockTest {
   }
 
   @Test
+  void processesThatAreSeldomCalledTakeEffectsAgainAfterOneCallEach() throws SQLException {
+    JdbcReceiver[] processes = startOnSetClocks(8);
+    pass(1_000, 1_083);
+    Answer last = null;
+    for (int attempt = 0; attempt < processes.length; attempt++) {
+      receiver = processes[2 * attempt % processes.length];
+      Position lease = leaseOf(1_000);
+      pass(100, 108);
+      for (DriftPoller.Poll poll : polls.values()) {
+        poll.run();
+      }
+      receiver = processes[(2 * attempt + 1) % processes.length];
+      last = answer(effect(1 + attempt, lease));
+    }
+
+    assertThat(last).isEqualTo(new Answer.Accepted(DONE));
+  }
+
+  @Test
   void aProcessThatWasIdleWhileAStepUndidADriftKnowsThatALeaseHasEnded() throws SQLException {
     JdbcReceiver idle = startOnSetClocks(2)[0];
     for (int call = 0; call < 50; call++) {
@@ -152,7 +177,10 @@ class JdbcClockTest {
     pass(0, 0);
     JdbcReceiver[] processes = new JdbcReceiver[count];
     for (int i = 0; i < count; i++) {
-      processes[i] = JdbcReceiver.open(database, () -> MILLISECONDS.toNanos(ownMillis));
+      int process = i;
+      processes[i] =
+          JdbcReceiver.open(
+              database, () -> MILLISECONDS.toNanos(ownMillis), poll -> polls.put(process, poll));
     }
     meet(processes);
     return processes;
