@@ -41,6 +41,10 @@ final class FakeServices implements Sender {
     final TreeMap<Long, ServiceAnswer> taken = new TreeMap<>();
     final Set<Long> inProgress = new HashSet<>();
     final Set<Long> closed = new HashSet<>();
+
+    /** Takes the lease that each fence shows, if it shows one. */
+    Consumer<ReceiverTime> onLease = _ -> {};
+
     String store = "first";
     long fence = -1;
     long highest;
@@ -176,6 +180,9 @@ final class FakeServices implements Sender {
         false,
         then::accept,
         service -> {
+          if (lease != null) {
+            service.onLease.accept(lease);
+          }
           Result.Fenced reply = position(service);
           return () -> then.accept(reply);
         });

@@ -66,6 +66,19 @@ class LeaseTest {
     assertThat(pay.actions).hasSize(1);
   }
 
+  /** A JdbcReceiver ends each lease 200 ms early, and a queued call shows only an old one. */
+  @Test
+  void aReceiverHearsOfEachRenewalWellBeforeItsLatestLeaseEnds() {
+    pay.delayMillis = _ -> 4_000;
+    group.newView().order("a");
+    long[] endMillis = {lastLeaseMillis()};
+    pay.onLease = lease -> endMillis[0] = Math.max(endMillis[0], lease.millis());
+    for (int tick = 0; tick < 350; tick++) {
+      group.run(Duration.ofMillis(10));
+      assertThat(endMillis[0] - group.runningMillis()).isGreaterThan(250);
+    }
+  }
+
   @Test
   void aReceiverThatRefusesEveryLeaseIsNotFlooded() {
     pay.instead = _ -> new Result.LeaseExpired();

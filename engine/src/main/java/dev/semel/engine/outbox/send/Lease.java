@@ -19,10 +19,16 @@ final class Lease {
   private static final long LONGEST_MILLIS = 32_000;
 
   /**
-   * A renewal begins by the time that half of the lease has gone. The lease is doubled until it is
-   * this many times as long as a renewal takes, so that the renewal ends in time.
+   * A renewal begins by the time that a third of the lease has gone. The lease is doubled until it
+   * is this many times as long as a renewal takes, so that the renewal ends in time.
    */
   private static final int LENGTH_IN_RENEWALS = 4;
+
+  /**
+   * A receiver may hear of a lease only with the next renewal, so each must last two periods, and
+   * longer for a receiver that ends leases early.
+   */
+  private static final int RENEWALS_IN_LENGTH = 3;
 
   /** No call starts in the last such part of a lease, since it might arrive too late. */
   private static final int MARGIN_PARTS = 8;
@@ -76,15 +82,15 @@ final class Lease {
   }
 
   /**
-   * Renewals fall on multiples of half the length. A group's destinations then share one round, and
-   * a loop's groups share one write to each socket.
+   * Renewals fall on multiples of their period. A group's destinations then share one round, and a
+   * loop's groups share one write to each socket.
    */
   boolean needsReading(long nowNanos) {
-    long halfNanos = Math.max(1, grantedNanos / 2);
+    long periodNanos = Math.max(1, grantedNanos / RENEWALS_IN_LENGTH);
     return unconfirmed == null
         && (until == null
             || refused
-            || Math.floorDiv(nowNanos, halfNanos) != Math.floorDiv(askedNanos, halfNanos));
+            || Math.floorDiv(nowNanos, periodNanos) != Math.floorDiv(askedNanos, periodNanos));
   }
 
   /** The receiver had no running lease for a call that was made at that time. */
