@@ -130,7 +130,7 @@ class JdbcClockTest {
     for (int attempt = 0; attempt < processes.length; attempt++) {
       receiver = processes[2 * attempt % processes.length];
       Position lease = leaseOf(1_000);
-      pass(100, 108);
+      pass(200, 217);
       for (DriftPoller.Poll poll : polls.values()) {
         poll.run();
       }
