@@ -8,6 +8,7 @@ import dev.semel.engine.report.DestinationReport;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,7 +26,7 @@ final class DestinationText {
   private static final int MOST_ALARMS = 4;
 
   /** One group's report. A group has two for one name while effects of an earlier kind are open. */
-  private record InGroup(int group, DestinationReport report) {}
+  record InGroup(int group, DestinationReport report) {}
 
   private DestinationText() {}
 
@@ -71,7 +72,7 @@ final class DestinationText {
     return reports(clusterStatus).stream().anyMatch(it -> it.report.name().equals(name));
   }
 
-  private static List<String> troubles(List<InGroup> reports) {
+  static List<String> troubles(List<InGroup> reports) {
     List<String> alarms = describeAlarms(alarms(reports));
     List<String> troubles = new ArrayList<>(alarms.stream().limit(MOST_ALARMS).toList());
     if (alarms.size() > MOST_ALARMS) {
@@ -93,9 +94,12 @@ final class DestinationText {
         .filter(Objects::nonNull)
         .findFirst()
         .ifPresent(why -> troubles.add("the breaker is open: " + why));
+    // All of a node's groups find an address unreachable, but only those that called have an error.
     where(reports, report -> report.unreachable() && !report.undeclared()).stream()
-        .findFirst()
-        .ifPresent(it -> troubles.add("unreachable: " + it.report.lastError()));
+        .map(it -> it.report.lastError())
+        .max(Comparator.comparing(error -> !error.isEmpty()))
+        .ifPresent(
+            error -> troubles.add(error.isEmpty() ? "unreachable" : "unreachable: " + error));
     if (!where(reports, DestinationReport::outdatedReceiver).isEmpty()) {
       troubles.add(
           "its receiver lacks leases and the check for a restored store; run semel check-receiver");

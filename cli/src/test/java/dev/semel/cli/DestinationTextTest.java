@@ -1,0 +1,41 @@
+package dev.semel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.cli.DestinationText.InGroup;
+import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.report.DestinationReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DestinationTextTest {
+  @Test
+  void anUnreachableDestinationShowsTheErrorOfAGroupThatCalledIt() {
+    List<InGroup> reports =
+        List.of(unreachable(0, ""), unreachable(1, "refused"), unreachable(2, ""));
+    assertThat(DestinationText.troubles(reports)).containsExactly("unreachable: refused");
+  }
+
+  private static InGroup unreachable(int group, String lastError) {
+    return new InGroup(
+        group,
+        new DestinationReport(
+            "shop",
+            1,
+            Kind.FENCED,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            -1,
+            false,
+            true,
+            null,
+            null,
+            false,
+            false,
+            lastError));
+  }
+}
