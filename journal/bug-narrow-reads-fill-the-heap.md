@@ -11,6 +11,6 @@
 **Cost.** A write that copies objects from several records binds each again. Any other handler still holds the objects that it has read until it ends, and those count only as their stored bytes.
 
 **What is left.** The primary now stays, but on three busy cores that query still held up another key of its group for about 5 s, and so did one through the full class. Build e92b62ad held it up
-for 0.6 s. The cause is not known. It may be that each restart for a record on disk binds all the earlier ones again.
+for 0.6 s. The handler now starts afresh 25 to 31 times in 6 s, and binds its records again each time, where that build ran it one to three times. Why it restarts more often is not known.
 
 **Test.** `ReadMemoryTest`.
