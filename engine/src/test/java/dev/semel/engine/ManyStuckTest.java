@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More effects are stuck than a queue keeps in memory. */
 class ManyStuckTest {
@@ -104,6 +106,28 @@ class ManyStuckTest {
     group.runSeconds(40);
     assertThat(ship.actions).hasSize(100).doesNotHaveDuplicates();
     assertThat(group.primary.report().pendingOutcomes()).isZero();
+  }
+
+  @ParameterizedTest(name = "paused: {0}")
+  @ValueSource(booleans = {true, false})
+  void pendingOutcomesOnDiskDoNotWaitForRetriesThatCannotBeSent(boolean paused) {
+    group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
+    group.shop.outcomeHandlerIsBroken = true;
+    group.newView();
+    IntStream.range(0, 100).forEach(i -> group.order("o" + i));
+    pay.instead = _ -> FakeServices.REFUSED;
+    IntStream.range(0, 5 * WINDOW).forEach(i -> group.order("late" + i));
+    group.ask(new GroupRequest.SetPaused("pay", paused));
+    pay.down = !paused;
+    group.runSeconds(5);
+    group.checkpoint();
+    group.runSeconds(20);
+    assertThat(group.primary.report().pendingOutcomes()).isEqualTo(100);
+
+    group.shop.outcomeHandlerIsBroken = false;
+    group.runSeconds(40);
+    assertThat(group.primary.report().pendingOutcomes()).isZero();
+    assertThat(ship.actions).hasSize(100).doesNotHaveDuplicates();
   }
 
   private List<EffectReport> stuck() {

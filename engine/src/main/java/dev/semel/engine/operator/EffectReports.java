@@ -13,6 +13,7 @@ import dev.semel.engine.outbox.effect.OpenEffect.Stage;
 import dev.semel.engine.outbox.schedule.EffectReader.Scanned;
 import dev.semel.engine.outbox.schedule.EffectReader.Selection;
 import dev.semel.engine.outbox.schedule.Scheduler;
+import dev.semel.engine.outbox.schedule.SpilledEffects;
 import dev.semel.engine.port.DestinationChannel;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.PrimaryPorts;
@@ -96,8 +97,10 @@ final class EffectReports {
     Scheduler scheduler = queue.scheduler;
     String why = queue.status.whyWaiting();
     List<Supplier<List<EffectReport>>> reads = new ArrayList<>();
-    Supplier<List<StoredEffect>> stuck = summaries(queue, scheduler.stuck().above(above, limit));
-    reads.add(describing(queue, stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
+    for (SpilledEffects spilled : List.of(scheduler.stuck(), scheduler.outcomes())) {
+      Supplier<List<StoredEffect>> stuck = summaries(queue, spilled.above(above, limit));
+      reads.add(describing(queue, stuck, true, State.BACKING_OFF, Scheduler.WHY_SPILLED));
+    }
     if (all) {
       Supplier<List<StoredEffect>> unsent =
           summaries(queue, scheduler.unsent().above(above, limit));

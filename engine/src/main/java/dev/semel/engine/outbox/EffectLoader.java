@@ -19,6 +19,7 @@ import dev.semel.engine.outbox.schedule.EffectReader.Selection;
 import dev.semel.engine.outbox.schedule.InheritedEffects;
 import dev.semel.engine.outbox.schedule.ReadyQueues;
 import dev.semel.engine.outbox.schedule.Scheduler;
+import dev.semel.engine.outbox.schedule.SpilledEffects;
 import dev.semel.engine.outbox.send.TakeOver;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.Limits;
@@ -70,6 +71,7 @@ final class EffectLoader {
   private long inheritedOpen;
   private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
   private long stepDueNanos;
+  private long outcomesDueNanos;
 
   /** The op of the last change to an inherited row as it was loaded. */
   private long amendedOp;
@@ -98,6 +100,7 @@ final class EffectLoader {
     this.kind = parts.declared.kind();
     this.inheritedOpen = sequences.open();
     this.stepDueNanos = ports.nanos();
+    this.outcomesDueNanos = stepDueNanos;
   }
 
   /** How many effects of earlier views are still open, in memory or on disk. */
@@ -140,8 +143,12 @@ final class EffectLoader {
         && retries <= window / 2
         && memory.hasRoomForRead(retries == 0)) {
       stepDueNanos = nowNanos + STEP_NANOS;
-      long[] due = scheduler.stuck().due(Math.min(STUCK_PER_STEP, 4 * window), nowNanos);
-      readSpilled(due, stored -> admitStuck(stored, scheduler::resume), () -> {});
+      resumeDue(scheduler.stuck(), nowNanos);
+    } else if (scheduler.outcomes().anyDue(nowNanos)
+        && nowNanos - outcomesDueNanos >= 0
+        && memory.hasRoomForCall()) {
+      outcomesDueNanos = nowNanos + STEP_NANOS;
+      resumeDue(scheduler.outcomes(), nowNanos);
     } else if (scheduler.hasBacklog()
         && hasRoomForBacklog(window)
         && (inherited.isEmpty() || hasRoomToAmend())
@@ -152,6 +159,11 @@ final class EffectLoader {
     } else if (scheduler.storedCommands().needsSearch()) {
       read(scheduler.storedCommands().search(), scheduler.storedCommands()::onSearched);
     }
+  }
+
+  private void resumeDue(SpilledEffects spilled, long nowNanos) {
+    long[] due = spilled.due(Math.min(STUCK_PER_STEP, 4 * limits.window()), nowNanos);
+    readSpilled(due, stored -> admitStuck(stored, scheduler::resume), () -> {});
   }
 
   private void chooseTrial(BacklogTrials.Place place) {
@@ -254,7 +266,7 @@ final class EffectLoader {
             });
       } else if (scheduler.unsent().contains(sequence)) {
         readSpilled(new long[] {sequence}, this::admitUnsent, fetch.then());
-      } else if (scheduler.stuck().contains(sequence)) {
+      } else if (scheduler.stuck().contains(sequence) || scheduler.outcomes().contains(sequence)) {
         // It waits for the next tick, so that the operator finds it as it was listed.
         Consumer<OpenEffect> wait = effect -> scheduler.backOff(effect, progress.waitNanos(effect));
         readSpilled(new long[] {sequence}, stored -> admitStuck(stored, wait), fetch.then());
@@ -309,8 +321,8 @@ final class EffectLoader {
   }
 
   private void admitStuck(StoredEffect stored, Consumer<OpenEffect> unlessUnknown) {
-    scheduler.stuck().remove(stored.sequence());
     OpenEffect effect = add(stored, 0);
+    (effect.isAnswered() ? scheduler.outcomes() : scheduler.stuck()).remove(stored.sequence());
     effect.addDoubt(Doubt.ofStored(kind, stored.row()));
     effect.onFailedBefore(Scheduler.WHY_SPILLED);
     effect.reloaded = true;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Orders one destination's waiting effects by the time at which they are due. Those that are due
@@ -56,6 +57,7 @@ public final class Scheduler {
   private final InheritedEffects inherited;
   private final SpilledEffects unsent;
   private final SpilledEffects stuck;
+  private final SpilledEffects outcomes;
   private final StoredCommands storedCommands;
   private final BacklogTrials trials;
 
@@ -89,12 +91,13 @@ public final class Scheduler {
     trimDueNanos = ports.nanos();
     unsent = new SpilledEffects(trimDueNanos);
     stuck = new SpilledEffects(trimDueNanos);
+    outcomes = new SpilledEffects(trimDueNanos);
     this.askAbout = askAbout;
     this.trials = trials;
     storedCommands =
         new StoredCommands(
             inherited,
-            each -> inherited.mayHold(each) || unsent.contains(each) || stuck.contains(each));
+            each -> inherited.mayHold(each) || spilled().anyMatch(set -> set.contains(each)));
   }
 
   /** How much of a backlog is enough in memory, so that its calls never wait for a read. */
@@ -111,9 +114,18 @@ public final class Scheduler {
     return unsent;
   }
 
-  /** The spilled effects that have failed, are unknown, or have a pending outcome. */
+  /** The spilled effects that have failed or are unknown. */
   public SpilledEffects stuck() {
     return stuck;
+  }
+
+  /** The spilled pending outcomes. They need no call, so they do not queue behind retries. */
+  public SpilledEffects outcomes() {
+    return outcomes;
+  }
+
+  private Stream<SpilledEffects> spilled() {
+    return Stream.of(unsent, stuck, outcomes);
   }
 
   public StoredCommands storedCommands() {
@@ -252,7 +264,7 @@ public final class Scheduler {
       long leastNanos = effect.keepsFailing() ? LEAST_STUCK_NANOS : 0;
       // The added second makes up for the rounding, so that a Retry-After is never cut short.
       long waitNanos = Math.max(effect.dueNanos - nowNanos + SECOND_NANOS, leastNanos);
-      if (spill(effect, stuck, nowNanos + waitNanos)) {
+      if (spill(effect, effect.isAnswered() ? outcomes : stuck, nowNanos + waitNanos)) {
         effects.remove();
       }
     }
@@ -260,19 +272,22 @@ public final class Scheduler {
 
   /** Whether an effect that is only in the store may belong to this command. */
   public boolean mayHoldCommand(long commandId, long nowNanos) {
-    if (!hasBacklog() && stuck.isEmpty()) {
+    if (!hasBacklog() && stuck.isEmpty() && outcomes.isEmpty()) {
       return false;
     }
     boolean possible =
         inherited.mayHoldCommand(commandId)
             || unsent.mayHoldCommand(commandId)
-            || stuck.mayHoldCommand(commandId);
+            || stuck.mayHoldCommand(commandId)
+            || outcomes.mayHoldCommand(commandId);
     return storedCommands.mayHold(commandId, possible, nowNanos);
   }
 
   /** About the group time of the oldest command with an open effect that has been loaded. */
   public long oldestSeconds() {
-    return Math.min(table.oldestSeconds(), Math.min(unsent.oldestSeconds(), stuck.oldestSeconds()));
+    return spilled()
+        .mapToLong(SpilledEffects::oldestSeconds)
+        .reduce(table.oldestSeconds(), Math::min);
   }
 
   /**
@@ -282,9 +297,9 @@ public final class Scheduler {
   public long oldestWithHandlerSeconds(long lastWithHandler) {
     return inherited.mayHoldThrough(lastWithHandler)
         ? 0
-        : Math.min(
-            table.oldestWithHandlerSeconds(),
-            Math.min(unsent.oldestWithHandlerSeconds(), stuck.oldestWithHandlerSeconds()));
+        : spilled()
+            .mapToLong(SpilledEffects::oldestWithHandlerSeconds)
+            .reduce(table.oldestWithHandlerSeconds(), Math::min);
   }
 
   /** The sequences up to {@code issued} whose acknowledgements are certainly decided. */
@@ -292,8 +307,7 @@ public final class Scheduler {
     RangeList open = new RangeList();
     destinationState.record().restore().gaps().forEach(gap -> open.add(gap.first(), gap.last()));
     inherited.addTo(open);
-    unsent.addTo(open);
-    stuck.addTo(open);
+    spilled().forEach(set -> set.addTo(open));
     table.addUnanswered(open, progress.pendingOutcomes() > 0);
     return open.gapsThrough(issued);
   }
