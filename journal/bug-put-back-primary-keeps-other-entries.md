@@ -15,5 +15,6 @@ bytes. If one differs, its disk takes a new identity. No message or format chang
 as it did before whenever its log was the longer one.
 
 **Tried and failed.** On paper: doing the same after a restart. The stored commit number lags, so after a power cut idle groups would need snapshots.
+The first version asked by naming a shorter log than it had, which the simulator rightly took for a lost entry (seed 90486). It now names its last op with a view that matches nothing.
 
 **Test.** `OldDiskScriptsTest.soIsOneThatAloneStoppedAtOnce`. No real machine was put back: that needs CRIU 4.2, and Debian has 3.17.

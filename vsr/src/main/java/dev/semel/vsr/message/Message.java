@@ -129,5 +129,8 @@ public sealed interface Message {
    * @param agreedOp its log is known to match the sender's up to here
    * @param op its last entry, which may match too
    */
-  record LogEnd(long agreedOp, long op, long view) {}
+  record LogEnd(long agreedOp, long op, long view) {
+    /** A view that no entry has. It asks for all that follows {@code agreedOp}. */
+    public static final long MATCHES_NOTHING = Long.MAX_VALUE;
+  }
 }

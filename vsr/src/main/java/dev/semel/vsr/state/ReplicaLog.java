@@ -230,9 +230,8 @@ public final class ReplicaLog {
   }
 
   public LogEnd end(long agreedOp) {
-    long agreed = Math.max(agreedOp, commit);
-    long op = isOwnAndUncommitted(lastOp()) ? Math.min(agreed, lastOp()) : lastOp();
-    return new LogEnd(agreed, op, viewAt(op));
+    long view = isOwnAndUncommitted(lastOp()) ? LogEnd.MATCHES_NOTHING : lastView();
+    return new LogEnd(Math.max(agreedOp, commit), lastOp(), view);
   }
 
   /** The highest op at which another replica's log is known to match this one. */
