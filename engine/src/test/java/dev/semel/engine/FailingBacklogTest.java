@@ -19,6 +19,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Effects that always fail lie at the head of a backlog, and good ones wait behind them. */
 class FailingBacklogTest {
@@ -283,6 +284,26 @@ class FailingBacklogTest {
     assertThat(pay.actions.size()).isPositive();
     assertThat(pay.calls.stream().filter(body -> body.startsWith("\"good")).count())
         .isLessThan(30 * 140);
+  }
+
+  /** The service takes 7 calls a second, and every reply takes a second. */
+  @Test
+  @ExpectedToFail("Known issue: slow-429-is-flooded")
+  void slowRepliesDoNotHideALimit() {
+    start(Kind.FENCED, 429, 0);
+    TokenBucket limit = new TokenBucket(7, 7, 0);
+    pay.delayMillis = _ -> 1_000;
+    pay.instead =
+        _ -> {
+          limit.refill(MILLISECONDS.toNanos(group.runningMillis()));
+          return limit.tryTake() ? null : failure(Kind.FENCED, 429, 0);
+        };
+    emit(700, "good");
+    runWithCheckpoints(20);
+    pay.calls.clear();
+    runWithCheckpoints(25);
+
+    assertThat(pay.calls.size()).isLessThan(25 * 14);
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A service whose 429s are slow is flooded
+
+Open.
+
+**Found by** a model, testing from outside.
+
+**How it showed.** A fenced service took 20 effects a second, and every reply took 1 s. With 2,000 effects it got 18 times its limit. Nothing was lost. Build e92b62ad does the same.
+
+**Cause.** A recovering rate grows by a quarter every 100 ms, however long replies take, so it is far too high before the first failure returns. The effects that fail become retries,
+whose failures lower no rate while any call succeeds.
+
+**Tried and failed.** Limiting each step's growth to 2.5 calls a second for each success gave 1.2 times the limit on real processes. But good effects among bad ones were then found too
+slowly, and `FailingBacklogTest` and `HoldUpTest` failed. Applying that only after a limit has shown is left to try.
+
+**Test.** `FailingBacklogTest.slowRepliesDoNotHideALimit`, which is expected to fail.
