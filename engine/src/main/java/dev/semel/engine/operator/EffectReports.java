@@ -106,11 +106,10 @@ final class EffectReports {
           summaries(queue, scheduler.unsent().above(above, limit));
       reads.add(describing(queue, unsent, false, State.WAITING, why));
     }
-    if (all || !scheduler.inherited().isSurveyed()) {
+    if (all || !queue.inherited.isSurveyed()) {
       Selection selection =
           (sequence, row) -> all || isStuck(row) ? Selection.SUMMARY.select(sequence, row) : null;
-      Supplier<Scanned> inherited =
-          scheduler.inherited().above(above, limit, Long.MAX_VALUE, selection);
+      Supplier<Scanned> inherited = queue.inherited.above(above, limit, Long.MAX_VALUE, selection);
       reads.add(describing(queue, () -> inherited.get().effects(), true, State.WAITING, why));
     }
     return reads;

@@ -138,7 +138,7 @@ public final class DestinationQueue extends QueueParts {
   boolean close(OpenEffect effect) {
     if (effect.sequence <= inheritedThrough) {
       loader.onInheritedClosed();
-      if (fence != null && scheduler.inherited().isEmpty() && driver.inTakeOver() < STRAGGLERS) {
+      if (fence != null && inherited.isEmpty() && driver.inTakeOver() < STRAGGLERS) {
         fence.reports().expedite();
       }
     }

@@ -89,7 +89,7 @@ public abstract class QueueParts {
   public final DestinationState destinationState;
   public final EffectTable table;
   public final EffectReader reader;
-  final InheritedEffects inherited;
+  public final InheritedEffects inherited;
   final Drain drain;
   final ReadyQueues ready;
   final BacklogTrials trials;

@@ -105,10 +105,6 @@ public final class Scheduler {
     return Math.ceilDiv(window, 8);
   }
 
-  public InheritedEffects inherited() {
-    return inherited;
-  }
-
   /** The spilled effects of this view that have had no call. They are all due. */
   public SpilledEffects unsent() {
     return unsent;
