@@ -10,6 +10,7 @@ import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -86,6 +87,25 @@ class HoldUpTest {
     pay.delayMillis = _ -> 0;
     group.runSeconds(45);
     assertThat(pay.actions).hasSize(600).doesNotHaveDuplicates();
+  }
+
+  /** A 429 lifts an effect's mark, so each of its retries waits for a new one to commit. */
+  @ParameterizedTest
+  @CsvSource({"TURNED_AWAY", "SERVER_ERROR"})
+  void retriesThatComeDueTogetherTakeHalfOfTheConcurrency(Poison poison) {
+    start(poison);
+    for (int i = 0; i < 100; i++) {
+      order("noisy" + i, "bad");
+      IntStream.range(0, 6).forEach(_ -> order("quiet", "good"));
+      group.run(Duration.ofMillis(10));
+    }
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.runSeconds(10);
+    pay.delayMillis = _ -> 20_000;
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(5);
+
+    assertThat(group.report("pay").inFlight()).isEqualTo(32);
   }
 
   /** The groups share one rate, at which a turn for each would take over 15 s. */

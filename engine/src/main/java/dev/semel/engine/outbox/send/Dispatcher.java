@@ -167,7 +167,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
       return;
     }
     while (isMarking() && log.isCommitted(marking.getFirst().op) && memory.hasRoomForCall()) {
-      send(marking.remove(), nowNanos);
+      send(takeMarked(), nowNanos);
     }
     for (int started = 1;
         ready.size() > 0 && memory.hasRoomForCall() && startNext(nowNanos);
@@ -184,7 +184,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    */
   public void liftUnusedMarks() {
     while (!marking.isEmpty()) {
-      OpenEffect effect = marking.remove();
+      OpenEffect effect = takeMarked();
       progress.betweenAttempts(effect, 0);
       ready.addRetry(effect);
     }
@@ -207,6 +207,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   public void awaitMark(OpenEffect effect) {
     effect.moveTo(Stage.MARKING);
     marking.add(effect);
+    concurrency.countMarking(effect, 1);
+  }
+
+  private OpenEffect takeMarked() {
+    OpenEffect effect = marking.remove();
+    concurrency.countMarking(effect, -1);
+    return effect;
   }
 
   /**
