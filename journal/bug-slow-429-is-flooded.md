@@ -12,4 +12,8 @@ whose failures lower no rate while any call succeeds.
 **Tried and failed.** Limiting each step's growth to 2.5 calls a second for each success gave 1.2 times the limit on real processes. But good effects among bad ones were then found too
 slowly, and `FailingBacklogTest` and `HoldUpTest` failed. Applying that only after a limit has shown is left to try.
 
+Counting failed retries while some retry has succeeded in the last 5 s held a burst to 1.1 times the limit in a model, but kept a service with steady errors slow after an outage (`AdaptiveRateTest`).
+Doing so only after 2 s without a first attempt passed those tests, but real processes still sent 3.9 times the limit, and steady traffic gained nothing.
+Retries of which one in ten succeeds look the same at a limit as among bad effects, until the rate is changed to see which it is.
+
 **Test.** `FailingBacklogTest.slowRepliesDoNotHideALimit`, which is expected to fail.

@@ -121,6 +121,18 @@ class FailingBacklogTest {
   }
 
   @Test
+  void aNodeThatSawOthersSucceedSoonFindsTheFewThatNoLongerFail() {
+    start(Kind.IDEMPOTENCY_KEY, 429, 0);
+    gatherBadOnes("bad");
+    emit(1, "bad for now");
+    runWithCheckpoints(20);
+    pay.instead = pay.instead.compose(body -> body.contains("for now") ? "good" : body);
+    runWithCheckpoints(15);
+
+    assertThat(pay.actions).hasSize(1);
+  }
+
+  @Test
   void theRepeatsOfKeyedEffectsInDoubtAreNoFirstAttempts() {
     start(Kind.IDEMPOTENCY_KEY, 500, 0);
     for (int i = 0; i < BAD; i++) {

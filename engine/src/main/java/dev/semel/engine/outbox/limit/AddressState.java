@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * failing. Thread-safe.
  *
  * <p>When a quarter of first attempts fail, the rate falls to that of the successes, and then rises
- * as in TCP. Retries do not count while any call succeeds, so effects that always fail do not look
- * like an outage. Nor do a backlog's first attempts, while the {@link RetryRecord} blames their
- * effects.
+ * as in TCP. Retries do not count once any call has succeeded, so effects that always fail do not
+ * look like an outage. Nor do a backlog's first attempts, while the {@link RetryRecord} blames
+ * their effects.
  */
 public final class AddressState {
   private enum State {
@@ -247,7 +247,11 @@ public final class AddressState {
 
   /** Adds a queue's counts, and whether it has effects that wait for a call. */
   synchronized void report(Counts counts, boolean waiting, long nowNanos) {
-    if (closedState != State.HEALTHY && nowNanos - stepNanos >= IDLE_NANOS) {
+    boolean wasIdle = nowNanos - stepNanos >= IDLE_NANOS;
+    if (wasIdle) {
+      retries.onIdle();
+    }
+    if (wasIdle && closedState != State.HEALTHY) {
       step = new Counts();
       endSample();
       enter(State.HEALTHY, nowNanos);

@@ -40,6 +40,9 @@ final class RetryRecord {
   private int periodFailures;
   private long periodNanos;
 
+  /** Whether any call has succeeded since the node last began to call the address. */
+  private boolean served;
+
   RetryRecord(long nowNanos) {
     successNanos = nowNanos - SUCCESS_NANOS;
   }
@@ -62,11 +65,20 @@ final class RetryRecord {
   void onSuccess(long nowNanos) {
     successNanos = nowNanos;
     periodFailures = 0;
+    served = true;
+  }
+
+  /** Notes that the node has made no call for a while, in which an outage may have begun. */
+  void onIdle() {
+    served = false;
   }
 
   /**
    * Counts failed retries, and returns whether a period has just ended in which many failed and no
-   * call succeeded. Nothing else shows an outage to a node whose effects have all had a call.
+   * call succeeded. Nothing else shows an outage to a node whose effects have all had a call. A
+   * node that has seen successes would have seen first attempts fail, so there the effects are
+   * taken to be at fault. At the rate of an outage, it would take hours to find those that no
+   * longer fail.
    */
   boolean showOutage(int failures, long nowNanos) {
     periodNanos = periodFailures == 0 ? nowNanos : periodNanos;
@@ -74,7 +86,7 @@ final class RetryRecord {
     if (nowNanos - periodNanos < SUCCESS_NANOS) {
       return false;
     }
-    boolean isOutage = periodFailures >= FAILURES_OF_OUTAGE;
+    boolean isOutage = !served && periodFailures >= FAILURES_OF_OUTAGE;
     periodFailures = 0;
     return isOutage;
   }
