@@ -30,6 +30,7 @@ public final class JournalFiles implements Closeable {
   private long newest;
   private FileChannel tail;
   private long participantPosition;
+  private boolean hasBatches;
 
   /** Opens or creates the journal in a folder, and cuts off a torn last batch. */
   public static JournalFiles open(Path folder) throws IOException {
@@ -62,6 +63,10 @@ public final class JournalFiles implements Closeable {
       Segment last = new Segment(null, 0);
       for (long number = oldest; number <= newest && !empty; number++) {
         last = verify(number);
+      }
+      // Only a compaction that has written something deletes the first file.
+      if (oldest > 1 && !hasBatches) {
+        throw new IOException(folder + " has lost its older part");
       }
       requireReached(SyncedEnd.read(syncedEnd), last);
       tail = openNewest();
@@ -130,11 +135,14 @@ public final class JournalFiles implements Closeable {
     if (!Files.exists(file(number))) {
       throw new IOException(file(number) + " is missing from the middle of the journal");
     }
-    Consumer<Segment.Batch> notePosition =
-        batch -> participantPosition = batch.participantPosition();
     return number < newest
-        ? scanWhole(number, notePosition)
-        : Segment.scan(file(number), notePosition);
+        ? scanWhole(number, this::onFound)
+        : Segment.scan(file(number), this::onFound);
+  }
+
+  private void onFound(Segment.Batch batch) {
+    hasBatches = true;
+    participantPosition = batch.participantPosition();
   }
 
   private Segment scanWhole(long number, Consumer<Segment.Batch> batches) throws IOException {

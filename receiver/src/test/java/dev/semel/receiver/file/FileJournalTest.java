@@ -186,6 +186,15 @@ class FileJournalTest {
     assertThatThrownBy(this::openInNewLife).hasMessageContaining("lost its older part");
   }
 
+  @Test
+  void soIsOneThatHasOnlyTheEmptyFileOfACompaction() throws Exception {
+    acceptInNewLife(1);
+    Files.createFile(folder.resolve("2.journal"));
+    Files.delete(firstFile());
+
+    assertThatThrownBy(this::openInNewLife).hasMessageContaining("lost its older part");
+  }
+
   /** A copy of a running journal lacks the files that a later compaction deleted meanwhile. */
   @Test
   void soIsOneThatHasLostTheStartOfALargeCompaction() throws Exception {
