@@ -10,7 +10,6 @@
 
 **Cost.** A write that copies objects from several records binds each again. Any other handler still holds the objects that it has read until it ends, and those count only as their stored bytes.
 
-**What is left.** The primary now stays, but on three busy cores that query still held up another key of its group for about 5 s, and so did one through the full class. Build e92b62ad held it up
-for 0.6 s. The handler now starts afresh 25 to 31 times in 6 s, and binds its records again each time, where that build ran it one to three times. Why it restarts more often is not known.
+The query then still [started afresh for every few records](bug-costly-run-restarts-for-each-record.md).
 
 **Test.** `ReadMemoryTest`.

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -106,7 +107,7 @@ class RestartedRunsTest {
   @Test
   void suchCommandsOnASlowDiskHoldTheLoopForOneReadEach() {
     storeChain(400);
-    List<Integer> readsInRuns = slowDownReadsInRuns();
+    List<Integer> readsInRuns = slowDownReadsInRuns(Duration.ofMillis(30));
     var take = Stream.generate(() -> app.command(this::takeFiftyLinks));
     var replies = take.limit(8).map(group::submit).toList();
     group.runSeconds(5);
@@ -139,10 +140,31 @@ class RestartedRunsTest {
   @Test
   void aChainOnASlowDiskHoldsTheLoopForOneReadBetweenTicks() {
     storeChain(100);
-    List<Integer> readsInRuns = slowDownReadsInRuns();
+    List<Integer> readsInRuns = slowDownReadsInRuns(Duration.ofMillis(30));
 
     assertThat(body(group.ask(app.query((records, _) -> walkChain(records))))).isEqualTo("100");
     assertThat(readsInRuns).hasSize(1);
+  }
+
+  @Test
+  void aHandlerThatWorksLongOnEachRecordIsNotRestartedForEach() {
+    storeChain(70);
+    var _ = slowDownReadsInRuns(Duration.ofMillis(2));
+
+    assertThat(body(group.ask(app.query((records, _) -> workOnChain(records))))).isEqualTo("70");
+    assertThat(runs).isEqualTo(2);
+  }
+
+  @Test
+  void suchARunWaitsForASlowDiskNoLongerThanItHasWorked() {
+    storeChain(70);
+    List<Integer> readsInRuns = slowDownReadsInRuns(Duration.ofMillis(30));
+
+    assertThat(body(group.ask(app.query((records, _) -> workOnChain(records))))).isEqualTo("70");
+    assertThat(Collections.frequency(readsInRuns, 2)).isEqualTo(1);
+    // Nine reads are the first to take a quarter of a second.
+    assertThat(readsInRuns).allMatch(run -> Collections.frequency(readsInRuns, run) <= 9);
+    assertThat(runs).isLessThan(15);
   }
 
   @Test
@@ -206,6 +228,10 @@ class RestartedRunsTest {
   }
 
   private int walkChain(Records records) {
+    return walkChain(records, () -> {});
+  }
+
+  private int walkChain(Records records, Runnable atEachLink) {
     runs++;
     walking = true;
     try {
@@ -214,6 +240,7 @@ class RestartedRunsTest {
           next.isPresent();
           next = records.get("link/" + link, Integer.class)) {
         link = next.get();
+        atEachLink.run();
       }
       return link;
     } finally {
@@ -221,14 +248,19 @@ class RestartedRunsTest {
     }
   }
 
+  /** Takes as long over each link as binding a large record does. */
+  private int workOnChain(Records records) {
+    return walkChain(records, () -> group.freeze(Duration.ofMillis(8)));
+  }
+
   /** Returns a list that gets the number of the run for each such read. */
-  private List<Integer> slowDownReadsInRuns() {
+  private List<Integer> slowDownReadsInRuns(Duration each) {
     List<Integer> readsInRuns = new ArrayList<>();
     group.rows.beforeRead =
         () -> {
           if (walking) {
             readsInRuns.add(runs);
-            group.freeze(Duration.ofMillis(30));
+            group.freeze(each);
           }
         };
     return readsInRuns;

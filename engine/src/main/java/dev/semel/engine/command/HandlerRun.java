@@ -11,6 +11,7 @@ import dev.semel.engine.outbox.DestinationQueue;
 import dev.semel.engine.outbox.Outbox;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
@@ -45,7 +46,8 @@ final class HandlerRun extends WriteSet<RowRef> {
   record NeedsRow(RowRef ref) implements End {}
 
   /** What a primary's runs read from and decide into. */
-  record Factory(DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
+  record Factory(
+      PrimaryPorts ports, DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
     /** A null {@code allowedDestinations} allows all. */
     HandlerRun begin(
         AppKey appKey,
@@ -73,6 +75,10 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private final Factory primary;
   private final Restarts restarts;
+  private final long beganNanos;
+
+  /** How long earlier runs of this tick had waited for the disk. No tick comes during a run. */
+  private final long waitedBeforeNanos;
 
   private int rowsReadInPlace;
   private boolean wasAbandoned;
@@ -92,6 +98,8 @@ final class HandlerRun extends WriteSet<RowRef> {
     super(appKey, input, allowedDestinations);
     this.restarts = restarts;
     this.primary = primary;
+    beganNanos = primary.ports.nanos();
+    waitedBeforeNanos = primary.pending.waitedNanos();
   }
 
   End run(Function<Transaction, Object> handler) {
@@ -306,8 +314,12 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   private boolean readsInPlace(int rows) {
-    return restarts.shouldReadInPlace(rows)
-        && (restarts.isLastResort() || primary.pending.hasTimeToWaitForDisk());
+    if (restarts.shouldReadInPlace(rows)
+        && (restarts.isLastResort() || primary.pending.hasTimeToWaitForDisk())) {
+      return true;
+    }
+    long waitedNanos = primary.pending.waitedNanos() - waitedBeforeNanos;
+    return restarts.isCheaperToWait(primary.ports.nanos() - beganNanos - waitedNanos, waitedNanos);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.semel.engine.command;
 
 import dev.semel.engine.state.RowRef;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,12 @@ final class Restarts {
   /** Few handlers need more fetches than this, unless they go through a long chain of records. */
   private static final int FETCHES_OF_A_LONG_CHAIN = 16;
 
+  /** A run that has worked for less than this is cheap to repeat. */
+  private static final long COSTLY_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** With a handler's second, this is as long as a loop waits for a run that is stuck. */
+  private static final long MOST_WAITED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private @Nullable RowRef awaited;
   private int fetches;
 
@@ -35,6 +42,16 @@ final class Restarts {
   boolean shouldReadInPlace(int rows) {
     return (wasted >= WASTED_BEFORE_READING_IN_PLACE || fetches - wasted >= FETCHES_OF_A_LONG_CHAIN)
         && rows <= MOST_ROWS_IN_PLACE;
+  }
+
+  /**
+   * Whether a run should wait for the disk, since repeating its work would hold up the loop for
+   * longer. A first run never does, because nothing has shown it that the disk answers.
+   */
+  boolean isCheaperToWait(long workedNanos, long waitedNanos) {
+    return fetches > 0
+        && workedNanos >= COSTLY_RUN_NANOS
+        && waitedNanos < Math.min(workedNanos, MOST_WAITED_NANOS);
   }
 
   /** Whether it can end only by reading them all, however long that holds up the loop. */

@@ -167,6 +167,11 @@ public final class PendingState {
     return waitedNanos < MOST_WAITED_NANOS;
   }
 
+  /** How long {@link #tryLoadNow} has held the loop up in this tick. */
+  public long waitedNanos() {
+    return waitedNanos;
+  }
+
   /** Decides a row's next value; null deletes it. */
   public void write(RowRef ref, byte @Nullable [] value, long bucket) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
