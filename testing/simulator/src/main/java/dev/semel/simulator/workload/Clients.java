@@ -7,8 +7,10 @@ import dev.semel.simulator.history.ClientCommand;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,10 @@ public final class Clients {
 
   private final List<String> keys = new ArrayList<>();
   private final List<ClientCommand> placed = new ArrayList<>();
+
+  /** The final commands that have yet to succeed, which none could once a misuse had its key. */
+  private final Set<ClientCommand> mustSucceed = new HashSet<>();
+
   private boolean stopped;
   private int finalRequestsDue;
 
@@ -86,10 +92,15 @@ public final class Clients {
     stopped = true;
     for (String key : keys) {
       finalRequestsDue++;
+      ClientCommand last = newCommand(key);
+      mustSucceed.add(last);
       place(
-          newCommand(key),
+          last,
           Integer.MAX_VALUE,
-          () -> read(key, Integer.MAX_VALUE, () -> finalRequestsDue--));
+          () -> {
+            mustSucceed.remove(last);
+            read(key, Integer.MAX_VALUE, () -> finalRequestsDue--);
+          });
     }
   }
 
@@ -108,12 +119,15 @@ public final class Clients {
       place(prng.pick(placed), TRIES, () -> {});
     } else {
       ClientCommand old = prng.pick(placed);
-      ClientCommand misuse =
-          catalogues
-              .clientCommands()
-              .add(n -> new ClientCommand(n, old.key(), old.idempotencyKey()));
-      place(misuse, TRIES, () -> {});
+      place(mustSucceed.contains(old) ? old : misuseOf(old), TRIES, () -> {});
     }
+  }
+
+  /** Another command with the same idempotency key. Whichever comes second is refused. */
+  private ClientCommand misuseOf(ClientCommand old) {
+    return catalogues
+        .clientCommands()
+        .add(number -> new ClientCommand(number, old.key(), old.idempotencyKey()));
   }
 
   private ClientCommand newCommand(String key) {
