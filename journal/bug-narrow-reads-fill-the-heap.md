@@ -8,7 +8,7 @@
 
 **Fix.** A read only notes that there are some. A write binds the record again to get them, and of the records that it copies from, it holds one's at a time. A query remembers no reads.
 
-**Cost.** A write that copies objects from several records binds each again. Any other handler still holds the objects that it has read until it ends, and those count only as their stored bytes.
+**Cost.** A write that copies objects from several records binds each again. Other handlers [held the objects that they had read](bug-command-holds-all-that-it-reads.md).
 
 The query then still [started afresh for every few records](bug-costly-run-restarts-for-each-record.md).
 

@@ -2,6 +2,7 @@ package dev.semel.testkit;
 
 import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.entry.AppKey;
+import dev.semel.engine.port.Limits;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ final class Run extends WriteSet<Store.Name> {
       AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
-    super(appKey, input, allowedDestinations);
+    super(appKey, input, allowedDestinations, Limits.DEFAULT.memoryBytes() / 2);
     this.store = store;
     this.destinations = destinations;
     Thread own = Thread.currentThread();

@@ -95,7 +95,7 @@ final class HandlerRun extends WriteSet<RowRef> {
       byte[] input,
       @Nullable List<String> allowedDestinations,
       Restarts restarts) {
-    super(appKey, input, allowedDestinations);
+    super(appKey, input, allowedDestinations, primary.pending.mostRunBytes());
     this.restarts = restarts;
     this.primary = primary;
     beganNanos = primary.ports.nanos();

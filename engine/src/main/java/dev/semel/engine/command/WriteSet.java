@@ -73,6 +73,7 @@ public abstract class WriteSet<R> implements Transaction {
   private Map<String, Integer> laterPlaces = Map.of();
 
   private final PartlyKnownRecords partlyKnown = new PartlyKnownRecords();
+  private final ReadLimit readLimit;
   private List<Emitted> emitted = List.of();
   private long decidedBytes;
 
@@ -89,10 +90,14 @@ public abstract class WriteSet<R> implements Transaction {
    * Begins a run. This object is never used for another, because a handler may keep it.
    *
    * @param allowedDestinations null allows all
+   * @param mostRunBytes what the records of one run may come to
    */
   protected WriteSet(
-      AppKey appKey, byte[] input, @Nullable Collection<String> allowedDestinations) {
-
+      AppKey appKey,
+      byte[] input,
+      @Nullable Collection<String> allowedDestinations,
+      long mostRunBytes) {
+    readLimit = new ReadLimit(partlyKnown, mostRunBytes);
     this.appKey = appKey;
     this.input = input;
     this.allowedDestinations = allowedDestinations;
@@ -186,8 +191,7 @@ public abstract class WriteSet<R> implements Transaction {
       return Optional.empty();
     }
     byte[] value = partlyKnown.withBorrowedFields(name, stored);
-    return Optional.of(
-        type == byte[].class ? type.cast(value) : partlyKnown.read(name, value, type));
+    return Optional.of(type == byte[].class ? type.cast(value) : readLimit.read(name, value, type));
   }
 
   @Override
@@ -276,6 +280,7 @@ public abstract class WriteSet<R> implements Transaction {
   private byte[] toRecord(String name, Object value) {
     HandlerStack.requireRoom();
     checkRunning();
+    readLimit.checkWrite(name, value);
     return partlyKnown.write(name, value);
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +125,36 @@ public final class PartlyKnownRecords {
       origins = all;
     }
     return record.value();
+  }
+
+  /** Binds a record that no run holds, and tells of its objects and whether it is partly known. */
+  public static <T> T bindOnly(
+      byte[] json, Class<T> type, Consumer<Object> eachObject, Runnable ifPartlyKnown) {
+    StoredRecord<T> record = new StoredRecord<>(json, type);
+    record.objects().forEach(eachObject);
+    if (record.isPartlyKnown()) {
+      ifPartlyKnown.run();
+    }
+    return record.value();
+  }
+
+  /** Whether a value would be stored with an object of one of these classes. */
+  public static boolean hasObjectOf(Object value, Set<Class<?>> classes) {
+    try {
+      return WrittenObject.treeOf(value).objects().stream()
+          .anyMatch(object -> classes.contains(object.value.getClass()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public boolean holds(String name) {
+    return reads.containsKey(name);
+  }
+
+  /** Whether some record that it holds is only partly known. */
+  public boolean hasUnknownParts() {
+    return origins != null;
   }
 
   private Map<String, Set<Read>> lendersOf(String name) {

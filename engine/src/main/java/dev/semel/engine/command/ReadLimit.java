@@ -1,0 +1,57 @@
+package dev.semel.engine.command;
+
+import dev.semel.engine.json.PartlyKnownRecords;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the objects that a run holds for the sake of their unknown fields. Later records are bound
+ * and let go, so a write that might need their objects is refused.
+ */
+final class ReadLimit {
+  /** Small maps take about this much. Most classes take less. */
+  private static final int OBJECT_BYTES_PER_STORED_BYTE = 16;
+
+  /** What is still known of the records that are not held. */
+  private record NotHeld(Set<Class<?>> classes, Set<String> partlyKnownNames) {}
+
+  private final PartlyKnownRecords held;
+  private final long mostHeldBytes;
+  private long heldBytes;
+  private @Nullable NotHeld notHeld;
+
+  ReadLimit(PartlyKnownRecords held, long mostRunBytes) {
+    this.held = held;
+    mostHeldBytes = mostRunBytes / OBJECT_BYTES_PER_STORED_BYTE;
+  }
+
+  <T> T read(String name, byte[] json, Class<T> type) {
+    boolean isHeld = held.holds(name);
+    if (isHeld || heldBytes < mostHeldBytes) {
+      heldBytes += isHeld ? 0 : json.length;
+      return held.read(name, json, type);
+    }
+    NotHeld rest = notHeld == null ? new NotHeld(new HashSet<>(), new HashSet<>()) : notHeld;
+    notHeld = rest;
+    return PartlyKnownRecords.bindOnly(
+        json, type, it -> rest.classes.add(it.getClass()), () -> rest.partlyKnownNames.add(name));
+  }
+
+  /** Throws if storing this value could drop an unknown field, or give it to the wrong object. */
+  void checkWrite(String name, Object value) {
+    if (notHeld == null
+        || value instanceof byte[]
+        || (notHeld.partlyKnownNames.isEmpty() && !held.hasUnknownParts())) {
+      return;
+    }
+    if (notHeld.partlyKnownNames.contains(name)
+        || PartlyKnownRecords.hasObjectOf(value, notHeld.classes)) {
+      throw new OverLimit(
+          "with this node's heap, a handler that meets unknown fields may write no record or class"
+              + " that it reads after its first "
+              + mostHeldBytes
+              + " bytes");
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.semel.engine;
+
+import static dev.semel.engine.CommandsTest.problem;
+import static dev.semel.engine.TestGroup.body;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.api.Transaction;
+import dev.semel.engine.port.Limits;
+import dev.semel.engine.request.GroupReply.Problem;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A command reads ten records of 200 KB, on a node that has room for the objects of three. */
+class HeldReadsTest {
+  record Day(int cents, String notes) {}
+
+  record Amount(int cents) {}
+
+  record Total(int cents) {}
+
+  private static final int DAYS = 10;
+  private static final String NOTES = "n".repeat(200_000);
+
+  private final TestGroup group = new TestGroup(1);
+  private final Scripted app = new Scripted(group);
+
+  HeldReadsTest() {
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, 16 << 20, 5 << 20);
+    group.newView();
+    IntStream.range(0, DAYS).forEach(day -> app.run(tx -> tx.put("day" + day, new Day(1, NOTES))));
+  }
+
+  @Test
+  void theRunLetsGoOfTheLaterObjects() {
+    var countHeld =
+        app.command(
+            tx -> {
+              var days = readAll(tx, Day.class).stream().map(WeakReference::new).toList();
+              System.gc();
+              return days.stream().filter(day -> !day.refersTo(null)).count();
+            });
+    assertThat(body(group.ask(countHeld))).isEqualTo("3");
+  }
+
+  @Test
+  void aLaterRecordIsWrittenBackIfNoFieldIsUnknown() {
+    app.run(tx -> tx.put("day9", new Day(2, readAll(tx, Day.class).getLast().notes())));
+    assertThat(app.read("day9")).contains("\"cents\":2", NOTES);
+  }
+
+  @Test
+  void aSumOfNarrowReadsIsWritten() {
+    app.run(tx -> tx.put("total", new Total(readAll(tx, Amount.class).size())));
+    assertThat(app.read("total")).isEqualTo("{\"cents\":10}");
+  }
+
+  @Test
+  void aWriteThatWouldDropALaterRecordsUnknownFieldsIsRefused() {
+    var writeBack = app.run(tx -> tx.put("day9", readAll(tx, Amount.class).getLast()));
+    var move =
+        app.run(
+            tx -> {
+              tx.put("archive", readAll(tx, Amount.class).getLast());
+              tx.delete("day9");
+            });
+
+    assertThat(List.of(problem(writeBack), problem(move))).containsOnly(Problem.TOO_LARGE);
+    assertThat(app.read("day9")).contains(NOTES);
+  }
+
+  private static <T> List<T> readAll(Transaction tx, Class<T> type) {
+    return IntStream.range(0, DAYS).mapToObj(day -> tx.get("day" + day, type).get()).toList();
+  }
+}
