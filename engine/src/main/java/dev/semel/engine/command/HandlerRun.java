@@ -11,7 +11,6 @@ import dev.semel.engine.outbox.DestinationQueue;
 import dev.semel.engine.outbox.Outbox;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
 import dev.semel.engine.state.GroupClock;
 import dev.semel.engine.state.PendingState;
@@ -46,8 +45,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   record NeedsRow(RowRef ref) implements End {}
 
   /** What a primary's runs read from and decide into. */
-  record Factory(
-      PrimaryPorts ports, DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
+  record Factory(DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
     /** A null {@code allowedDestinations} allows all. */
     HandlerRun begin(
         AppKey appKey,
@@ -98,7 +96,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     super(appKey, input, allowedDestinations, primary.pending.mostRunBytes());
     this.restarts = restarts;
     this.primary = primary;
-    beganNanos = primary.ports.nanos();
+    beganNanos = primary.pending.nanosLessWaits();
     waitedBeforeNanos = primary.pending.waitedNanos();
   }
 
@@ -319,7 +317,7 @@ final class HandlerRun extends WriteSet<RowRef> {
       return true;
     }
     long waitedNanos = primary.pending.waitedNanos() - waitedBeforeNanos;
-    return restarts.isCheaperToWait(primary.ports.nanos() - beganNanos - waitedNanos, waitedNanos);
+    return restarts.isCheaperToWait(primary.pending.nanosLessWaits() - beganNanos, waitedNanos);
   }
 
   /**

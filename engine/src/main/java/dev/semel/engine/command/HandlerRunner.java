@@ -56,7 +56,7 @@ public final class HandlerRunner {
     this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
-    runs = new HandlerRun.Factory(ports, log, clock, pending, outbox);
+    runs = new HandlerRun.Factory(log, clock, pending, outbox);
     settlements = new SettlementWaits(ports, log, outbox);
     failures = new HandlerFailures(group, ports, counters);
     answers =

@@ -172,6 +172,11 @@ public final class PendingState {
     return waitedNanos;
   }
 
+  /** A clock that stands still during those waits. Compare only readings of one tick. */
+  public long nanosLessWaits() {
+    return ports.nanos() - waitedNanos;
+  }
+
   /** Decides a row's next value; null deletes it. */
   public void write(RowRef ref, byte @Nullable [] value, long bucket) {
     Invariant.check(ref.isLoaded(), "a row is loaded before it is replaced");
