@@ -9,6 +9,7 @@ cheap. Each run gained about three records, and first bound all the earlier ones
 
 **Fix.** A repeated run that has worked for 5 ms reads in place, for as long as it has worked and up to 250 ms. The query runs once or twice, and the other key waits 1.3 s on busy cores.
 
-**Cost.** Such a run holds its loop up to 250 ms longer. The processor time of its reads counts towards its second, as that of cached rows did in e92b62ad.
+**Cost.** Such a run holds its loop up to 250 ms longer. Up to that much of the store's computing is not charged to the handler.
+This query takes most of its second on busy cores, so it may still get 500 there.
 
-**Test.** `RestartedRunsTest.aHandlerThatWorksLongOnEachRecordIsNotRestartedForEach` and `suchARunWaitsForASlowDiskNoLongerThanItHasWorked`.
+**Test.** `RestartedRunsTest.aHandlerThatWorksLongOnEachRecordIsNotRestartedForEach` and `suchARunWaitsForASlowDiskNoLongerThanItHasWorked`; and `RunTimerTest`.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class RunTimer {
   static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
+  /** The store unpacks rows on a run's thread for up to this long, which is the node's work. */
+  private static final long FREE_STORE_NANOS = MILLISECONDS.toNanos(250);
+
   private static final long NOT_SEEN = Long.MIN_VALUE;
   private static final Stage[] STAGES = Stage.values();
 
@@ -50,6 +53,7 @@ final class RunTimer {
   private @Nullable Listener running;
   private Stage stage = Stage.RUNNING;
   private long usedNanos;
+  private long freeNanos;
   private long cpuNanos;
 
   RunTimer(Thread owner, ThreadClock clock) {
@@ -65,6 +69,7 @@ final class RunTimer {
     running = listener;
     stage = Stage.RUNNING;
     usedNanos = 0;
+    freeNanos = FREE_STORE_NANOS;
     cpuNanos = NOT_SEEN;
   }
 
@@ -89,17 +94,21 @@ final class RunTimer {
       sampled = running;
     }
     if (sampled != null) {
-      charge(sampled, clock.cpuNanos(), clock.isBlocked() && !sampled.isInTheStore());
+      charge(sampled, clock.cpuNanos(), clock.isBlocked(), sampled.isInTheStore());
     }
   }
 
   @SuppressWarnings("ReferenceEquality") // Each run has a listener of its own.
-  private synchronized void charge(Listener sampled, long cpuNow, boolean blocked) {
+  private synchronized void charge(
+      Listener sampled, long cpuNow, boolean blocked, boolean inStore) {
     if (running != sampled) {
       return;
     }
     if (cpuNanos != NOT_SEEN) {
-      usedNanos += blocked ? TICK_NANOS : cpuNow - cpuNanos;
+      long spentNanos = blocked && !inStore ? TICK_NANOS : cpuNow - cpuNanos;
+      long waivedNanos = inStore ? Math.min(spentNanos, freeNanos) : 0;
+      freeNanos -= waivedNanos;
+      usedNanos += spentNanos - waivedNanos;
     }
     cpuNanos = cpuNow;
     if (stage != Stage.GIVEN_UP && usedNanos >= STAGES[stage.ordinal() + 1].afterNanos) {

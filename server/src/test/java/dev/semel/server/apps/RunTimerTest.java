@@ -51,7 +51,7 @@ class RunTimerTest implements ThreadClock {
   }
 
   @Test
-  void aRunThatWaitsForTheStoreIsChargedOnlyForItsComputing() {
+  void aRunThatWaitsForTheStoreIsChargedOnlyForComputingPastAQuarterOfASecond() {
     timer.enter(
         new RunTimer.Listener() {
           @Override
@@ -67,7 +67,9 @@ class RunTimerTest implements ThreadClock {
     blocked = true;
     tick(3_600 * TICKS_A_SECOND, 0);
     assertThat(stages).isEmpty();
-    tick(TICKS_A_SECOND, TICK_NANOS);
+    tick(TICKS_A_SECOND * 5 / 4 - 1, TICK_NANOS);
+    assertThat(stages).isEmpty();
+    tick(1, TICK_NANOS);
     assertThat(stages).containsExactly(TOLD_TO_STOP);
   }
 
