@@ -3,7 +3,6 @@ package dev.semel.engine.command;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
 import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
 import dev.semel.engine.json.MalformedInput;
@@ -197,44 +196,28 @@ final class HandlerRun extends WriteSet<RowRef> {
   /**
    * Extends the records that this handler read although they were due to expire before its command
    * ran. They were visible only because the watermark lags the clock. The watermark may already
-   * have been allowed to pass them, since their key had no open effect. The other records that it
-   * read are extended as far, so that they expire no sooner.
+   * have been allowed to pass them, since their key had no open effect. They go into the first
+   * bucket that it will not pass, so they overtake no record that it leaves alive.
    *
    * <p>A handler may read far more than an entry holds. These writes change no value, so they need
    * not commit with the decision, and go before it into as many entries as they fill.
    */
   private void extendOverdue(long commandId) {
-    if (!hasReadOverdue(CommandId.seconds(commandId))) {
-      return;
-    }
-    long bucket = primary.clock.bucketFor(Duration.ZERO);
+    long reachSeconds = primary.outbox.watermark().reachSeconds(commandId);
     // All are read before the first is written, since a seal may move the expiry watermark.
-    Map<RowRef, byte[]> toExtend = new LinkedHashMap<>();
+    Map<RowRef, byte[]> overdue = new LinkedHashMap<>();
     for (Touched<RowRef> record : records()) {
-      byte[] value = keptValue(record, bucket - 1);
+      RowRef ref = record.row();
+      boolean due = Row.expiresBy(ref.bucket(), reachSeconds);
+      byte[] value = due && !record.isWritten() ? primary.pending.read(ref) : null;
       if (value != null) {
-        toExtend.put(record.row(), value);
+        overdue.put(ref, value);
       }
     }
-    for (Map.Entry<RowRef, byte[]> row : toExtend.entrySet()) {
-      primary.pending.write(row.getKey(), row.getValue(), bucket);
+    for (Map.Entry<RowRef, byte[]> row : overdue.entrySet()) {
+      primary.pending.write(row.getKey(), row.getValue(), reachSeconds + 1);
       primary.log.sealIfFull();
     }
-  }
-
-  private boolean hasReadOverdue(long seconds) {
-    for (Touched<RowRef> record : records()) {
-      if (keptValue(record, seconds) != null) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** The value of a record that the run leaves as it is and that expires by then; or null. */
-  private byte @Nullable [] keptValue(Touched<RowRef> record, long seconds) {
-    boolean isDue = Row.expiresBy(record.row().bucket(), seconds);
-    return isDue && !record.isWritten() ? primary.pending.read(record.row()) : null;
   }
 
   /** A row that the run used and that must be fetched first; or null. */

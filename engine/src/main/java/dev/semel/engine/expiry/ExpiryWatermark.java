@@ -3,6 +3,7 @@ package dev.semel.engine.expiry;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.CommandId;
 import dev.semel.engine.entry.EffectRow;
+import dev.semel.engine.entry.FeatureLevel;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
 import dev.semel.engine.state.DecisionLog;
@@ -54,6 +55,9 @@ public final class ExpiryWatermark {
    * The app keys that wait may always take this much memory, which is that of 16,384 short ones.
    */
   private static final int OWN_WAITING_BYTES = 4 << 20;
+
+  /** A watermark that lags less than this leaves few enough buckets alive as they are. */
+  private static final long LEAST_ROUNDED_LAG_SECONDS = 16;
 
   /**
    * One step of the watermark.
@@ -114,7 +118,7 @@ public final class ExpiryWatermark {
     this.spells = new BusySpells(clock.lastCommandId());
     this.budget = budget;
     this.waitingKeys = new MemoryAccount(budget);
-    this.held = new HeldKeys(log);
+    this.held = new HeldKeys(log, clock);
     this.dueNanos = ports.nanos();
   }
 
@@ -125,6 +129,19 @@ public final class ExpiryWatermark {
 
   public void onCheckpoint(long op) {
     checkpointOp = op;
+  }
+
+  /**
+   * How far the watermark may move with no regard for an effect that this command emits now. Every
+   * later round takes it into account.
+   */
+  public long reachSeconds(long commandId) {
+    if (log.featureLevel() < FeatureLevel.FOURTH) {
+      // The next primary may be of a release that has no rounds, and goes as far as the command.
+      return CommandId.seconds(commandId);
+    }
+    long goalSeconds = round != null && commandId > round.lastCommandId ? round.goalSeconds : 0;
+    return Math.max(goalSeconds, clock.nextWatermarkSeconds());
   }
 
   /** Call it once the effect is in the open entry. */
@@ -215,6 +232,19 @@ public final class ExpiryWatermark {
     waitingKeys.set(round == null ? 0 : round.extender.waitingBytes());
     if (isDue) {
       beginRoundIfNeeded();
+      roundUpLifetimes();
+    }
+  }
+
+  /**
+   * While the watermark lags, short lifetimes would fill ever more buckets. So all that start
+   * within a quarter to a half of the lag are counted from the same second.
+   */
+  private void roundUpLifetimes() {
+    long nowSeconds = clock.seconds();
+    long lagSeconds = nowSeconds - clock.watermarkSeconds();
+    if (lagSeconds >= LEAST_ROUNDED_LAG_SECONDS && nowSeconds >= clock.earliestStartSeconds()) {
+      held.startLifetimesAt(nowSeconds + Long.highestOneBit(lagSeconds / 2));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.semel.base.ByteWriter;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.RowKey;
 import dev.semel.engine.state.DecisionLog;
+import dev.semel.engine.state.GroupClock;
 import dev.semel.rows.Row;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.Map;
 /**
  * The keys whose records have been extended far ahead, each with the latest bucket that was used.
  * No record of such a key expires before that bucket, or it could go before one that was written
- * earlier. The list is one row, so that later primaries honour it.
+ * earlier. The list is one row, so that later primaries honour it. For the same reason, the row
+ * ends with the clock's {@link GroupClock#earliestStartSeconds}.
  */
 final class HeldKeys {
   /** The row is written whole at each change. */
@@ -30,17 +32,21 @@ final class HeldKeys {
   }
 
   private final DecisionLog log;
+  private final GroupClock clock;
   private final Map<RowKey, Hold> byPrefix = new LinkedHashMap<>();
   private int prefixBytes;
 
-  HeldKeys(DecisionLog log) {
+  HeldKeys(DecisionLog log, GroupClock clock) {
     this.log = log;
+    this.clock = clock;
   }
 
   /** Takes on the holds in the row that earlier primaries left, which may be empty. */
   void inherit(byte[] row) {
     if (row.length > 0) {
-      new ByteReader(row).list(Hold::readFrom).forEach(this::put);
+      ByteReader in = new ByteReader(row);
+      in.list(Hold::readFrom).forEach(this::put);
+      clock.startLifetimesAt(in.hasMore() ? in.varint() : 0);
     }
   }
 
@@ -61,7 +67,18 @@ final class HeldKeys {
   /** Logs a hold. It must come before any record is extended under it. */
   void add(Hold hold) {
     put(hold);
-    byte[] row = new ByteWriter().list(byPrefix.values(), Hold::writeTo).toArray();
+    logRow();
+  }
+
+  /** Has every key's new lifetimes start no sooner than that second, also under later primaries. */
+  void startLifetimesAt(long seconds) {
+    clock.startLifetimesAt(seconds);
+    logRow();
+  }
+
+  private void logRow() {
+    ByteWriter out = new ByteWriter().list(byPrefix.values(), Hold::writeTo);
+    byte[] row = out.varint(clock.earliestStartSeconds()).toArray();
     log.entry().put(RowKey.ofHeldKeys(), row, Row.PERMANENT, Row.PERMANENT);
   }
 

@@ -219,7 +219,7 @@ final class TtlExtender {
 
   /** Whether a tick would have records to write or to look for. */
   boolean hasWork(long checkpointOp) {
-    return !toWrite.isEmpty()
+    return (mayWrite() && !toWrite.isEmpty())
         || (maySearch(checkpointOp) && (!toSearch.isEmpty() || nextEffect != null));
   }
 
@@ -227,7 +227,9 @@ final class TtlExtender {
    * Writes a batch and starts the next read, and returns whether every record has been extended.
    */
   boolean advance(long checkpointOp) {
-    write();
+    if (mayWrite()) {
+      write();
+    }
     if (readsUnderWay == 0 && toWrite.isEmpty() && maySearch(checkpointOp)) {
       if (!toSearch.isEmpty()) {
         searchRecords();
@@ -239,8 +241,12 @@ final class TtlExtender {
   }
 
   /** The clock must have reached the next bucket, in case this work is left half done. */
+  private boolean mayWrite() {
+    return clock.seconds() > throughSeconds;
+  }
+
   private boolean maySearch(long checkpointOp) {
-    return checkpointOp >= startOp && clock.seconds() > throughSeconds;
+    return checkpointOp >= startOp && mayWrite();
   }
 
   private static int bytesOf(ByteBuffer prefix) {
@@ -355,7 +361,7 @@ final class TtlExtender {
     }
     long spellSeconds = Math.max(0, clock.seconds() - due.busySinceSeconds());
     long mostSeconds = Math.min(2 * spellSeconds, longestSeconds);
-    return clock.bucketFor(Duration.ofSeconds(Math.min(cost, mostSeconds)));
+    return GroupClock.bucketFor(clock.seconds(), Duration.ofSeconds(Math.min(cost, mostSeconds)));
   }
 
   private void onLoaded(RowKey record, Due due) {

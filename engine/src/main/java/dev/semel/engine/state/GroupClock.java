@@ -36,10 +36,8 @@ public final class GroupClock {
 
   private long allowedWatermarkSeconds;
 
-  /** For each power of two, the last second in which the watermark's lag made buckets that wide. */
-  private final long[] widenedAtSeconds = new long[Long.SIZE];
-
-  private long widestSeconds;
+  /** No new lifetime starts before this second. It never falls, in this view or a later one. */
+  private long earliestStartSeconds;
 
   public GroupClock(PrimaryPorts ports, GroupMetadata inherited) {
     this.ports = ports;
@@ -47,7 +45,6 @@ public final class GroupClock {
     this.readNanos = ports.nanos();
     this.lastCommandId = inherited.lastCommandId();
     this.watermarkSeconds = inherited.watermarkSeconds();
-    widthForLag(startMillis / 1000);
   }
 
   public long millis() {
@@ -93,29 +90,28 @@ public final class GroupClock {
   }
 
   /**
-   * The bucket of a row that must last this long. Buckets are a quarter to a half of the lifetime
-   * wide, and wider while the expiry watermark is held back, so that only a few are alive at once.
-   * They narrow again only as they fill, so that no row expires before an earlier one of the same
-   * lifetime.
+   * The bucket of a row that must last this long. No row gets an earlier bucket than one of the
+   * same lifetime that was written before it.
    */
   public long bucketFor(Duration lifetime) {
-    long now = seconds();
-    // Two seconds are added because both the clock and the lifetime are rounded down.
-    long seconds = Math.min(lifetime.toSeconds(), LONGEST_LIFETIME_SECONDS) + 2;
-    long width = Math.max(Long.highestOneBit(seconds / 2), widthForLag(now));
-    long bucket = Math.ceilDiv(now + seconds, width) * width;
-    for (long wider = 2 * width; wider <= widestSeconds; wider *= 2) {
-      long then = widenedAtSeconds[Long.numberOfTrailingZeros(wider)];
-      bucket = then == 0 ? bucket : Math.max(bucket, Math.ceilDiv(then + seconds, wider) * wider);
-    }
-    return bucket;
+    return bucketFor(Math.max(seconds(), earliestStartSeconds), lifetime);
   }
 
-  private long widthForLag(long nowSeconds) {
-    long width = Long.highestOneBit(Math.max(2, nowSeconds - watermarkSeconds) / 2);
-    widenedAtSeconds[Long.numberOfTrailingZeros(width)] = nowSeconds;
-    widestSeconds = Math.max(widestSeconds, width);
-    return width;
+  /** Buckets are a quarter to a half of the lifetime wide, so that only a few are alive at once. */
+  public static long bucketFor(long startSeconds, Duration lifetime) {
+    // Two seconds are added because both the clock and the lifetime are rounded down.
+    long seconds = Math.min(lifetime.toSeconds(), LONGEST_LIFETIME_SECONDS) + 2;
+    long width = Long.highestOneBit(seconds / 2);
+    return Math.ceilDiv(startSeconds + seconds, width) * width;
+  }
+
+  public long earliestStartSeconds() {
+    return earliestStartSeconds;
+  }
+
+  /** Counts new lifetimes from that second until it comes. The log must tell later primaries. */
+  public void startLifetimesAt(long seconds) {
+    earliestStartSeconds = Math.max(earliestStartSeconds, seconds);
   }
 
   public boolean hasExpired(long bucket) {
@@ -127,13 +123,18 @@ public final class GroupClock {
     allowedWatermarkSeconds = Math.min(seconds(), limitSeconds);
   }
 
+  /** How far the next entry will move the expiry watermark. */
+  public long nextWatermarkSeconds() {
+    return Math.max(watermarkSeconds, allowedWatermarkSeconds);
+  }
+
   public long watermarkSeconds() {
     return watermarkSeconds;
   }
 
   /** Moves the expiry watermark as far as is allowed. An entry must be open, to carry it. */
   public long advanceWatermark() {
-    watermarkSeconds = Math.max(watermarkSeconds, allowedWatermarkSeconds);
+    watermarkSeconds = nextWatermarkSeconds();
     return watermarkSeconds;
   }
 }
