@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is busy while it has an open effect with a handler, and no record of it expires then. */
 class BusyKeyExpiryTest {
@@ -165,6 +166,45 @@ class BusyKeyExpiryTest {
     assertThat(papersOf("ann", 1)).isOne();
     group.runSeconds(20);
     assertThat(papersOf("ann", 1)).isZero();
+  }
+
+  @Test
+  void aHeldKeysNewRecordsHoldUpNoOthersOnAFullDisk() {
+    group.newView().ask(app.command(tx -> write(tx, 500)));
+    keepBusy(45);
+    group.runSeconds(3);
+    group.ask(app.command(tx -> write(tx, 500, 1, LIFETIME)));
+    assertOthersExpireOnAFullDisk();
+  }
+
+  @Test
+  void norDoTheCopiesThatClosedEffectsNeeded() {
+    group.newView().ask(app.command(tx -> write(tx, 500)));
+    keepBusy(45);
+    group.ask(app.command("cy", tx -> write(tx, 1)));
+    group.diskRoom = new DiskRoom(1L << 40, 1L << 40, 0);
+    for (int second = 0; second < 6; second++) {
+      group.ask(app.command("cy", BusyKeyExpiryTest::call));
+      runWithCheckpoint();
+    }
+    assertOthersExpireOnAFullDisk();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: idle-held-key-stops-expiry-on-a-full-disk")
+  void norDoThoseThatItWroteBeforeItWasHeld() {
+    Duration lifetime = Duration.ofSeconds(45);
+    group.newView().ask(app.command(tx -> write(tx, 500) + write(tx, 500, 1, lifetime)));
+    keepBusy(45);
+    assertOthersExpireOnAFullDisk();
+  }
+
+  private void assertOthersExpireOnAFullDisk() {
+    group.ask(app.command("bob", tx -> write(tx, 0, 1, Duration.ofSeconds(5))));
+    group.diskRoom = new DiskRoom(1L << 40, 1L << 40, 0);
+    IntStream.range(0, 15).forEach(_ -> runWithCheckpoint());
+    assertThat(papersOf("ann", 500)).as("held").isEqualTo(500);
+    assertThat(papersOf("bob", 1)).isZero();
   }
 
   /** A short retention makes rounds scan the effects, and a long one makes them wait. */

@@ -7,6 +7,8 @@ import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.engine.entry.AppKey;
 import dev.semel.engine.entry.FeatureLevel;
+import dev.semel.engine.entry.RowKey;
+import dev.semel.engine.port.DiskRoom;
 import dev.semel.engine.port.Limits;
 import dev.semel.rows.Row;
 import java.time.Duration;
@@ -125,6 +127,16 @@ class ExpiryOrderTest {
     }
     group.checkpoint();
     assertThat(group.rows.rows.values().stream().map(Row::bucket).distinct()).hasSizeLessThan(50);
+  }
+
+  @Test
+  void itWritesNothingToAFullDisk() {
+    group.newView();
+    delayExpiry();
+    group.diskRoom = new DiskRoom(0, 0, 0);
+    group.runSeconds(100);
+    group.checkpoint();
+    assertThat(group.rows.get(RowKey.ofHeldKeys())).isNull();
   }
 
   /** Such a release lets the watermark go as far as the oldest open effect's command. */

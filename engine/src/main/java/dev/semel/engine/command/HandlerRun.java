@@ -171,7 +171,10 @@ final class HandlerRun extends WriteSet<RowRef> {
     for (Touched<RowRef> record : records()) {
       if (record.isWritten()) {
         Duration lifetime = record.lifetime();
-        long bucket = lifetime == null ? Row.PERMANENT : primary.clock.bucketFor(lifetime);
+        long bucket =
+            lifetime == null
+                ? Row.PERMANENT
+                : primary.outbox.watermark().bucketFor(appKey, lifetime);
         primary.pending.write(record.row(), record.value(), bucket);
       }
     }

@@ -13,6 +13,7 @@ import dev.semel.engine.state.MemoryBudget;
 import dev.semel.engine.state.PendingState;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +145,11 @@ public final class ExpiryWatermark {
     return Math.max(goalSeconds, clock.nextWatermarkSeconds());
   }
 
+  /** The bucket for a key's new record. One of a held key goes where it needs no extending. */
+  public long bucketFor(AppKey appKey, Duration lifetime) {
+    return Math.max(clock.bucketFor(lifetime), held.untilSeconds(appKey));
+  }
+
   /** Call it once the effect is in the open entry. */
   public void onEmitted(EffectRow effect) {
     if (effect.intent().hasHandler()) {
@@ -223,6 +229,12 @@ public final class ExpiryWatermark {
         clock.allowWatermark(nowSeconds);
         return;
       }
+      if (oldestOpenSeconds == Long.MAX_VALUE
+          && isDiskFull()
+          && round != null
+          && round.extender.hasCopiesToMake()) {
+        dropRound(); // They may be for effects that have closed, so the next round may need none.
+      }
     }
     if (round != null
         && round.extender.advance(checkpointOp)
@@ -243,7 +255,9 @@ public final class ExpiryWatermark {
   private void roundUpLifetimes() {
     long nowSeconds = clock.seconds();
     long lagSeconds = nowSeconds - clock.watermarkSeconds();
-    if (lagSeconds >= LEAST_ROUNDED_LAG_SECONDS && nowSeconds >= clock.earliestStartSeconds()) {
+    if (lagSeconds >= LEAST_ROUNDED_LAG_SECONDS
+        && nowSeconds >= clock.earliestStartSeconds()
+        && !isDiskFull()) {
       held.startLifetimesAt(nowSeconds + Long.highestOneBit(lagSeconds / 2));
     }
   }
@@ -274,6 +288,11 @@ public final class ExpiryWatermark {
       dropRound();
       round = new Round(goalSeconds, lastCommandId, new BusyKeys(lastCommandId), extender);
     }
+  }
+
+  /** Backups may then refuse an entry that writes anything, and with it all that follow. */
+  private boolean isDiskFull() {
+    return ports.diskRoom().forFreeing() == 0;
   }
 
   private long holdSeconds() {

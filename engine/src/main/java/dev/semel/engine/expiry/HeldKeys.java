@@ -56,7 +56,7 @@ final class HeldKeys {
 
   /** The bucket until which the key is held, or 0. */
   long untilSeconds(AppKey appKey) {
-    Hold hold = byPrefix.get(new RowKey(appKey.prefix()));
+    Hold hold = byPrefix.isEmpty() ? null : byPrefix.get(new RowKey(appKey.prefix()));
     return hold == null ? 0 : hold.untilSeconds;
   }
 

@@ -217,6 +217,10 @@ final class TtlExtender {
     isAbandoned = true;
   }
 
+  boolean hasCopiesToMake() {
+    return !toWrite.isEmpty();
+  }
+
   /** Whether a tick would have records to write or to look for. */
   boolean hasWork(long checkpointOp) {
     return (mayWrite() && !toWrite.isEmpty())
