@@ -12,13 +12,14 @@ record, and Larkfield takes an old order with no progress for one that was just 
 
 - Due records go into the very next bucket, which overtakes nothing. A search that has found some is no longer ended early.
 - A key with 32 or more due records or KiB still gains time, and is *held* until then: its other records are moved there too as they come due. One row lists the holds for later primaries.
-- A command that extends an overdue record extends the others that it read as far. Larkfield always reads an order and its progress together.
-- Buckets that a delay has widened narrow only as they fill.
+- A command [extends only the overdue records that it read](bug-early-read-reorders-expiry.md), and by the least that will do. Larkfield always reads an order and its progress together.
+- The rounding that a delay causes [never goes back](bug-hand-over-after-an-outage-reorders-expiry.md).
 
 **Cost.** A small key that is never idle is copied in every round, and so is a large one once the row has 16 KiB of keys. While a group has a hold, its expiry waits for checkpoints.
 A held key's later records stay as long as its first. Each take-over reads one more row.
 
-**What is left.** As on e92b62ad, and as the manual says, a record can outlast later ones if it alone is read after its lifetime, or if its bucket was widened under an earlier primary.
+**What is left.** As on e92b62ad, and as the manual says, a record can outlast later ones if it alone is read after its lifetime. Larkfield never reads an order alone. Records that
+e92b62ad itself [wrote out of order](bug-old-order-in-a-wide-bucket.md) stay so.
 
 **Tried and failed.** [Limiting what a record gains](bug-often-idle-key-keeps-its-records.md) only shortened the time for which it showed. Larkfield cannot tell the two cases apart, since their
 records are the same. With no gain at all, a large key is copied whole in every round. Searching the whole key at each read of a due record lets steady reads keep a round from ending.

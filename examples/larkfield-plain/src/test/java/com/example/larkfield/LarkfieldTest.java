@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LarkfieldTest {
   private static final String ORDER =
@@ -81,6 +82,25 @@ class LarkfieldTest {
     assertThat(status.get()).isEqualTo(Status.PLACED);
     semel.command("ada", "cancel", "{\"id\":\"o1\"}");
     assertThat(status.get()).isEqualTo(Status.CANCELLED);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: old-order-in-a-wide-bucket")
+  void oneThatItSettledIsNotCancelledOnceItsProgressHasExpired() {
+    Sandbox semel =
+        sandboxWith(
+            new Larkfield(),
+            "age",
+            tx -> {
+              tx.put("order/o1", ORDER.getBytes(UTF_8));
+              tx.delete("progress/o1");
+            });
+    semel.command("ada", "place", ORDER);
+    semel.settle(Call::succeed);
+    semel.command("ada", "age", "0");
+
+    assertThatThrownBy(() -> semel.command("ada", "cancel", "{\"id\":\"o1\"}"))
+        .hasMessageContaining("no order o1");
   }
 
   /** Adds a command to the application. */
