@@ -5,10 +5,14 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
@@ -19,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deals with a field that stands under two of its names. An input is refused, as for any repeated
@@ -48,8 +53,9 @@ final class Aliases extends BeanDeserializerModifier {
       of(property).forEach(alias -> fields.put(alias, property.getName()));
     }
     description.findProperties().forEach(property -> fields.remove(property.getName()));
+    boolean mayIgnoreCase = source == JsonSource.INPUT && standard instanceof BeanDeserializerBase;
     // Jackson can construct an inner class only if it sees its own deserializer.
-    return fields.isEmpty() || description.isNonStaticInnerClass()
+    return (fields.isEmpty() && !mayIgnoreCase) || description.isNonStaticInnerClass()
         ? standard
         : new Checked(standard, fields, source);
   }
@@ -69,6 +75,27 @@ final class Aliases extends BeanDeserializerModifier {
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
       return new Checked(standard, fieldsByAlias, source);
+    }
+
+    /** The field that holds an object may say that its names ignore case. */
+    @Override
+    public JsonDeserializer<?> createContextual(
+        DeserializationContext context, @Nullable BeanProperty property)
+        throws JsonMappingException {
+      JsonDeserializer<?> checked = super.createContextual(context, property);
+      return fieldsByAlias.isEmpty() && !ignoresCase(checked.getDelegatee())
+          ? checked.getDelegatee()
+          : checked;
+    }
+
+    private static boolean ignoresCase(JsonDeserializer<?> standard) {
+      return standard instanceof BeanDeserializerBase bean && bean.isCaseInsensitive();
+    }
+
+    private String fieldNamed(String name) {
+      SettableBeanProperty property =
+          ignoresCase(_delegatee) ? ((BeanDeserializerBase) _delegatee).findProperty(name) : null;
+      return property == null ? fieldsByAlias.getOrDefault(name, name) : property.getName();
     }
 
     @Override
@@ -108,7 +135,7 @@ final class Aliases extends BeanDeserializerModifier {
       try (JsonParser fields = object.asParserOnFirstToken()) {
         for (int i = 0; fields.nextFieldName() != null; i++) {
           Holder next = new Holder(i, fields.currentName(), skipValue(fields));
-          String field = fieldsByAlias.getOrDefault(next.name, next.name);
+          String field = fieldNamed(next.name);
           Holder first = holders.putIfAbsent(field, next);
           if (first != null && !first.name.equals(next.name)) {
             overruled.add(first.isUnset ? first.position : i);

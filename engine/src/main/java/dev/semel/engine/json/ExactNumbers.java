@@ -21,6 +21,7 @@ import com.fasterxml.jackson.databind.deser.std.StdDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
+import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.Converter;
 import com.fasterxml.jackson.databind.util.StdConverter;
@@ -79,10 +80,28 @@ final class ExactNumbers extends BeanDeserializerModifier {
     Class<?> type = declared.isPrimitive() ? ClassUtil.wrapperType(declared) : declared;
     if (BOUNDED.contains(type) || WHOLE.contains(type)) {
       return new Quantity(standard, type, source != JsonSource.INPUT, false);
-    } else if (Times.isTime(type)) {
+    } else if (Times.isTime(type, source)) {
       return new Times(standard, source, JsonFormat.Value.empty());
     }
-    return standard;
+    return type == Boolean.class ? zeroOrOne(standard) : standard;
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyArrayDeserializer(
+      DeserializationConfig config,
+      ArrayType type,
+      BeanDescription description,
+      JsonDeserializer<?> standard) {
+    // A provider may write bytes with no sign, and their bits are kept.
+    if (type.hasRawClass(byte[].class) && source == JsonSource.INPUT) {
+      return new WholeRange(standard, Byte.MIN_VALUE, Byte.MAX_VALUE);
+    }
+    return type.hasRawClass(boolean[].class) ? zeroOrOne(standard) : standard;
+  }
+
+  /** An input's boolean is never a number, and a record must read as it did in earlier releases. */
+  private JsonDeserializer<?> zeroOrOne(JsonDeserializer<?> standard) {
+    return source == JsonSource.ANSWER ? new WholeRange(standard, 0, 1) : standard;
   }
 
   @Override

@@ -197,6 +197,8 @@ final class Likeness {
       return value.getClass() == Object.class || value.toString().equals(copy.toString());
     } else if (value instanceof Duration length) {
       return ((Duration) copy).abs().compareTo(length.abs()) <= 0;
+    } else if (TimePatterns.dropsZone(JsonFormat.Value.from(format), value, copy)) {
+      return false;
     } else if (!format.pattern().isEmpty()) {
       return TimePatterns.onlyRounds(JsonFormat.Value.from(format), value, copy);
     } else if (value instanceof Instant

@@ -123,6 +123,10 @@ final class Mappers {
         builder.withConfigOverride(
             date, config -> config.setFormat(JsonFormat.Value.forLeniency(false)));
       }
+      for (Class<?> letter : List.of(char.class, Character.class)) {
+        builder.withCoercionConfig(
+            letter, config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail));
+      }
     }
     return builder;
   }

@@ -2,11 +2,14 @@ package dev.semel.engine.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DatabindContext;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.PolymorphicTypeValidator;
 import com.fasterxml.jackson.databind.jsontype.TypeIdResolver;
@@ -48,7 +51,28 @@ final class NoFallbacks extends RecordAnnotations {
           boolean writes,
           boolean reads) {
         TypeIdResolver ids = super.idResolver(config, base, validator, subtypes, writes, reads);
-        return reads && getDefaultImpl() != null ? new KnownIds(base, config, ids) : ids;
+        return config instanceof DeserializationConfig reading
+                && getDefaultImpl() != null
+                && !defaultCarriesItsId(reading)
+            ? new KnownIds(base, config, ids, getDefaultImpl())
+            : ids;
+      }
+
+      /** Whether the default class reads any type ID as a field, and so writes it back. */
+      private boolean defaultCarriesItsId(DeserializationConfig config) {
+        if (!isTypeIdVisible() || _includeAs != JsonTypeInfo.As.EXISTING_PROPERTY) {
+          return false;
+        }
+        BeanDescription type = config.introspect(config.constructType(getDefaultImpl()));
+        for (BeanPropertyDefinition property : RecordComponents.written(config, type)) {
+          if (property.getName().equals(getTypeProperty())) {
+            return property.couldDeserialize();
+          }
+        }
+        return type.findAnySetterAccessor() != null
+            && type.findAnyGetter() != null
+            && !type.getIgnoredPropertyNames().contains(getTypeProperty())
+            && !RecordComponents.ignored(config, type).contains(getTypeProperty());
       }
     };
   }
@@ -57,16 +81,19 @@ final class NoFallbacks extends RecordAnnotations {
     private static final long serialVersionUID = 1;
 
     private final transient TypeIdResolver standard;
+    private final Class<?> defaultImpl;
 
-    KnownIds(JavaType base, MapperConfig<?> config, TypeIdResolver standard) {
+    KnownIds(JavaType base, MapperConfig<?> config, TypeIdResolver standard, Class<?> defaultImpl) {
       super(base, config.getTypeFactory());
       this.standard = standard;
+      this.defaultImpl = defaultImpl;
     }
 
     @Override
-    public JavaType typeFromId(DatabindContext context, String id) throws IOException {
+    public @Nullable JavaType typeFromId(DatabindContext context, String id) throws IOException {
       JavaType type = standard.typeFromId(context, id);
-      if (type == null) {
+      // The default class need not be listed among the subtypes.
+      if (type == null && !id.equals(standard.idFromValueAndType(null, defaultImpl))) {
         String why = "%s has no subtype '%s'".formatted(_baseType.getRawClass().getName(), id);
         throw InvalidTypeIdException.from(null, why, _baseType, id);
       }

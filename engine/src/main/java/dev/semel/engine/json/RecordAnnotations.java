@@ -1,5 +1,6 @@
 package dev.semel.engine.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -16,6 +17,15 @@ class RecordAnnotations extends JacksonAnnotationIntrospector {
   public JsonIgnoreProperties.Value findPropertyIgnoralByName(
       MapperConfig<?> config, Annotated annotated) {
     return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+  }
+
+  /** A time's zone ID is stored in ISO 8601, which would take the place of its pattern. */
+  @Override
+  public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
+    JsonFormat.Value format = super.findFormat(annotated);
+    return format != null && format.hasPattern()
+        ? format.withoutFeature(JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID)
+        : format;
   }
 
   /** A node cannot see a jar's other annotations, so the test kit must not see them either. */

@@ -49,7 +49,7 @@ record RecordBinding<T>(T value, UnknownFields unknown, @Nullable String misfit)
     try (parser) {
       UnknownFields unknown = new UnknownFields(copiesValues);
       T value = reader.withHandler(unknown).readValue(parser);
-      return new RecordBinding<>(value, unknown, misfit == null ? unknown.unnamed() : misfit);
+      return new RecordBinding<>(value, unknown, misfit == null ? unknown.dropped() : misfit);
     }
   }
 }

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,21 @@ final class RecordComponents extends BeanDeserializerModifier {
           property -> !property.couldDeserialize() && property.getPrimaryType().isContainerType());
     }
     return kept;
+  }
+
+  /** The fields that a class writes, with those of its helper methods. */
+  static List<BeanPropertyDefinition> written(DeserializationConfig config, BeanDescription type) {
+    Set<String> ignored = ignored(config, type);
+    return type.findProperties().stream()
+        .filter(property -> property.couldSerialize() && !ignored.contains(property.getName()))
+        .toList();
+  }
+
+  static Set<String> ignored(DeserializationConfig config, BeanDescription type) {
+    return config
+        .getAnnotationIntrospector()
+        .findPropertyIgnoralByName(config, type.getClassInfo())
+        .getIgnored();
   }
 
   /** Gives a helper method no component's name, unless an annotation asks for that. */

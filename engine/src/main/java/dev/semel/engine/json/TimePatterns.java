@@ -2,15 +2,18 @@ package dev.semel.engine.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Tells a time that its pattern has rounded from one that it has moved, as {@code yy} can. */
+/** Tells a time that its format has rounded from one that it has moved, as {@code yy} can. */
 final class TimePatterns {
   private record Letters(String any, ChronoUnit unit) {}
 
@@ -34,6 +37,28 @@ final class TimePatterns {
       return time.isSupported(unit) && unit.between(read, time) == 0;
     }
     return true;
+  }
+
+  /**
+   * Whether the copy is in another zone, which the format did not ask for. A number has no zone,
+   * and Jackson reads none into a {@code Calendar}.
+   */
+  static boolean dropsZone(JsonFormat.Value format, Object value, Object copy) {
+    ZoneId zone = zoneOf(copy);
+    boolean isNumber = format.getShape().isNumeric() || format.getShape() == JsonFormat.Shape.ARRAY;
+    return zone != null
+        && (isNumber || value instanceof Calendar)
+        && !zone.equals(zoneOf(value))
+        && !(format.hasTimeZone() && zone.equals(format.getTimeZone().toZoneId().normalized()));
+  }
+
+  private static @Nullable ZoneId zoneOf(Object value) {
+    return switch (value) {
+      case ZonedDateTime time -> time.getZone().normalized();
+      case OffsetDateTime time -> time.getOffset();
+      case Calendar calendar -> calendar.getTimeZone().toZoneId().normalized();
+      default -> null;
+    };
   }
 
   private static ChronoUnit finestUnit(String pattern) {

@@ -31,6 +31,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.util.Calendar;
 import java.util.Date;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -58,8 +59,17 @@ final class Times extends DelegatingDeserializer {
     this.format = format;
   }
 
-  static boolean isTime(Class<?> type) {
-    return INSTANTS.contains(type) || OTHER_TIMES.contains(type);
+  static boolean isTime(Class<?> type, JsonSource source) {
+    // A record may hold an input that an earlier release took, and must read as it did then.
+    return INSTANTS.contains(type)
+        || OTHER_TIMES.contains(type)
+        || (source != JsonSource.RECORD
+            && isDateOrCalendar(type)
+            && ApplicationTypes.of(type).isEmpty());
+  }
+
+  private static boolean isDateOrCalendar(Class<?> type) {
+    return Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type);
   }
 
   @Override
@@ -149,7 +159,9 @@ final class Times extends DelegatingDeserializer {
    * use, because that refuses every pattern with {@code yyyy}.
    */
   private boolean namesNoDay(String text, DeserializationContext context) {
-    if (!format.hasPattern() || handledType() == Duration.class || handledType() == Date.class) {
+    if (!format.hasPattern()
+        || handledType() == Duration.class
+        || isDateOrCalendar(handledType())) {
       return false;
     }
     DateTimeFormatter formatter =

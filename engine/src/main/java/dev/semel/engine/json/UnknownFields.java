@@ -13,7 +13,9 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
+import com.fasterxml.jackson.databind.deser.std.CollectionDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.util.ClassUtil;
 import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
@@ -23,6 +25,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,16 +44,17 @@ final class UnknownFields extends DeserializationProblemHandler {
   private boolean isInPart;
 
   private boolean hasSkipped;
-  private @Nullable String unnamed;
+  private int fieldsWithValues;
+  private @Nullable String dropped;
 
   /** Copies take about 25 times the stored bytes, so only a write asks for them all. */
   UnknownFields(boolean copiesValues) {
     this.copiesValues = copiesValues;
   }
 
-  /** Says which class is stored as an array that has more elements than it has fields; or null. */
-  @Nullable String unnamed() {
-    return unnamed;
+  /** Says which stored array has more elements than were bound; or null. */
+  @Nullable String dropped() {
+    return dropped;
   }
 
   boolean isEmpty() {
@@ -81,6 +85,7 @@ final class UnknownFields extends DeserializationProblemHandler {
       Object bean,
       String name)
       throws IOException {
+    fieldsWithValues += parser.hasToken(JsonToken.VALUE_NULL) ? 0 : 1;
     Map<String, TokenBuffer> fields;
     if (ClassUtil.isNonStaticInnerClass(bean.getClass())) {
       if (!byObject.containsKey(bean)) {
@@ -135,9 +140,74 @@ final class UnknownFields extends DeserializationProblemHandler {
         DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
       // Jackson can construct an inner class only if it sees its own deserializer.
       return standard instanceof BeanDeserializerBase && !description.isNonStaticInnerClass()
-          ? new Collector(standard, false)
+          ? new Collector(standard, false, RecordComponents.written(config, description).size())
           : standard;
     }
+
+    @Override
+    public JsonDeserializer<?> modifyCollectionDeserializer(
+        DeserializationConfig config,
+        CollectionType type,
+        BeanDescription description,
+        JsonDeserializer<?> standard) {
+      return standard instanceof CollectionDeserializer && type.isTypeOrSubTypeOf(Set.class)
+          ? new SetCounter(standard)
+          : standard;
+    }
+  }
+
+  private static UnknownFields in(DeserializationContext context) {
+    var handlers = context.getConfig().getProblemHandlers();
+    return handlers == null ? new UnknownFields(false) : (UnknownFields) handlers.value();
+  }
+
+  /** Notices that a set has merged elements which unknown fields may tell apart. */
+  private static final class SetCounter extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    SetCounter(JsonDeserializer<?> standard) {
+      super(standard);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+      return new SetCounter(standard);
+    }
+
+    @Override
+    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return count(parser, context, null);
+    }
+
+    @Override
+    public @Nullable Object deserialize(
+        JsonParser parser, DeserializationContext context, Object merged) throws IOException {
+      return count(parser, context, merged);
+    }
+
+    private @Nullable Object count(
+        JsonParser parser, DeserializationContext context, @Nullable Object merged)
+        throws IOException {
+      UnknownFields unknown = in(context);
+      int before = unknown.fieldsWithValues;
+      JsonStreamContext array = arrayAt(parser);
+      Object bound =
+          merged == null
+              ? super.deserialize(parser, context)
+              : super.deserialize(parser, context, merged);
+      if (array != null
+          && unknown.fieldsWithValues > before
+          && bound instanceof Set<?> set
+          && set.size() < array.getEntryCount()) {
+        unknown.dropped = "a set has elements that are equal but for their unknown fields";
+      }
+      return bound;
+    }
+  }
+
+  private static @Nullable JsonStreamContext arrayAt(JsonParser parser) {
+    return parser.hasToken(JsonToken.START_ARRAY) ? parser.getParsingContext() : null;
   }
 
   private static final class Collector extends DelegatingDeserializer {
@@ -145,20 +215,24 @@ final class UnknownFields extends DeserializationProblemHandler {
 
     private final boolean isPart;
 
-    Collector(JsonDeserializer<?> standard, boolean isPart) {
+    /** It may be more than are read, since a helper method adds one. */
+    private final int fieldsWritten;
+
+    Collector(JsonDeserializer<?> standard, boolean isPart, int fieldsWritten) {
       super(standard);
+      this.fieldsWritten = fieldsWritten;
       this.isPart = isPart;
     }
 
     @Override
     protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
-      return new Collector(standard, isPart);
+      return new Collector(standard, isPart, fieldsWritten);
     }
 
     @Override
     public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer names) {
       var part = (BeanDeserializerBase) _delegatee.unwrappingDeserializer(names);
-      return new Collector(part.withIgnoreAllUnknown(false), true);
+      return new Collector(part.withIgnoreAllUnknown(false), true, fieldsWritten);
     }
 
     @Override
@@ -176,23 +250,20 @@ final class UnknownFields extends DeserializationProblemHandler {
     private @Nullable Object collect(
         JsonParser parser, DeserializationContext context, @Nullable Object merged)
         throws IOException {
-      var handlers = context.getConfig().getProblemHandlers();
-      UnknownFields unknown =
-          handlers == null ? new UnknownFields(false) : (UnknownFields) handlers.value();
+      UnknownFields unknown = in(context);
       Map<String, TokenBuffer> outer = unknown.current;
       boolean wasInPart = unknown.isInPart;
       unknown.current = null;
       unknown.isInPart = isPart;
-      JsonStreamContext array =
-          parser.hasToken(JsonToken.START_ARRAY) ? parser.getParsingContext() : null;
+      JsonStreamContext array = arrayAt(parser);
       Object object =
           merged == null
               ? super.deserialize(parser, context)
               : super.deserialize(parser, context, merged);
       if (array != null
           && _delegatee instanceof BeanAsArrayDeserializer bean
-          && array.getEntryCount() > bean.getPropertyCount()) {
-        unknown.unnamed = handledType().getName() + " has fewer fields than its array";
+          && array.getEntryCount() > Math.max(bean.getPropertyCount(), fieldsWritten)) {
+        unknown.dropped = handledType().getName() + " has fewer fields than its array";
       }
       Map<String, TokenBuffer> own = unknown.current;
       unknown.current = outer;

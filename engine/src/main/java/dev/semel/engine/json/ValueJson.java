@@ -1,5 +1,6 @@
 package dev.semel.engine.json;
 
+import com.fasterxml.jackson.annotation.JsonRootName;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class ValueJson {
     if (type == byte[].class) {
       return type.cast(json);
     }
+    refuseRootName(type);
     try {
       T input = JsonSource.INPUT.bind(json, Mappers.INPUTS.reader(type));
       if (input == null) {
@@ -59,6 +61,7 @@ public final class ValueJson {
 
   /** Binds an outcome's body, ignoring the fields that {@code type} lacks. */
   public static <T> T readAnswer(byte[] json, Class<T> type) {
+    refuseRootName(type);
     return read(json, type, Mappers.MESSAGES);
   }
 
@@ -69,6 +72,9 @@ public final class ValueJson {
 
   /** Writes a reply or an effect's body. */
   public static byte[] write(@Nullable Object value) {
+    if (value != null) {
+      refuseRootName(value.getClass());
+    }
     return write(value, Mappers.MESSAGES);
   }
 
@@ -87,6 +93,17 @@ public final class ValueJson {
       return json;
     } catch (IOException e) {
       throw new UncheckedIOException("a record could not be read back: " + reason(e), e);
+    }
+  }
+
+  /** Obeying it would change what jars already send. It never applies to a field's value. */
+  private static void refuseRootName(Class<?> type) {
+    for (Class<?> each : ApplicationTypes.of(type)) {
+      if (each.isAnnotationPresent(JsonRootName.class)) {
+        throw new IllegalStateException(
+            each.getName()
+                + " has @JsonRootName, which Semel does not obey; remove it, or bind a record with one field of that name");
+      }
     }
   }
 

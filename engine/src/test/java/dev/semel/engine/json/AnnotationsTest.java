@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -14,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRootName;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -32,10 +34,17 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Month;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -236,6 +245,72 @@ class AnnotationsTest {
           .isInstanceOf(MalformedInput.class)
           .hasMessageContaining("the same field twice");
     }
+  }
+
+  static class Tip {
+    public long cents;
+    @JsonAnySetter public Map<String, Object> rest = new HashMap<>();
+  }
+
+  @Test
+  void norInTwoCases() {
+    @JsonFormat(with = JsonFormat.Feature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
+    record Order(
+        @JsonAlias("amount") long cents,
+        @JsonFormat(with = JsonFormat.Feature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
+            @Nullable Tip tip) {}
+    Order order =
+        ValueJson.readInput(json("AMOUNT", "1,\"Tip\":{\"Cents\":2,\"a\":3,\"A\":4}"), Order.class);
+    assertThat(List.of(order.cents, order.tip.cents)).containsExactly(1L, 2L);
+    assertThat(order.tip.rest).containsOnlyKeys("a", "A");
+    for (String rest :
+        List.of("1,\"CENTS\":2", "1,\"Amount\":2", "1,\"tip\":{\"cents\":1,\"Cents\":2}")) {
+      assertThatThrownBy(() -> ValueJson.readInput(json("cents", rest), Order.class))
+          .hasMessageContaining("the same field twice");
+    }
+  }
+
+  @Test
+  void aFormatDropsATimesZoneOnlyIfItNamesAnother() {
+    record Zoned(@JsonFormat(shape = Shape.NUMBER) ZonedDateTime at) {}
+    record Offset(@JsonFormat(shape = Shape.NUMBER_INT) List<OffsetDateTime> at) {}
+    record Dated(@JsonFormat(shape = Shape.STRING) Calendar at) {}
+    record Patterned(@JsonFormat(pattern = "yyyy-MM-dd HH:mmXXX") Calendar at) {}
+    record InUtc(@JsonFormat(shape = Shape.NUMBER, timezone = "UTC") ZonedDateTime at) {}
+    record Text(@JsonFormat(pattern = "yyyy-MM-dd HH:mmXXX") ZonedDateTime at) {}
+    Function<ZonedDateTime, List<Object>> records =
+        at ->
+            List.of(
+                new Zoned(at),
+                new Offset(List.of(at.toOffsetDateTime())),
+                new Dated(GregorianCalendar.from(at)),
+                new Patterned(GregorianCalendar.from(at)));
+    ZonedDateTime berlin = ZonedDateTime.parse("2027-01-08T00:30+01:00[Europe/Berlin]");
+
+    for (Object value : records.apply(berlin)) {
+      assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining("as another");
+    }
+    records.apply(berlin.withZoneSameInstant(ZoneId.of("Etc/UTC"))).forEach(ValueJson::writeRecord);
+    assertThat(ValueJson.writeRecord(new InUtc(berlin)))
+        .isEqualTo(json("at", "1799364600.000000000"));
+    assertThat(ValueJson.writeRecord(new Text(berlin)))
+        .isEqualTo(json("at", "\"2027-01-08 00:30+01:00\""));
+  }
+
+  @Test
+  void aRootNameIsRefusedWhereItWouldApply() {
+    @JsonRootName("payment")
+    record Payment(long cents) {}
+    record Wrapper(Payment payment) {}
+    byte[] json = json("payment", "{\"cents\":5}");
+    String why = "has @JsonRootName";
+
+    assertThatThrownBy(() -> ValueJson.readAnswer(json, Payment.class)).hasMessageContaining(why);
+    assertThatThrownBy(() -> ValueJson.readInput(json, Payment.class)).hasMessageContaining(why);
+    assertThatThrownBy(() -> ValueJson.write(new Payment(5))).hasMessageContaining(why);
+    assertThat(ValueJson.write(ValueJson.readAnswer(json, Wrapper.class))).isEqualTo(json);
+    assertThat(new StoredRecord<>(ValueJson.writeRecord(new Payment(5)), Payment.class).value())
+        .isEqualTo(new Payment(5));
   }
 
   @Retention(RetentionPolicy.RUNTIME)

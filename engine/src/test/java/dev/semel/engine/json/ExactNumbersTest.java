@@ -11,11 +11,14 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -241,6 +244,72 @@ class ExactNumbersTest {
         .isInstanceOf(UncheckedIOException.class);
     assertThatThrownBy(() -> readBothWays("19.99".getBytes(UTF_8), Long.class))
         .hasMessageContaining("19.99 is not a whole number");
+  }
+
+  record Guessed(
+      @Nullable Boolean paid,
+      boolean @Nullable [] flags,
+      @Nullable Character grade,
+      @Nullable Calendar due,
+      @Nullable GregorianCalendar gregorian,
+      @Nullable Timestamp stamp) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      paid      | 2
+      paid      | -1
+      paid      | 4294967296
+      flags     | [1,2]
+      grade     | 65
+      due       | 1799224906
+      due       | "1799224906"
+      gregorian | 1799224906
+      stamp     | 1799224906
+      """)
+  void aNumberIsNotGuessedToBeSomethingElseButAStoredOneStillOpens(String field, String value) {
+    byte[] json = json(field, value);
+    assertThatThrownBy(() -> ValueJson.readAnswer(json, Guessed.class))
+        .isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> ValueJson.readInput(json, Guessed.class))
+        .isInstanceOf(MalformedInput.class)
+        .hasMessageStartingWith(field);
+    assertThat(new StoredRecord<>(json, Guessed.class).value()).extracting(field).isNotNull();
+  }
+
+  @Test
+  void aProviderMayWriteABooleanAsZeroOrOneAndACalendarAsItsFormatSays() {
+    record Answer(
+        boolean paid,
+        boolean[] flags,
+        char grade,
+        @JsonFormat(shape = JsonFormat.Shape.NUMBER) Calendar due,
+        @JsonFormat(pattern = "yyyyMMdd u") Calendar day) {}
+    String rest = ",\"grade\":\"A\",\"due\":1799224906104,\"day\":\"20270106 3\"";
+    assertThat(
+            ValueJson.write(
+                readBothWays(json("paid", "1,\"flags\":[0,1,null]" + rest), Answer.class)))
+        .isEqualTo(json("paid", "true,\"flags\":[false,true,false]" + rest));
+    for (String field : List.of("paid", "grade")) {
+      assertThatThrownBy(() -> ValueJson.readAnswer(json(field, "2"), Answer.class))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  @Test
+  void anInputsByteDoesNotWrapInAnArray() {
+    record Counts(byte[] all) {}
+    assertThatThrownBy(() -> ValueJson.readInput(json("all", "[1,200]"), Counts.class))
+        .hasMessage("all[1] is out of range");
+    assertThatThrownBy(() -> ValueJson.readInput(json("all", "[null]"), Counts.class))
+        .isInstanceOf(MalformedInput.class);
+    for (String same : List.of("[1,-56]", "\"Acg=\"")) {
+      assertThat(ValueJson.readInput(json("all", same), Counts.class).all())
+          .containsExactly(1, -56);
+    }
+    assertThat(readBothWays(json("all", "[1,200]"), Counts.class).all()).containsExactly(1, -56);
   }
 
   private static void assertRefusedAsInput(String field, String value, String message) {
