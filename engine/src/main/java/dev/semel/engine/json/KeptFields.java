@@ -23,7 +23,8 @@ import java.util.function.Predicate;
  */
 final class KeptFields<S> {
   /** The field goes before {@code offset}. It has no lenders if it is the value's own. */
-  private record Field<S>(int offset, String name, TokenBuffer json, Set<S> lenders) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Field<S>(int offset, String name, byte[] json, Set<S> lenders) {}
 
   private final byte[] value;
   private final List<Field<S>> fields = new ArrayList<>();
@@ -33,8 +34,9 @@ final class KeptFields<S> {
     this.value = value;
   }
 
-  void add(WrittenObject object, String name, TokenBuffer field, Set<S> lenders) {
-    fields.add(new Field<>(object.end(), name, field, lenders));
+  void add(WrittenObject object, String name, TokenBuffer field, Set<S> lenders) throws IOException {
+    byte[] json = Mappers.PLAIN.write(Map.of(name, field));
+    fields.add(new Field<>(object.end(), name, json, lenders));
   }
 
   /** The value may hold copies of this record's objects, but a move would lose something. */
@@ -91,8 +93,7 @@ final class KeptFields<S> {
       if (!isFirst) {
         out.write(',');
       }
-      byte[] json = Mappers.PLAIN.write(Map.of(field.name, field.json));
-      out.write(json, 1, json.length - 2); // Without its braces.
+      out.write(field.json, 1, field.json.length - 2); // Without its braces.
     }
     out.write(value, copied, value.length - copied);
     return out.toByteArray();

@@ -1,5 +1,6 @@
 package dev.semel.engine.json;
 
+import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,19 +81,24 @@ public final class PartlyKnownRecords {
 
   private final GivenObjects given = new GivenObjects();
 
-  /** Of the records that lend fields, only this one holds them in memory. */
-  private @Nullable Read lastLender;
+  private final Loans<Read> loans = new Loans<>();
+  private final RecentLenders recentLenders = new RecentLenders();
 
   private boolean isReadOnly;
 
   /** A record as the run sees it: one that it has put has the fields that may yet move there. */
   public byte[] withBorrowedFields(String name, byte[] json) {
-    KeptFields<Read> kept = borrowed.get(name);
+    KeptFields<Read> kept = allBorrowedBy(name);
     try {
       return kept == null ? json : kept.whole();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private @Nullable KeptFields<Read> allBorrowedBy(String name) {
+    loans.lendersTo(name).forEach(lender -> fetch(name, lender));
+    return borrowed.get(name);
   }
 
   /** Says that the run will write nothing, so that its reads need not be remembered. */
@@ -158,7 +164,7 @@ public final class PartlyKnownRecords {
   }
 
   private Map<String, Set<Read>> lendersOf(String name) {
-    KeptFields<Read> kept = borrowed.get(name);
+    KeptFields<Read> kept = allBorrowedBy(name);
     try {
       return kept == null ? Map.of() : kept.lendersByName();
     } catch (IOException e) {
@@ -188,14 +194,16 @@ public final class PartlyKnownRecords {
   }
 
   private void onWritten(String name) {
+    borrowed.remove(name);
+    loans.lendersTo(name).forEach(lender -> loans.remove(name, lender));
     List<Read> ended = current.remove(name);
     if (origins != null && ended != null) {
       for (Read read : ended) {
         withdrawMigrated(read);
         superseded.add(read);
+        loans.borrowersFrom(read).forEach(borrower -> fetch(borrower, read));
       }
     }
-    borrowed.remove(name);
   }
 
   /** The run may have read a field through another class after it lent that field. */
@@ -246,26 +254,32 @@ public final class PartlyKnownRecords {
         if (!isDeleted(origin)) {
           keep(kept, object, unknownFields(origin, instance), false);
         }
-      } else if (origin != null) {
+      } else if (origin != null && origin.record.isPartlyKnown()) {
         byLender.computeIfAbsent(origin, _ -> new ArrayList<>()).add(object);
       }
     }
-    for (var lender : byLender.entrySet()) {
-      borrow(kept, lender.getKey(), lender.getValue());
-    }
     onWritten(name);
-    if (kept.dependsOnOtherRecords()) {
+    if (kept.dependsOnOtherRecords() || !byLender.isEmpty()) {
       borrowed.put(name, kept);
     }
+    byLender.forEach((lender, objects) -> loans.add(name, lender, objects));
+    byLender.keySet().stream().filter(superseded::contains).forEach(lender -> fetch(name, lender));
     return kept.onlyFrom(superseded);
+  }
+
+  /** This binds the lender again, so it waits for a move, or for a read of the borrower. */
+  private void fetch(String borrower, Read lender) {
+    KeptFields<Read> kept = requireNonNull(borrowed.get(borrower));
+    try {
+      borrow(kept, lender, loans.remove(borrower, lender));
+    } catch (IOException | UncheckedIOException e) {
+      kept.refuseMoveFrom(lender, String.valueOf(e.getMessage()));
+    }
   }
 
   private void borrow(KeptFields<Read> kept, Read lender, List<WrittenObject> objects)
       throws IOException {
-    if (lastLender != null && !lastLender.equals(lender)) {
-      lastLender.record.releaseFields();
-    }
-    lastLender = lender;
+    recentLenders.onUse(lender.record);
     for (WrittenObject object : objects) {
       Object instance = firstOf(object.value);
       Unknown unknown =

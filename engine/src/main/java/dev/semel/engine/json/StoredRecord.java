@@ -57,6 +57,10 @@ final class StoredRecord<T> {
     return value;
   }
 
+  int size() {
+    return json.length;
+  }
+
   List<Object> objects() {
     return objects;
   }

@@ -1,5 +1,8 @@
 package dev.semel.engine.json;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.semel.engine.json.PartlyKnownRecordsTest.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,14 +30,45 @@ class ReadMemoryTest {
   private final PartlyKnownRecords records = new PartlyKnownRecords();
 
   @Test
-  void itHoldsTheUnknownFieldsOfAtMostOneRecordThatItOnlyCopiesFrom() {
-    List<Amount> firsts = readAll();
+  void itHoldsNoUnknownFieldOfTheRecordsThatItOnlyCopiesFrom() {
+    records.write("firsts", readAll());
     assertThat(held()).noneMatch(TokenBuffer.class::isInstance);
+  }
 
-    records.write("firsts", firsts);
-    assertThat(held())
-        .filteredOn(TokenBuffer.class::isInstance)
-        .hasSizeBetween(RECORDS, SALES + RECORDS);
+  @Test
+  void itHoldsThoseOfOnlyAFewLargeRecordsThatItMovesFrom() {
+    byte[] large = json("{'cents':1,'note':'" + "x".repeat(900_000) + "'}");
+    for (int day = 0; day < RECORDS; day++) {
+      records.write("moved " + day, records.read("day " + day, large, Amount.class));
+      records.onDeleted("day " + day);
+    }
+    assertThat(held()).filteredOn(TokenBuffer.class::isInstance).hasSizeBetween(1, 2);
+  }
+
+  record Counted(int cents) {
+    static final AtomicInteger BOUND = new AtomicInteger();
+
+    Counted {
+      BOUND.incrementAndGet();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void putsThatDrawOnTwoRecordsDoNotEachBindThemAgain(boolean moves) {
+    Counted.BOUND.set(0);
+    Counted[] first = records.read("first", DAY, Counted[].class);
+    Counted[] second = records.read("second", DAY, Counted[].class);
+    if (moves) {
+      records.onDeleted("first");
+      records.onDeleted("second");
+    }
+    String one = moves ? "{'cents':1,'till':2}" : "{'cents':1}";
+    for (int i = 0; i < SALES; i++) {
+      assertThat(records.write("pair " + i, List.of(first[i], second[i])))
+          .isEqualTo(json("[" + one + "," + one + "]"));
+    }
+    assertThat(Counted.BOUND).hasValueLessThan(10 * SALES);
   }
 
   @Test
