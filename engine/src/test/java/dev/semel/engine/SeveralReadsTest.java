@@ -13,6 +13,8 @@ import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.request.GroupReply;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -157,15 +159,12 @@ class SeveralReadsTest {
     record Loose(Object lines) {}
     for (Class<?> type : List.of(Map.class, Object.class, Loose.class)) {
       for (String name : List.of("order", "moved")) {
-        GroupReply reply =
-            app.run(
-                tx -> {
-                  tx.get("order", type);
-                  tx.put(name, order(tx));
-                  tx.delete(name.equals("moved") ? "order" : "moved");
-                });
-        assertThat(CommandsTest.problem(reply)).isEqualTo(GroupReply.Problem.HANDLER_FAILED);
-        assertThat(stored("order")).isEqualTo(ORDER);
+        assertFails(
+            tx -> {
+              tx.get("order", type);
+              tx.put(name, order(tx));
+              tx.delete(name.equals("moved") ? "order" : "moved");
+            });
       }
     }
   }
@@ -211,6 +210,93 @@ class SeveralReadsTest {
     assertThat(stored("copy")).doesNotContain("points");
     run(copy.andThen(tx -> tx.delete("order")));
     assertThat(stored("copy")).isEqualTo(ORDER);
+  }
+
+  record Receipt(String status, long points) {}
+
+  @Test
+  void aCopyThatIsReadBackShowsNoFieldThatWasLeftOutOfIt() {
+    for (Class<?> type : List.of(Receipt.class, Map.class, byte[].class)) {
+      run(tx -> copyHeadThrough(type, tx));
+      assertThat(stored("copy")).doesNotContain("lines", "5");
+    }
+  }
+
+  @Test
+  void ifItThenMovesItKeepsWhatStayedUnknownOrTheRunFails() {
+    for (Class<?> type : List.of(Map.class, byte[].class)) {
+      assertFails(
+          tx -> {
+            copyHeadThrough(type, tx);
+            tx.delete("order");
+          });
+    }
+    run(
+        tx -> {
+          copyHeadThrough(Map.class, tx);
+          tx.put("order", order(tx));
+        });
+    run(
+        tx -> {
+          copyHeadThrough(Receipt.class, tx);
+          tx.delete("order");
+        });
+    assertThat(stored("copy")).isEqualTo("{'status':'open','points':0,'lines':" + LINES + "}");
+  }
+
+  private static void copyHeadThrough(Class<?> type, Transaction tx) {
+    tx.put("copy", tx.get("order", Head.class).orElseThrow());
+    tx.put("copy", tx.get("copy", type).orElseThrow());
+  }
+
+  @Test
+  void aFieldThatIsRemovedFromARecordDoesNotMoveToItsSummary() {
+    @JsonIgnoreProperties("points")
+    record Trimmed(String status, List<Line> lines) {}
+    run(
+        tx -> {
+          tx.put("head", tx.get("order", Head.class).orElseThrow());
+          tx.put("order", tx.get("order", Trimmed.class).orElseThrow());
+        });
+    assertThat(stored("head")).isEqualTo("{'status':'open'}");
+  }
+
+  @Test
+  void aFieldThatWasAlsoReadInAMapIsInNoDoubtIfItsRecordKeepsIt() {
+    record Loose(String status, List<Map<String, Object>> lines) {}
+    BiConsumer<Transaction, Integer> label =
+        (tx, firstKept) -> {
+          Loose loose = tx.get("order", Loose.class).orElseThrow();
+          tx.put("label", order(tx).lines.getFirst());
+          tx.put("order", new Loose(loose.status, loose.lines.subList(firstKept, 2)));
+        };
+    assertFails(tx -> label.accept(tx, 1));
+    assertFails(
+        tx -> {
+          label.accept(tx, 0);
+          tx.delete("order");
+        });
+    run(tx -> label.accept(tx, 0));
+    assertThat(stored("label")).isEqualTo("{'item':'tea','count':1}");
+    assertThat(stored("order")).isEqualTo(ORDER);
+  }
+
+  @Test
+  void anObjectMovesOutOfAViewThatCannotBeWritten() {
+    record View(List<Line> lines) {
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      public Optional<Line> getFirst() {
+        return lines.stream().findFirst();
+      }
+    }
+    record Points(long points) {}
+    run(
+        tx -> {
+          tx.get("order", Points.class);
+          tx.put("line", tx.get("order", View.class).orElseThrow().lines.getFirst());
+          tx.delete("order");
+        });
+    assertThat(stored("line")).isEqualTo(TEA);
   }
 
   @Test
@@ -313,6 +399,11 @@ class SeveralReadsTest {
     // A node ends a run on another thread than the handler's.
     Consumer<Transaction> leave = tx -> ((WriteSet<?>) tx).confine(() -> false);
     assertThat(app.run(handler.andThen(leave))).isInstanceOf(GroupReply.Done.class);
+  }
+
+  private void assertFails(Consumer<Transaction> handler) {
+    assertThat(CommandsTest.problem(app.run(handler))).isEqualTo(GroupReply.Problem.HANDLER_FAILED);
+    assertThat(stored("order")).isEqualTo(ORDER);
   }
 
   private String stored(String name) {

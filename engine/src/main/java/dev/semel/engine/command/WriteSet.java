@@ -190,7 +190,7 @@ public abstract class WriteSet<R> implements Transaction {
     if (stored == null) {
       return Optional.empty();
     }
-    byte[] value = partlyKnown.withBorrowedFields(name, stored);
+    byte[] value = partlyKnown.withBorrowedFields(name, stored, type);
     return Optional.of(type == byte[].class ? type.cast(value) : readLimit.read(name, value, type));
   }
 

@@ -58,7 +58,7 @@ final class NoFallbacks extends RecordAnnotations {
             : ids;
       }
 
-      /** Whether the default class reads any type ID as a field, and so writes it back. */
+      // Whether the default class reads any type ID as a field, and so writes it back.
       private boolean defaultCarriesItsId(DeserializationConfig config) {
         if (!isTypeIdVisible() || _includeAs != JsonTypeInfo.As.EXISTING_PROPERTY) {
           return false;

@@ -1,7 +1,9 @@
 package dev.semel.engine.json;
 
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.util.TokenBuffer;
+import dev.semel.engine.json.KeptFields.Doubt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,16 +84,22 @@ public final class PartlyKnownRecords {
 
   private final GivenObjects given = new GivenObjects();
 
+  /** Fields that a borrower was read without, before it was put again or deleted. */
+  private final Set<Doubt<Read>> leftBehind = new LinkedHashSet<>();
+
+  /** By name, what the run has put since some read was only partly known. */
+  private final Map<String, byte[]> written = new HashMap<>();
+
   private final Loans<Read> loans = new Loans<>();
   private final RecentLenders recentLenders = new RecentLenders();
 
   private boolean isReadOnly;
 
   /** A record as the run sees it: one that it has put has the fields that may yet move there. */
-  public byte[] withBorrowedFields(String name, byte[] json) {
+  public byte[] withBorrowedFields(String name, byte[] json, Class<?> type) {
     KeptFields<Read> kept = allBorrowedBy(name);
     try {
-      return kept == null ? json : kept.whole();
+      return kept == null ? json : kept.shownTo(type, superseded);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -194,7 +203,11 @@ public final class PartlyKnownRecords {
   }
 
   private void onWritten(String name) {
-    borrowed.remove(name);
+    written.remove(name);
+    KeptFields<Read> replaced = borrowed.remove(name);
+    if (replaced != null) {
+      leftBehind.addAll(replaced.withheld());
+    }
     loans.lendersTo(name).forEach(lender -> loans.remove(name, lender));
     List<Read> ended = current.remove(name);
     if (origins != null && ended != null) {
@@ -208,18 +221,19 @@ public final class PartlyKnownRecords {
 
   /** The run may have read a field through another class after it lent that field. */
   private void withdrawMigrated(Read read) {
-    if (read.lent.isEmpty() || otherClassesOf(read).isEmpty()) {
+    if (read.lent.isEmpty() || otherReadsOf(read).others().isEmpty()) {
       return;
     }
     Set<String> unknown = new HashSet<>();
     try {
       for (Object instance : read.lent) {
-        unknown.addAll(unknownFields(read, instance).fields.keySet());
+        unknown.addAll(otherReadsOf(read).toLend(instance).keySet());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     borrowed.values().forEach(kept -> kept.withdraw(read, name -> !unknown.contains(name)));
+    leftBehind.removeIf(it -> it.lender().equals(read) && !unknown.contains(it.field()));
   }
 
   /** The JSON of a value that is to be stored, with the unknown fields of its objects. */
@@ -228,9 +242,13 @@ public final class PartlyKnownRecords {
     try {
       if (origins == null || value instanceof byte[]) {
         onWritten(name);
-        return json;
+      } else {
+        json = complete(name, value, origins);
       }
-      return complete(name, value, origins);
+      if (origins != null) {
+        written.put(name, json);
+      }
+      return json;
     } catch (IOException e) {
       throw new UncheckedIOException(
           "a " + value.getClass().getName() + " cannot be written back: " + ValueJson.reason(e), e);
@@ -285,7 +303,7 @@ public final class PartlyKnownRecords {
       Unknown unknown =
           isSummary(lender, instance, object)
               ? new Unknown(lender, instance, Map.of())
-              : unknownFields(lender, instance);
+              : new Unknown(lender, instance, otherReadsOf(lender).toLend(instance));
       keep(kept, object, unknown, true);
       if (!unknown.fields.isEmpty()) {
         lender.lent.add(instance);
@@ -305,7 +323,13 @@ public final class PartlyKnownRecords {
     Read read = unknown.read;
     Map<String, TokenBuffer> fields = new LinkedHashMap<>(unknown.fields);
     fields.keySet().removeIf(object.json()::has);
-    String why = whyNotKept(read, unknown.instance, UnknownFields.namesWithValues(fields));
+    for (String field : otherReadsOf(read).inDoubt(unknown.instance, fields)) {
+      if (!isBorrowed) {
+        throw readAsAMap(unknown.instance, field);
+      }
+      kept.doubt(read, field);
+    }
+    String why = read.record.whyNotRewritable();
     if (why != null && isBorrowed) {
       kept.refuseMoveFrom(read, why);
     } else if (why != null) {
@@ -318,21 +342,10 @@ public final class PartlyKnownRecords {
     }
   }
 
-  /**
-   * A map shows every field, so it does not say which ones a handler is migrating. Keeping those
-   * would have them migrated again, and dropping the others would lose a newer jar's data.
-   */
-  private @Nullable String whyNotKept(Read read, Object instance, List<String> fields)
-      throws IOException {
-    for (StoredRecord<?> other : otherClassesOf(read)) {
-      for (String field : fields) {
-        if (read.record.isAmong(other.fieldsRead().possible(), instance, field)) {
-          return "a stored %s has the unknown field %s, and was also read as a map or as a class with no getters, so it is not clear whether that field was migrated; %s"
-              .formatted(instance.getClass().getName(), field, IF_REMOVED);
-        }
-      }
-    }
-    return read.record.whyNotRewritable();
+  private static IOException readAsAMap(Object instance, String field) {
+    return new IOException(
+        "a stored %s has the unknown field %s, and was also read as a map or as a class with no getters, so it is not clear whether that field was migrated; %s"
+            .formatted(instance.getClass().getName(), field, IF_REMOVED));
   }
 
   /**
@@ -343,6 +356,16 @@ public final class PartlyKnownRecords {
    */
   public void finish(BiConsumer<String, byte[]> store) {
     try {
+      Set<Doubt<Read>> doubts = new LinkedHashSet<>(leftBehind);
+      borrowed.values().forEach(kept -> doubts.addAll(kept.doubts()));
+      for (Doubt<Read> doubt : doubts) {
+        Read lender = doubt.lender();
+        byte[] next = written.get(lender.name);
+        if (superseded.contains(lender)
+            && (next == null || !lender.record.staysIn(next, doubt.field()))) {
+          throw readAsAMap(lender.record.value(), doubt.field());
+        }
+      }
       for (var value : borrowed.entrySet()) {
         store.accept(value.getKey(), value.getValue().settle(superseded));
       }
@@ -405,23 +428,16 @@ public final class PartlyKnownRecords {
     return unknown;
   }
 
-  /** A field that the run has read through another class is one that it is migrating from. */
   private Unknown unknownFields(Read read, Object instance) throws IOException {
-    Map<String, TokenBuffer> fields = new LinkedHashMap<>(read.record.unknownFieldsOf(instance));
-    for (StoredRecord<?> other : otherClassesOf(read)) {
-      for (String field : List.copyOf(fields.keySet())) {
-        if (read.record.isAmong(other.fieldsRead().declared(), instance, field)) {
-          fields.remove(field);
-        }
-      }
-    }
-    return new Unknown(read, instance, fields);
+    return new Unknown(read, instance, otherReadsOf(read).toKeep(instance));
   }
 
-  private List<StoredRecord<?>> otherClassesOf(Read read) {
-    return reads.getOrDefault(read.name, Map.of()).values().stream()
-        .<StoredRecord<?>>map(other -> other.record)
-        .filter(other -> other.value().getClass() != read.record.value().getClass())
-        .toList();
+  private OtherReads otherReadsOf(Read read) {
+    return new OtherReads(
+        read.record,
+        reads.getOrDefault(read.name, Map.of()).values().stream()
+            .<StoredRecord<?>>map(other -> other.record)
+            .filter(other -> other.value().getClass() != read.record.value().getClass())
+            .toList());
   }
 }

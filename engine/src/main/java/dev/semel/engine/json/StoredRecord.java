@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -130,8 +131,12 @@ final class StoredRecord<T> {
 
   /** Whether an instance's unknown field is among those of another read of the record. */
   boolean isAmong(FieldPaths other, Object instance, String field) throws IOException {
-    unchanged();
     if (storedPaths == null) {
+      try {
+        unchanged();
+      } catch (JsonMappingException _) {
+        // The objects of a class that is only ever read have no known places.
+      }
       storedPaths = FieldPaths.of(Trees.parse(json));
     }
     WrittenObject place = places.get(instance);
@@ -139,6 +144,14 @@ final class StoredRecord<T> {
     return (place != null && storedPaths.has(place.names(), field))
         ? other.has(place.names(), field)
         : other.hasAnywhere(field);
+  }
+
+  /** Whether a later version still has every value of this name. It runs no application code. */
+  boolean staysIn(byte[] next, String field) throws IOException {
+    Map<JsonNode, Integer> missing = new HashMap<>();
+    Trees.parse(json).findValues(field).forEach(it -> missing.merge(it, 1, Integer::sum));
+    Trees.parse(next).findValues(field).forEach(it -> missing.merge(it, -1, Integer::sum));
+    return missing.values().stream().allMatch(count -> count <= 0);
   }
 
   /** Whether {@code next} is a later version of this value, and no value of another kind. */

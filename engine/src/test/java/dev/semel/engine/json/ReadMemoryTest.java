@@ -1,8 +1,5 @@
 package dev.semel.engine.json;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.semel.engine.json.PartlyKnownRecordsTest.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,8 +12,11 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a run holds on to of the records that it has read through a smaller class. */
 class ReadMemoryTest {
