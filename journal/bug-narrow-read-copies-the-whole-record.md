@@ -12,7 +12,7 @@ and soon got 413.
 **Fix.** They enter another record only if the run goes on to put or delete the one that they were read from, since otherwise that still has them. A whole record that is put
 inside another leaves its own behind.
 
-**Cost.** An older jar's copy lacks the newer fields, as in every release. A run that reads its own copy back as bytes still sees them, since its end decides.
+**Cost.** An older jar's copy lacks the newer fields, as in every release.
 
 **What is left.** After `put("history", List.of(order))` and `delete("order")`, an older jar has lost the order's newer fields. After `put("old", head)` and
 `delete("order")`, the head has the order's other fields. Each has the bytes and the calls of a handler that wants just that.

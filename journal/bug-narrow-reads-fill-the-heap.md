@@ -6,9 +6,9 @@
 
 **Cause.** Each read copied its unknown fields, at about 25 times their stored size, and the run held them until it ended.
 
-**Fix.** A read only notes that there are some. A write binds the record again to get them, and of the records that it copies from, it holds one's at a time. A query remembers no reads.
+**Fix.** A read only notes that there are some. A write binds the record again to get them, [if it needs them](bug-copies-fetch-unknown-fields.md). A query remembers no reads.
 
-**Cost.** A write that copies objects from several records binds each again. Other handlers [held the objects that they had read](bug-command-holds-all-that-it-reads.md).
+**Cost.** A write that moves objects from several records binds each again. Other handlers [held the objects that they had read](bug-command-holds-all-that-it-reads.md).
 
 The query then still [started afresh for every few records](bug-costly-run-restarts-for-each-record.md).
 

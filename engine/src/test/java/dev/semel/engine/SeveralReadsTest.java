@@ -157,7 +157,7 @@ class SeveralReadsTest {
   @Test
   void aRecordThatWasAlsoReadAsAMapIsNeitherRewrittenNorMovedWithoutItsFields() {
     record Loose(Object lines) {}
-    for (Class<?> type : List.of(Map.class, Object.class, Loose.class)) {
+    for (Class<?> type : List.of(Map.class, Object.class, Loose.class, byte[].class)) {
       for (String name : List.of("order", "moved")) {
         assertFails(
             tx -> {
@@ -284,7 +284,7 @@ class SeveralReadsTest {
   @Test
   void anObjectMovesOutOfAViewThatCannotBeWritten() {
     record View(List<Line> lines) {
-      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      @SuppressWarnings({"UnusedMethod", "EffectivelyPrivate"}) // Jackson calls it.
       public Optional<Line> getFirst() {
         return lines.stream().findFirst();
       }

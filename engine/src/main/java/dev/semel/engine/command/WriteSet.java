@@ -191,7 +191,10 @@ public abstract class WriteSet<R> implements Transaction {
       return Optional.empty();
     }
     byte[] value = partlyKnown.withBorrowedFields(name, stored, type);
-    return Optional.of(type == byte[].class ? type.cast(value) : readLimit.read(name, value, type));
+    return Optional.of(
+        type == byte[].class
+            ? partlyKnown.read(name, value, type)
+            : readLimit.read(name, value, type));
   }
 
   @Override

@@ -1,8 +1,6 @@
 package dev.semel.engine.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.databind.JsonNode;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -173,21 +171,10 @@ final class Likeness {
       return value.toString().hashCode();
     }
     try {
-      return hashInAnyOrder(Trees.parse(Mappers.RECORDS.write(value)));
+      return Trees.hashInAnyOrder(Trees.parse(Mappers.RECORDS.write(value)));
     } catch (IOException _) {
       return 0; // It can be written only as a part of its record.
     }
-  }
-
-  private static int hashInAnyOrder(JsonNode json) {
-    int hash = json.asText().hashCode();
-    for (Map.Entry<String, JsonNode> field : json.properties()) {
-      hash += HashCommon.murmurHash3(field.getKey().hashCode() ^ hashInAnyOrder(field.getValue()));
-    }
-    for (int i = 0; json.isArray() && i < json.size(); i++) {
-      hash += HashCommon.murmurHash3(hashInAnyOrder(json.get(i)));
-    }
-    return hash;
   }
 
   /** For two unequal values of one of the JDK's classes. A format may round a time. */

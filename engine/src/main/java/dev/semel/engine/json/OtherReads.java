@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** What a run's reads of a record as other classes say about the fields that one class lacks. */
-record OtherReads(StoredRecord<?> record, List<StoredRecord<?>> others) {
+record OtherReads(StoredRecord<?> record, List<StoredRecord<?>> others, boolean wasReadAsBytes) {
   /** A field that the run has read through another class is one that it is migrating from. */
   Map<String, TokenBuffer> toKeep(Object instance) throws IOException {
     Map<String, TokenBuffer> fields = new LinkedHashMap<>(record.unknownFieldsOf(instance));
@@ -26,11 +26,13 @@ record OtherReads(StoredRecord<?> record, List<StoredRecord<?>> others) {
   }
 
   /**
-   * A map shows every field, so it does not say which ones a handler is migrating. Keeping those
-   * would have them migrated again, and dropping the others would lose a newer jar's data.
+   * A map or the bytes show every field, so they do not say which ones a handler is migrating.
+   * Keeping those would have them migrated again, and dropping the others would lose a newer jar's
+   * data.
    */
   List<String> inDoubt(Object instance, Map<String, TokenBuffer> fields) throws IOException {
-    return among(FieldsRead::possible, instance, UnknownFields.namesWithValues(fields));
+    List<String> names = UnknownFields.namesWithValues(fields);
+    return wasReadAsBytes ? names : among(FieldsRead::possible, instance, names);
   }
 
   private List<String> among(

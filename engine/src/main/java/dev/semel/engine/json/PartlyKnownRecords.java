@@ -65,6 +65,7 @@ public final class PartlyKnownRecords {
   /** The latest by name, and then by class, since a handler may read a record as several types. */
   private final Map<String, Map<Class<?>, Read>> reads = new HashMap<>();
 
+  private final Set<String> readAsBytes = new HashSet<>();
   private @Nullable RepeatedReads repeats;
 
   /** How often each record has been deleted. */
@@ -115,8 +116,12 @@ public final class PartlyKnownRecords {
     isReadOnly = true;
   }
 
-  /** Binds a record. The array must not change afterwards. */
+  /** Binds a record. The array must not change afterwards, unless it is the value itself. */
   public <T> T read(String name, byte[] json, Class<T> type) {
+    if (type == byte[].class) {
+      readAsBytes.add(name);
+      return type.cast(json);
+    }
     StoredRecord<T> record = new StoredRecord<>(json, type);
     if (isReadOnly) {
       return record.value();
@@ -344,7 +349,7 @@ public final class PartlyKnownRecords {
 
   private static IOException readAsAMap(Object instance, String field) {
     return new IOException(
-        "a stored %s has the unknown field %s, and was also read as a map or as a class with no getters, so it is not clear whether that field was migrated; %s"
+        "a stored %s has the unknown field %s, and was also read as a map, as bytes or as a class with no getters, so it is not clear whether that field was migrated; %s"
             .formatted(instance.getClass().getName(), field, IF_REMOVED));
   }
 
@@ -438,6 +443,7 @@ public final class PartlyKnownRecords {
         reads.getOrDefault(read.name, Map.of()).values().stream()
             .<StoredRecord<?>>map(other -> other.record)
             .filter(other -> other.value().getClass() != read.record.value().getClass())
-            .toList());
+            .toList(),
+        readAsBytes.contains(read.name));
   }
 }

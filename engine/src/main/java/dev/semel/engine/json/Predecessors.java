@@ -24,7 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class Predecessors {
   private record Place(@Nullable WrittenObject owner, List<Object> path, Class<?> type) {}
 
-  private record Form(Class<?> type, JsonNode json) {}
+  record Form(Class<?> type, JsonNode json) {
+    @Override
+    public int hashCode() {
+      return Trees.hashInAnyOrder(json);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Form form && type == form.type && json.equals(form.json);
+    }
+  }
 
   private record Key(Class<?> type, List<?> values) {}
 
@@ -83,6 +93,9 @@ final class Predecessors {
    * its edited version; or null.
    */
   @Nullable WrittenObject inDoubt(Predicate<WrittenObject> matters) {
+    if (gone.stream().noneMatch(matters)) {
+      return null;
+    }
     Set<WrittenObject> displaced = new HashSet<>();
     Set<Form> equalElements = new HashSet<>();
     Map<Key, Set<Place>> holdersOfNew = new HashMap<>();

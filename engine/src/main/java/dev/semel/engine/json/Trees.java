@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,6 +40,18 @@ final class Trees {
                         ? "$0"
                         : Character.toString(HexFormat.fromHexDigits(it.group(1))));
     return JsonSource.RECORD.newFactory().createParser(text);
+  }
+
+  /** A tree's own hash takes few values if its numbers are small. */
+  static int hashInAnyOrder(JsonNode json) {
+    int hash = json.isContainerNode() ? 0 : HashCommon.murmurHash3(json.hashCode());
+    for (Map.Entry<String, JsonNode> field : json.properties()) {
+      hash += HashCommon.murmurHash3(field.getKey().hashCode() ^ hashInAnyOrder(field.getValue()));
+    }
+    for (int i = 0; json.isArray() && i < json.size(); i++) {
+      hash += HashCommon.murmurHash3(hashInAnyOrder(json.get(i)));
+    }
+    return hash;
   }
 
   /** Whether {@code next} has every value of {@code old}, but for nulls and the fields named. */

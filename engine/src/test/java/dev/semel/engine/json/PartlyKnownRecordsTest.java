@@ -13,10 +13,14 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -293,6 +297,16 @@ class PartlyKnownRecordsTest {
                 Cart.class,
                 old -> new Cart(old.lines.stream().map(it -> it.with(2)).toList())))
         .isEqualTo(stored.replace("'count':1", "'count':2"));
+  }
+
+  @Test
+  void objectsOfSmallNumbersHaveDifferentHashes() throws IOException {
+    Set<Integer> hashes = new HashSet<>();
+    for (int i = 0; i < 10_000; i++) {
+      JsonNode point = Trees.parse(json("{'x':%d,'y':%d}".formatted(i % 100, i / 100)));
+      hashes.add(new Predecessors.Form(Object.class, point).hashCode());
+    }
+    assertThat(hashes.size()).isGreaterThan(9_900);
   }
 
   private <T> void assertInDoubt(String stored, Class<T> type, UnaryOperator<T> change) {

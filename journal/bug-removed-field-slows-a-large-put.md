@@ -1,0 +1,13 @@
+# A removed field slowed a large put
+
+**Found by** a model, testing from outside.
+
+**How it showed.** A record had 30,000 points with a null field that their class had lost. A command that moved each point was stopped as hung.
+
+**Cause.** Objects were looked up by Jackson's hash of their JSON, which takes few values for small numbers. The search for doubtful objects also ran when none had a value to lose.
+
+**Fix.** The hash mixes its parts, and that search is skipped.
+
+**Cost.** Such a put still binds and writes its record again, so it takes several times as long as one with no unknown field.
+
+**Test.** `PartlyKnownRecordsTest.objectsOfSmallNumbersHaveDifferentHashes`.
