@@ -6,8 +6,10 @@
 
 **Cause.** Each put bound its sources again and held their unknown fields, in case the run deleted a source later. Only the last source's fields were cached.
 
-**Fix.** A put only notes which objects it borrowed. Their fields are fetched when the run puts or deletes the source, or reads the copy back, and are then held as bytes. The cache holds 2 MiB of sources.
+**Fix.** Unknown fields [no longer go to another record](bug-moves-drop-newer-fields.md). So a put binds no record again but the one that it replaces.
 
-**Cost.** A read of the source as a map now puts a move in doubt even if it comes after the copy's put. Moves that take turns among more than 2 MiB of sources still bind them again.
+**Cost.** An older jar's copy or move lacks the newer fields, as in every release.
 
-**Test.** `ReadMemoryTest`. Its test that allowed one source's fields after a copy now allows none.
+**Tried and failed.** Fetching the fields only at a move, through a cache, cured these commands. Moves that took turns among large records still bound them again.
+
+**Test.** `ReadMemoryTest`.

@@ -6,8 +6,10 @@
 
 **Cause.** A `get` of a copy had every field that might yet move there. Once a class bound one, it was the value's own.
 
-**Fix.** Until the source is put or deleted, a `get` has only those of them that its class leaves unknown. If a map or the bytes were read without a field, the copy is written again, and the field then leaves its source, the run fails.
+**Fix.** Unknown fields [no longer go to another record](bug-moves-drop-newer-fields.md).
 
-**Cost.** Such a `get` binds the copy a few more times.
+**Cost.** An older jar's copy or move lacks the newer fields, as in every release.
 
-**Test.** `SeveralReadsTest.aCopyThatIsReadBackShowsNoFieldThatWasLeftOutOfIt` and `ifItThenMovesItKeepsWhatStayedUnknownOrTheRunFails`.
+**Tried and failed.** Showing a `get` only the fields that its class left unknown cured it, but made some moves fail.
+
+**Test.** `SeveralReadsTest.aCopyThatIsReadBackShowsNoFieldThatWasLeftOutOfIt`.

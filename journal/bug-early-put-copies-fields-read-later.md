@@ -6,8 +6,8 @@
 
 **Cause.** Which fields another class knows was asked only at the first `put`, and the second counted as a move.
 
-**Fix.** It is asked again when the source is put or deleted.
+**Fix.** Unknown fields [no longer go to another record](bug-moves-drop-newer-fields.md).
 
-**Cost.** None.
+**Cost.** An older jar's copy or move lacks the newer fields, as in every release.
 
 **Test.** `SeveralReadsTest.aCopyTakesNoFieldThatTheRunGoesOnToReadThroughAnotherClass`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a run gets 500 until the class knows the field or names it in `@JsonIgnoreProperties`. Keeping the field would make a handler that migrates it through a map do so at every command.
 
-**Test.** `SeveralReadsTest.aRecordThatWasAlsoReadAsAMapIsNeitherRewrittenNorMovedWithoutItsFields`.
+**Test.** `SeveralReadsTest.aRecordThatWasAlsoReadAsAMapIsNotRewrittenWithoutItsFields`.

@@ -10,4 +10,4 @@
 
 **Cost.** A run that only logs or copies the bytes fails too, if it writes the record back with unknown fields. The changelog has the step.
 
-**Test.** `SeveralReadsTest.aRecordThatWasAlsoReadAsAMapIsNeitherRewrittenNorMovedWithoutItsFields`.
+**Test.** `SeveralReadsTest.aRecordThatWasAlsoReadAsAMapIsNotRewrittenWithoutItsFields`.

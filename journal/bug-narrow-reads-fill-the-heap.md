@@ -8,7 +8,7 @@
 
 **Fix.** A read only notes that there are some. A write binds the record again to get them, [if it needs them](bug-copies-fetch-unknown-fields.md). A query remembers no reads.
 
-**Cost.** A write that moves objects from several records binds each again. Other handlers [held the objects that they had read](bug-command-holds-all-that-it-reads.md).
+**Cost.** Other handlers [held the objects that they had read](bug-command-holds-all-that-it-reads.md).
 
 The query then still [started afresh for every few records](bug-costly-run-restarts-for-each-record.md).
 

@@ -6,8 +6,8 @@
 
 **Cause.** A read made the run forget that the name had been deleted, and that the fields of its copy were only borrowed.
 
-**Fix.** Each read notes the deletions before it, and the records that lent its fields.
+**Fix.** Each read notes the deletions before it. Unknown fields [no longer go to another record](bug-moves-drop-newer-fields.md).
 
-**Cost.** A borrowed field stays in such a copy if one of the copy's own has the same name.
+**Cost.** An older jar's copy or move lacks the newer fields, as in every release.
 
-**Test.** `SeveralReadsTest.theFieldsOfADeletedRecordStayGoneWhenItsNameIsUsedAgain` and `aCopyThatIsReadBackAndRewrittenHasTheFieldsOnlyIfItWasMoved`.
+**Test.** `SeveralReadsTest.theFieldsOfADeletedRecordStayGoneWhenItsNameIsUsedAgain` and `aCopyThatIsReadBackShowsNoFieldThatWasLeftOutOfIt`.

@@ -6,8 +6,8 @@
 
 **Cause.** The second read displaced the first, so deleting the record did not count as a move of the first one's objects.
 
-**Fix.** A write ends every read of its record. Two reads that give objects of the same classes count as one.
+**Fix.** Two reads that give objects of the same classes count as one, so writing either back keeps the fields. The move itself is [open again](bug-moves-drop-newer-fields.md), since its fix was undone.
 
 **Cost.** None.
 
-**Test.** `SeveralReadsTest.aRecordThatIsReadAsAClassAndItsSupertypeMovesWithItsFields`.
+**Test.** `SeveralReadsTest.aRecordThatIsReadAsAClassAndItsSupertypeKeepsItsFields`.

@@ -18,7 +18,7 @@ fields and maps too. The error names the field, and naming it in `@JsonIgnorePro
 **Why there is no fix for the rest.** A jar that is older than the field and one that has removed it can be the same bytes, and read the same record. A
 renamed object must keep the field, and a replacement must not take it. Either guess would silently damage a newer jar's confirmed data.
 
-**Tried and failed.** [Storing each record's class](bug-narrow-read-copies-the-whole-record.md) changed nothing here, since it has one name with and without the field. Nor would its fields or the
+**Tried and failed.** [Storing each record's class](bug-moves-drop-newer-fields.md) changed nothing here, since it has one name with and without the field. Nor would its fields or the
 order of the jars help. Jar A, then B with the field, then A again is a roll-back that must keep it, or a release that has removed it.
 
 **Test.** `UnknownFieldsTest.anElementWhoseClassHasLostAFieldCanBeChanged` and `PartlyKnownRecordsTest`, whose

@@ -6,8 +6,8 @@
 
 **Cause.** The field was unknown to `Head`, and no other class declared it, so the order's put counted as its move.
 
-**Fix.** A field that another of the run's classes ignores by name at that place does not move to another record. In its own record a class that lacks it still keeps it.
+**Fix.** Unknown fields [no longer go to another record](bug-moves-drop-newer-fields.md).
 
-**Cost.** None.
+**Cost.** An older jar's copy or move lacks the newer fields, as in every release.
 
 **Test.** `SeveralReadsTest.aFieldThatIsRemovedFromARecordDoesNotMoveToItsSummary`.

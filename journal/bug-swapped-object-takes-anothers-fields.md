@@ -9,7 +9,7 @@ under their old names, and so passed to other objects.
 
 **Cause.** Only JSON trees were compared, and in those an object that replaces another in a field looks like that one, edited.
 
-**Fix.** An unknown field belongs to the instance that it was read with, and is written wherever that [moves](bug-narrow-read-copies-the-whole-record.md). An object from the input, an outcome or another
+**Fix.** An unknown field belongs to the instance that it was read with, and is written wherever that moves in [its record](bug-moves-drop-newer-fields.md). An object from the input, an outcome or another
 record takes no fields of the one that it replaces. One that the handler constructs takes those of a stored one that is gone only if it is a copy of it, or has
 its texts and IDs. With weaker signs, `put` throws.
 
@@ -19,7 +19,7 @@ writes each value twice. Every run keeps a list of the objects that it has bound
 **Why there is no fix for the rest.** `last = new Payment("EUR", 2)` may correct the stored payment in euros, or record another. The bytes and the calls are
 the same. It counts as an edit, since refusing it would refuse every change of an amount.
 
-**Tried and failed.** [Storing each record's class](bug-narrow-read-copies-the-whole-record.md) changed nothing here. One class wrote the record in both cases, and what differs is only what the handler means.
+**Tried and failed.** [Storing each record's class](bug-moves-drop-newer-fields.md) changed nothing here. One class wrote the record in both cases, and what differs is only what the handler means.
 
 **Test.** `UnknownFieldsTest.anObjectThatReplacesAnotherInAFieldTakesNoneOfItsFields` and `PartlyKnownRecordsTest`, whose
 `anObjectThatReplacesOneWithTheSameLabelsTakesNoneOfItsFields` is expected to fail.

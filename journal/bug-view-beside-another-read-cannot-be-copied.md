@@ -6,8 +6,8 @@
 
 **Cause.** Any put of the source counted as a move of the map's fields. To find an object's place, its view was written.
 
-**Fix.** A field in doubt stays behind if the source's last version still has every value of that name. An object of a view that cannot be written has no known place, so its fields are matched by name.
+**Fix.** Unknown fields [no longer go to another record](bug-moves-drop-newer-fields.md). So a copy needs no object's place.
 
-**Cost.** A run that also changes such a value still fails. The changelog has the step.
+**Cost.** An older jar's copy or move lacks the newer fields, as in every release.
 
-**Test.** `SeveralReadsTest.aFieldThatWasAlsoReadInAMapIsInNoDoubtIfItsRecordKeepsIt` and `anObjectMovesOutOfAViewThatCannotBeWritten`.
+**Test.** `SeveralReadsTest.aViewsObjectIsCopiedThoughItsRecordIsRewrittenAsMaps` and `anObjectMovesOutOfAViewThatCannotBeWritten`.

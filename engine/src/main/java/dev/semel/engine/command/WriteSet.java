@@ -123,7 +123,6 @@ public abstract class WriteSet<R> implements Transaction {
   public final byte[] decide(Function<Transaction, Object> handler) {
     try {
       byte[] reply = ValueJson.write(handler.apply(this));
-      partlyKnown.finish(this::complete);
       spend(reply.length);
       return reply;
     } finally {
@@ -190,11 +189,10 @@ public abstract class WriteSet<R> implements Transaction {
     if (stored == null) {
       return Optional.empty();
     }
-    byte[] value = partlyKnown.withBorrowedFields(name, stored, type);
     return Optional.of(
         type == byte[].class
-            ? partlyKnown.read(name, value, type)
-            : readLimit.read(name, value, type));
+            ? partlyKnown.read(name, stored, type)
+            : readLimit.read(name, stored, type));
   }
 
   @Override
@@ -308,18 +306,6 @@ public abstract class WriteSet<R> implements Transaction {
       int index = touch(name);
       spend(value == null ? 0 : value.length);
       records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
-    }
-  }
-
-  /** Gives a value that was put the unknown fields that have moved to it since. */
-  private void complete(String name, byte[] value) {
-    synchronized (lock) {
-      int index = placeOf(name);
-      Touched<R> record = index < records.size() ? records.get(index) : null;
-      if (record != null && record.value != null) {
-        spend(value.length - record.value.length);
-        records.set(index, new Touched<>(name, record.row, true, value, record.lifetime));
-      }
     }
   }
 

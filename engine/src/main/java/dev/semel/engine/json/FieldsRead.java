@@ -1,6 +1,5 @@
 package dev.semel.engine.json;
 
-import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
@@ -14,24 +13,22 @@ import java.util.function.Predicate;
  *
  * @param declared those that a class names
  * @param possible also those that it may have seen in a map, or in an object that cannot be placed
- * @param ignored those that a class names in {@code @JsonIgnoreProperties}
  */
-record FieldsRead(FieldPaths declared, FieldPaths possible, FieldPaths ignored) {
-  /** The names that a class takes, those of them that it has no getter for, and those it drops. */
-  private record Names(List<String> all, List<String> hidden, List<String> ignored) {}
+record FieldsRead(FieldPaths declared, FieldPaths possible) {
+  /** The names under which a class takes fields, and those of them that it has no getter for. */
+  private record Names(List<String> all, List<String> hidden) {}
 
   private static final ClassValue<Names> NAMES =
       new ClassValue<>() {
         @Override
         protected Names computeValue(Class<?> type) {
-          Names names = new Names(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+          Names names = new Names(new ArrayList<>(), new ArrayList<>());
           if (ApplicationTypes.of(type).isEmpty()) {
             return names;
           }
           DeserializationConfig config = Mappers.RECORDS.reader(Object.class).getConfig();
-          BeanDescription description = config.introspect(config.constructType(type));
-          names.ignored.addAll(RecordComponents.ignored(config, description));
-          for (BeanPropertyDefinition property : description.findProperties()) {
+          for (BeanPropertyDefinition property :
+              config.introspect(config.constructType(type)).findProperties()) {
             if (property.couldDeserialize()) {
               names.all.add(property.getName());
               names.all.addAll(Aliases.of(property));
@@ -44,23 +41,15 @@ record FieldsRead(FieldPaths declared, FieldPaths possible, FieldPaths ignored) 
         }
       };
 
-  /** Whether some class takes or drops a field by this name. */
-  boolean names(String field) {
-    return declared.hasAnywhere(field) || ignored.hasAnywhere(field);
-  }
-
   /** Writing the value shows where its objects and maps are. */
   static FieldsRead of(Class<?> type, JsonNode stored, WrittenObject.Tree written) {
     FieldsRead read = ofTop(type, stored, NAMES.get(type).hidden::contains);
     read.possible.add(written.json());
     for (WrittenObject object : written.objects()) {
       FieldPaths place = read.declared;
-      FieldPaths ignored = read.ignored;
       for (String name : object.names()) {
         place = place.add(name);
-        ignored = ignored.add(name);
       }
-      NAMES.get(object.type()).ignored.forEach(ignored::add);
       object.json().fieldNames().forEachRemaining(place::add);
       NAMES.get(object.type()).all.forEach(place::add);
     }
@@ -77,8 +66,7 @@ record FieldsRead(FieldPaths declared, FieldPaths possible, FieldPaths ignored) 
   }
 
   private static FieldsRead ofTop(Class<?> type, JsonNode stored, Predicate<String> isHidden) {
-    FieldsRead read = new FieldsRead(new FieldPaths(), new FieldPaths(), new FieldPaths());
-    NAMES.get(type).ignored.forEach(read.ignored::add);
+    FieldsRead read = new FieldsRead(new FieldPaths(), new FieldPaths());
     NAMES.get(type).all.forEach(read.declared::add);
     stored.forEachEntry(
         (name, value) -> {

@@ -18,13 +18,6 @@ record OtherReads(StoredRecord<?> record, List<StoredRecord<?>> others, boolean 
     return fields;
   }
 
-  /** One that another class ignores by name was removed on purpose, so it moves nowhere. */
-  Map<String, TokenBuffer> toLend(Object instance) throws IOException {
-    Map<String, TokenBuffer> fields = toKeep(instance);
-    among(FieldsRead::ignored, instance, fields.keySet()).forEach(fields::remove);
-    return fields;
-  }
-
   /**
    * A map or the bytes show every field, so they do not say which ones a handler is migrating.
    * Keeping those would have them migrated again, and dropping the others would lose a newer jar's

@@ -1,9 +1,6 @@
 package dev.semel.engine.json;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.util.TokenBuffer;
-import dev.semel.engine.json.KeptFields.Doubt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -11,11 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,31 +18,15 @@ import org.jspecify.annotations.Nullable;
  * The records that one run has read, as classes that may lack some of their fields. Such a field
  * belongs to the object that it was read with, and is written with that object or its successor. So
  * an older jar does not drop what a newer one has added. A class may also be a smaller view of a
- * record, so its fields go into another record only with a move. Only the handler's thread may use
- * this.
+ * record, so no such field goes into another record. Only the handler's thread may use this.
  */
 public final class PartlyKnownRecords {
-  /** One version of a record, as one class. */
-  private static final class Read {
-    final String name;
-    final StoredRecord<?> record;
-
-    /** How often the run had deleted the record before. */
-    final int deletions;
-
-    /** By field, if the run has put this version with fields that it borrowed. */
-    final Map<String, Set<Read>> lenders;
-
-    /** The instances whose fields other records have borrowed. */
-    final List<Object> lent = new ArrayList<>(0);
-
-    Read(String name, StoredRecord<?> record, int deletions, Map<String, Set<Read>> lenders) {
-      this.name = name;
-      this.record = record;
-      this.deletions = deletions;
-      this.lenders = lenders;
-    }
-  }
+  /**
+   * One version of a record, as one class.
+   *
+   * @param deletions how often the run had deleted the record before
+   */
+  private record Read(String name, StoredRecord<?> record, int deletions) {}
 
   /** The fields of one object that was read, which its successor is to keep. */
   private record Unknown(Read read, Object instance, Map<String, TokenBuffer> fields) {
@@ -71,45 +50,12 @@ public final class PartlyKnownRecords {
   /** How often each record has been deleted. */
   private final Map<String, Integer> deletions = new HashMap<>();
 
-  /** By name, the reads since the run last put or deleted it. */
-  private final Map<String, List<Read>> current = new HashMap<>();
-
-  /** The reads whose records the run has since put or deleted, so that their objects may move. */
-  private final Set<Read> superseded = new HashSet<>();
-
-  /** By the name under which the value was put. */
-  private final Map<String, KeptFields<Read>> borrowed = new HashMap<>();
-
   /** The read that each object came from. It is null until some read is only partly known. */
   private @Nullable IdentityHashMap<Object, Read> origins;
 
   private final GivenObjects given = new GivenObjects();
 
-  /** Fields that a borrower was read without, before it was put again or deleted. */
-  private final Set<Doubt<Read>> leftBehind = new LinkedHashSet<>();
-
-  /** By name, what the run has put since some read was only partly known. */
-  private final Map<String, byte[]> written = new HashMap<>();
-
-  private final Loans<Read> loans = new Loans<>();
-  private final RecentLenders recentLenders = new RecentLenders();
-
   private boolean isReadOnly;
-
-  /** A record as the run sees it: one that it has put has the fields that may yet move there. */
-  public byte[] withBorrowedFields(String name, byte[] json, Class<?> type) {
-    KeptFields<Read> kept = allBorrowedBy(name);
-    try {
-      return kept == null ? json : kept.shownTo(type, superseded);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private @Nullable KeptFields<Read> allBorrowedBy(String name) {
-    loans.lendersTo(name).forEach(lender -> fetch(name, lender));
-    return borrowed.get(name);
-  }
 
   /** Says that the run will write nothing, so that its reads need not be remembered. */
   public void onReadOnly() {
@@ -133,10 +79,9 @@ public final class PartlyKnownRecords {
       repeats.add(earlier.record, record);
       return record.value();
     }
-    Read read = new Read(name, record, deletions.getOrDefault(name, 0), lendersOf(name));
+    Read read = new Read(name, record, deletions.getOrDefault(name, 0));
     sameName.put(record.value().getClass(), read);
     allReads.add(read);
-    current.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(read);
     if (origins != null) {
       index(read, origins);
     } else if (record.isPartlyKnown()) {
@@ -177,15 +122,6 @@ public final class PartlyKnownRecords {
     return origins != null;
   }
 
-  private Map<String, Set<Read>> lendersOf(String name) {
-    KeptFields<Read> kept = allBorrowedBy(name);
-    try {
-      return kept == null ? Map.of() : kept.lendersByName();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   private boolean isDeleted(Read read) {
     return read.deletions < deletions.getOrDefault(read.name, 0);
   }
@@ -204,56 +140,13 @@ public final class PartlyKnownRecords {
 
   public void onDeleted(String name) {
     deletions.merge(name, 1, Integer::sum);
-    onWritten(name);
-  }
-
-  private void onWritten(String name) {
-    written.remove(name);
-    KeptFields<Read> replaced = borrowed.remove(name);
-    if (replaced != null) {
-      leftBehind.addAll(replaced.withheld());
-    }
-    loans.lendersTo(name).forEach(lender -> loans.remove(name, lender));
-    List<Read> ended = current.remove(name);
-    if (origins != null && ended != null) {
-      for (Read read : ended) {
-        withdrawMigrated(read);
-        superseded.add(read);
-        loans.borrowersFrom(read).forEach(borrower -> fetch(borrower, read));
-      }
-    }
-  }
-
-  /** The run may have read a field through another class after it lent that field. */
-  private void withdrawMigrated(Read read) {
-    if (read.lent.isEmpty() || otherReadsOf(read).others().isEmpty()) {
-      return;
-    }
-    Set<String> unknown = new HashSet<>();
-    try {
-      for (Object instance : read.lent) {
-        unknown.addAll(otherReadsOf(read).toLend(instance).keySet());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    borrowed.values().forEach(kept -> kept.withdraw(read, name -> !unknown.contains(name)));
-    leftBehind.removeIf(it -> it.lender().equals(read) && !unknown.contains(it.field()));
   }
 
   /** The JSON of a value that is to be stored, with the unknown fields of its objects. */
   public byte[] write(String name, Object value) {
     byte[] json = ValueJson.writeRecord(value);
     try {
-      if (origins == null || value instanceof byte[]) {
-        onWritten(name);
-      } else {
-        json = complete(name, value, origins);
-      }
-      if (origins != null) {
-        written.put(name, json);
-      }
-      return json;
+      return origins == null || value instanceof byte[] ? json : complete(name, value, origins);
     } catch (IOException e) {
       throw new UncheckedIOException(
           "a " + value.getClass().getName() + " cannot be written back: " + ValueJson.reason(e), e);
@@ -265,117 +158,39 @@ public final class PartlyKnownRecords {
     WrittenObject.Tree next = WrittenObject.treeOf(value);
     Read replaced = replacedBy(name, value);
     Predecessors predecessors = replaced == null ? null : search(replaced, next, origins);
-    KeptFields<Read> kept = new KeptFields<>(next.bytes());
-    Map<Read, List<WrittenObject>> byLender = new LinkedHashMap<>();
+    KeptFields kept = new KeptFields(next.bytes());
     for (WrittenObject object : next.objects()) {
       WrittenObject old = predecessors == null ? null : predecessors.of(object);
       Object instance = firstOf(object.value);
       Read origin = origins.get(instance);
       if (old != null && replaced != null) {
-        keep(kept, object, unknownFields(replaced, old), false);
-      } else if (origin != null && origin.name.equals(name)) {
-        if (!isDeleted(origin)) {
-          keep(kept, object, unknownFields(origin, instance), false);
-        }
-      } else if (origin != null && origin.record.isPartlyKnown()) {
-        byLender.computeIfAbsent(origin, _ -> new ArrayList<>()).add(object);
+        keep(kept, object, unknownFields(replaced, old));
+      } else if (origin != null && origin.name.equals(name) && !isDeleted(origin)) {
+        keep(kept, object, unknownFields(origin, instance));
       }
     }
-    onWritten(name);
-    if (kept.dependsOnOtherRecords() || !byLender.isEmpty()) {
-      borrowed.put(name, kept);
-    }
-    byLender.forEach((lender, objects) -> loans.add(name, lender, objects));
-    byLender.keySet().stream().filter(superseded::contains).forEach(lender -> fetch(name, lender));
-    return kept.onlyFrom(superseded);
+    return kept.toJson();
   }
 
-  /** This binds the lender again, so it waits for a move, or for a read of the borrower. */
-  private void fetch(String borrower, Read lender) {
-    KeptFields<Read> kept = requireNonNull(borrowed.get(borrower));
-    try {
-      borrow(kept, lender, loans.remove(borrower, lender));
-    } catch (IOException | UncheckedIOException e) {
-      kept.refuseMoveFrom(lender, String.valueOf(e.getMessage()));
-    }
-  }
-
-  private void borrow(KeptFields<Read> kept, Read lender, List<WrittenObject> objects)
-      throws IOException {
-    recentLenders.onUse(lender.record);
-    for (WrittenObject object : objects) {
-      Object instance = firstOf(object.value);
-      Unknown unknown =
-          isSummary(lender, instance, object)
-              ? new Unknown(lender, instance, Map.of())
-              : new Unknown(lender, instance, otherReadsOf(lender).toLend(instance));
-      keep(kept, object, unknown, true);
-      if (!unknown.fields.isEmpty()) {
-        lender.lent.add(instance);
-      }
-    }
-  }
-
-  /** A whole record that is put inside another stands for it there, as its class shows it. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean isSummary(Read origin, Object instance, WrittenObject object) {
-    return instance == origin.record.value() && !object.isTheRecord();
-  }
-
-  private void keep(
-      KeptFields<Read> kept, WrittenObject object, Unknown unknown, boolean isBorrowed)
-      throws IOException {
-    Read read = unknown.read;
+  private void keep(KeptFields kept, WrittenObject object, Unknown unknown) throws IOException {
     Map<String, TokenBuffer> fields = new LinkedHashMap<>(unknown.fields);
     fields.keySet().removeIf(object.json()::has);
-    for (String field : otherReadsOf(read).inDoubt(unknown.instance, fields)) {
-      if (!isBorrowed) {
-        throw readAsAMap(unknown.instance, field);
-      }
-      kept.doubt(read, field);
+    List<String> inDoubt = otherReadsOf(unknown.read).inDoubt(unknown.instance, fields);
+    if (!inDoubt.isEmpty()) {
+      throw new IOException(
+          "a stored %s has the unknown field %s, and was also read as a map, as bytes or as a class with no getters, so it is not clear whether that field was migrated; %s"
+              .formatted(unknown.instance.getClass().getName(), inDoubt.getFirst(), IF_REMOVED));
     }
-    String why = read.record.whyNotRewritable();
-    if (why != null && isBorrowed) {
-      kept.refuseMoveFrom(read, why);
-    } else if (why != null) {
-      throw new IOException(why);
-    }
+    requireRewritable(unknown.read);
     for (var field : fields.entrySet()) {
-      Set<Read> lenders =
-          isBorrowed ? Set.of(read) : read.lenders.getOrDefault(field.getKey(), Set.of());
-      kept.add(object, field.getKey(), field.getValue(), lenders);
+      kept.add(object, field.getKey(), field.getValue());
     }
   }
 
-  private static IOException readAsAMap(Object instance, String field) {
-    return new IOException(
-        "a stored %s has the unknown field %s, and was also read as a map, as bytes or as a class with no getters, so it is not clear whether that field was migrated; %s"
-            .formatted(instance.getClass().getName(), field, IF_REMOVED));
-  }
-
-  /**
-   * Ends the run, after the handler has returned, with no application code. A record that stays as
-   * it was read gives no unknown field to another.
-   *
-   * @param store takes the name and the final JSON of each value that has another record's objects
-   */
-  public void finish(BiConsumer<String, byte[]> store) {
-    try {
-      Set<Doubt<Read>> doubts = new LinkedHashSet<>(leftBehind);
-      borrowed.values().forEach(kept -> doubts.addAll(kept.doubts()));
-      for (Doubt<Read> doubt : doubts) {
-        Read lender = doubt.lender();
-        byte[] next = written.get(lender.name);
-        if (superseded.contains(lender)
-            && (next == null || !lender.record.staysIn(next, doubt.field()))) {
-          throw readAsAMap(lender.record.value(), doubt.field());
-        }
-      }
-      for (var value : borrowed.entrySet()) {
-        store.accept(value.getKey(), value.getValue().settle(superseded));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("an object cannot be moved: " + ValueJson.reason(e), e);
+  private static void requireRewritable(Read read) throws IOException {
+    String why = read.record.whyNotRewritable();
+    if (why != null) {
+      throw new IOException(why);
     }
   }
 
@@ -390,10 +205,7 @@ public final class PartlyKnownRecords {
   private Predecessors search(
       Read read, WrittenObject.Tree next, IdentityHashMap<Object, Read> origins)
       throws IOException {
-    String why = read.record.whyNotRewritable();
-    if (why != null) {
-      throw new IOException(why);
-    }
+    requireRewritable(read);
     List<WrittenObject> stored = read.record.unchanged().objects();
     for (Object instance : read.record.placeless()) {
       failIfAny(unknownFields(read, instance));

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -58,10 +57,6 @@ final class StoredRecord<T> {
     return value;
   }
 
-  int size() {
-    return json.length;
-  }
-
   List<Object> objects() {
     return objects;
   }
@@ -91,11 +86,6 @@ final class StoredRecord<T> {
       var _ = bindAgain();
     }
     return unknownFields == null ? Map.of() : unknownFields.getOrDefault(instance, Map.of());
-  }
-
-  /** Frees the unknown fields until they are next needed. */
-  void releaseFields() {
-    unknownFields = null;
   }
 
   private RecordBinding<T> bindAgain() {
@@ -144,14 +134,6 @@ final class StoredRecord<T> {
     return (place != null && storedPaths.has(place.names(), field))
         ? other.has(place.names(), field)
         : other.hasAnywhere(field);
-  }
-
-  /** Whether a later version still has every value of this name. It runs no application code. */
-  boolean staysIn(byte[] next, String field) throws IOException {
-    Map<JsonNode, Integer> missing = new HashMap<>();
-    Trees.parse(json).findValues(field).forEach(it -> missing.merge(it, 1, Integer::sum));
-    Trees.parse(next).findValues(field).forEach(it -> missing.merge(it, -1, Integer::sum));
-    return missing.values().stream().allMatch(count -> count <= 0);
   }
 
   /** Whether {@code next} is a later version of this value, and no value of another kind. */

@@ -89,14 +89,9 @@ class FallbacksTest {
         "{'lines':[{'item':'tea','size':1},{'item':'tea','size':null}]}",
         "{'lines':[{'item':'tea','gift':{'size':1}},{'item':'tea','gift':{}}]}"
       })
-  void aRecordThatWasReadWithAFallbackIsNeitherRewrittenNorMoved(String stored) {
+  void aRecordThatWasReadWithAFallbackIsNotRewritten(String stored) {
     Order order = records.read("it", json(stored), Order.class);
     assertThatThrownBy(() -> records.write("it", order)).hasMessageContaining(WHY);
-
-    records.write("copy", order);
-    records.finish((_, _) -> {});
-    records.onDeleted("it");
-    assertThatThrownBy(() -> records.finish((_, _) -> {})).hasMessageContaining(WHY);
   }
 
   @Test

@@ -134,7 +134,7 @@ class PartlyKnownRecordsTest {
   }
 
   @Test
-  void anObjectFromTheInputOrAnotherRecordBringsOnlyItsOwnFields() {
+  void anObjectFromTheInputOrAnotherRecordTakesNoFieldsOfTheOneThatItReplaces() {
     Cart input = new Cart(List.of(new Line("tea", 2)));
     records.onGiven(input);
     assertThat(rewrite(SHELF, Shelf.class, _ -> new Shelf(input.lines.getFirst())))
@@ -143,7 +143,7 @@ class PartlyKnownRecordsTest {
     Line other = records.read("other", json("{'line':" + JAM + "}"), Shelf.class).line;
     records.onDeleted("other");
     assertThat(rewrite(SHELF, Shelf.class, _ -> new Shelf(other)))
-        .isEqualTo("{'line':" + JAM + "}");
+        .isEqualTo("{'line':{'item':'jam','count':1}}");
   }
 
   static class Bean {

@@ -36,13 +36,13 @@ class ReadMemoryTest {
   }
 
   @Test
-  void itHoldsThoseOfOnlyAFewLargeRecordsThatItMovesFrom() {
+  void norOfThoseThatItMovesFrom() {
     byte[] large = json("{'cents':1,'note':'" + "x".repeat(900_000) + "'}");
     for (int day = 0; day < RECORDS; day++) {
       records.write("moved " + day, records.read("day " + day, large, Amount.class));
       records.onDeleted("day " + day);
     }
-    assertThat(held()).filteredOn(TokenBuffer.class::isInstance).hasSizeBetween(1, 2);
+    assertThat(held()).noneMatch(TokenBuffer.class::isInstance);
   }
 
   record Counted(int cents) {
@@ -63,10 +63,9 @@ class ReadMemoryTest {
       records.onDeleted("first");
       records.onDeleted("second");
     }
-    String one = moves ? "{'cents':1,'till':2}" : "{'cents':1}";
     for (int i = 0; i < SALES; i++) {
       assertThat(records.write("pair " + i, List.of(first[i], second[i])))
-          .isEqualTo(json("[" + one + "," + one + "]"));
+          .isEqualTo(json("[{'cents':1},{'cents':1}]"));
     }
     assertThat(Counted.BOUND).hasValueLessThan(10 * SALES);
   }
