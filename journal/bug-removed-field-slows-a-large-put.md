@@ -1,5 +1,7 @@
 # A removed field slowed a large put
 
+Open, for a node that has just started.
+
 **Found by** a model, testing from outside.
 
 **How it showed.** A record had 30,000 points with a null field that their class had lost. A command that moved each point was stopped as hung.
@@ -10,4 +12,6 @@
 
 **Cost.** Such a put still binds and writes its record again, so it takes several times as long as one with no unknown field.
 
-**Test.** `PartlyKnownRecordsTest.objectsOfSmallNumbersHaveDifferentHashes`.
+**What is left.** A warm node now moves each point in 0.5 s. On a busy machine, the first such put after a restart was still stopped as hung.
+
+**Test.** No deterministic one is possible for what is left, which depends on the time that a cold JVM takes. The hash has `PartlyKnownRecordsTest.objectsOfSmallNumbersHaveDifferentHashes`.
