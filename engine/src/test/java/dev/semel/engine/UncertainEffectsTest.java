@@ -232,6 +232,34 @@ class UncertainEffectsTest {
   }
 
   @Test
+  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
+  void aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent() {
+    Service ship = group.services.get("ship");
+    group.destinations =
+        List.of(
+            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", Kind.FENCED, Duration.ZERO));
+    pay.down = true;
+    group.newView().order("o");
+    int earlier = group.commit;
+    pay.down = false;
+    ship.down = true;
+    group.newView().runSeconds(3);
+    copy = List.copyOf(group.log);
+    ship.down = false;
+    group.restore(earlier);
+    group.runSeconds(3);
+    GroupReply unknown = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
+    repeat(((GroupReply.Effects) unknown).effects().getFirst().id());
+    group.runSeconds(3);
+
+    common = copy.size();
+    restoreTheCopy();
+
+    assertThat(ship.actions).containsExactly("o");
+  }
+
+  @Test
   void whatBothHistoriesEmittedIsNotSentByTheOneThatIsKept() {
     Service ship = group.services.get("ship");
     group.destinations =

@@ -215,6 +215,16 @@ class RestoreTest extends RestoreScript {
   }
 
   @Test
+  void theNamedNodeKeepsItsLogIfNoneIsLonger() {
+    LogOutline same = copyOf(RESTORE_MILLIS, 70);
+    GroupLogs logs = new GroupLogs(Map.of(1, same, 2, same, 3, same));
+
+    for (int named = 1; named <= 3; named++) {
+      assertThat(logs.longestWithHistoryOf(named, new Divergence(1, 4, 1))).isEqualTo(named);
+    }
+  }
+
+  @Test
   void aStoppedReplicaTellsANonMemberThatShowsItsCommits() {
     ScriptedNode stray = addNode();
     a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));

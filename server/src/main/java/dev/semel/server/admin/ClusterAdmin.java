@@ -261,6 +261,17 @@ public final class ClusterAdmin implements AutoCloseable {
     }
   }
 
+  /** Asks the nodes that have answered again, all at once and with no wait for a silent node. */
+  Collection<NodeStatus> askAgain(ClusterStatus status) throws IOException {
+    Responses responses =
+        askStatus(
+            status.answers().keySet().stream().map(it -> addressOf(it, status.map())).toList());
+    if (!responses.unreachable().isEmpty()) {
+      throw new IOException(responses.firstUnreachable());
+    }
+    return responses.answers().values();
+  }
+
   /**
    * Where to reach a node. The cluster file's address comes first, because after a move or a
    * restore the map's may lead to another machine.

@@ -10,6 +10,7 @@ import dev.semel.vsr.recovery.RestorePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +54,10 @@ public final class GroupRecovery {
     long busyNanos = start;
     Set<Integer> accepted = new TreeSet<>();
     ClusterStatus now = admin.settledStatus();
-    RestoreClock clock = new RestoreClock(now.answers().values(), System::currentTimeMillis);
     TrialGuard guard = new TrialGuard(admin, now);
     requireEveryNode(guard.check(now));
     requireOwnAddresses(now);
+    RestoreClock clock = new RestoreClock(admin.askAgain(now), System::currentTimeMillis);
     boolean mapRenewed = false;
     while (true) {
       List<NodeEntry> forgotten = forgottenMembers(now);
@@ -91,8 +92,8 @@ public final class GroupRecovery {
    */
   public List<Integer> keep(int node) throws IOException, InterruptedException, TimeoutException {
     ClusterStatus status = admin.settledStatus();
-    RestoreClock clock = new RestoreClock(status.answers().values(), System::currentTimeMillis);
     requireEveryNode(new TrialGuard(admin, status).check(status));
+    RestoreClock clock = new RestoreClock(admin.askAgain(status), System::currentTimeMillis);
     Set<Integer> groups = new TreeSet<>();
     Map<Integer, Map<Integer, RestorePoint>> byKeeper = new TreeMap<>();
     List<String> refusals = new ArrayList<>();
@@ -110,7 +111,7 @@ public final class GroupRecovery {
       }
     }
     for (Map.Entry<Integer, Map<Integer, RestorePoint>> kept : byKeeper.entrySet()) {
-      keepLogs(status, kept.getKey(), kept.getValue(), clock);
+      keepLogs(status, node, kept.getKey(), kept.getValue(), clock);
     }
     // An interrupted run may have left groups that are on their way.
     down(status).stream()
@@ -213,10 +214,19 @@ public final class GroupRecovery {
   }
 
   private void keepLogs(
-      ClusterStatus status, int keeper, Map<Integer, RestorePoint> points, RestoreClock clock)
+      ClusterStatus status,
+      int named,
+      int keeper,
+      Map<Integer, RestorePoint> points,
+      RestoreClock clock)
       throws IOException, InterruptedException, TimeoutException {
     Decision decision = decision(points, keeper, clock);
-    List<Integer> others = answering(status).stream().filter(other -> other != keeper).toList();
+    // A repeat of the command needs the named node's log for as long as another history is left.
+    List<Integer> others =
+        answering(status).stream()
+            .filter(other -> other != keeper)
+            .sorted(Comparator.comparing(other -> other == named))
+            .toList();
     admin.tell(status.map(), others, decision);
     // Until the others have dropped their replicas, one of them could spread the wrong log.
     Predicate<NodeStatus.Group> chosen = replica -> points.containsKey(replica.group());

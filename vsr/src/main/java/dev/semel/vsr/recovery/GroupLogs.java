@@ -113,7 +113,8 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
   }
 
   /**
-   * The node with the newest log among those that agree with the named node's commits.
+   * The node with the newest log among those that agree with the named node's commits. The named
+   * node wins a tie.
    *
    * @throws IllegalArgumentException if that node's log ends before the others part
    */
@@ -131,7 +132,8 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
                         || (rivalsTell
                             && log.base().op() > own.commit().op()
                             && rivals.stream().allMatch(log::conflictsWith))));
-    int longest = newest(agreeing, comparing(LogOutline::votes).thenComparing(LogOutline::last));
+    List<Integer> namedFirst = agreeing.stream().sorted(comparing(node -> node != named)).toList();
+    int longest = newest(namedFirst, comparing(LogOutline::votes).thenComparing(LogOutline::last));
     for (int other : agreeing) {
       if (logOf(other).conflictsWith(logOf(longest))) {
         throw new IllegalArgumentException(
@@ -150,6 +152,7 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
     return new RestorePoint(logOf(node).epoch(), logOf(node).last(), EntryId.NONE, 0);
   }
 
+  /** Of equally new logs, the first in the list. */
   private int newest(List<Integer> nodes, Comparator<LogOutline> inOneEpoch) {
     return nodes.stream()
         .max(comparing(this::logOf, BY_EPOCH.thenComparing(inOneEpoch)))
