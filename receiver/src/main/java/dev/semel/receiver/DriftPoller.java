@@ -1,5 +1,6 @@
 package dev.semel.receiver;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.sql.SQLException;
@@ -18,6 +19,9 @@ final class DriftPoller implements Consumer<DriftPoller.Poll> {
 
   /** Well within the time after which a {@link ClockWatch} takes its process to have been idle. */
   private static final long PERIOD_MILLIS = 100;
+
+  /** However long a poll takes, the service gets a chance to borrow its connection. */
+  private static final long LEAST_PAUSE_MILLIS = 10;
 
   /** A drift of 0.4% shows within this time. A slower one ends leases too seldom to matter. */
   private static final long QUIET_NANOS = SECONDS.toNanos(10);
@@ -38,9 +42,12 @@ final class DriftPoller implements Consumer<DriftPoller.Poll> {
   }
 
   private void pollUntilQuiet(Poll poll) {
+    long beganNanos = System.nanoTime();
     while (goesOn()) {
       try {
-        Thread.sleep(PERIOD_MILLIS);
+        long tookMillis = NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+        Thread.sleep(Math.max(LEAST_PAUSE_MILLIS, PERIOD_MILLIS - tookMillis));
+        beganNanos = System.nanoTime();
         poll.run();
       } catch (SQLException | RuntimeException | InterruptedException e) {
         // A missed reading is safe. At worst the next one ends the leases.

@@ -1,6 +1,8 @@
 package dev.semel.receiver;
 
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * The SQL for the leases of a {@link JdbcReceiver}, and for the identity of their clock.
@@ -55,8 +57,12 @@ final class JdbcLeases {
           .formatted(CLOCK, START);
 
   private final Statements statements;
+  private final JdbcTransaction transaction;
+  private final Duration lockWait;
 
-  JdbcLeases(Statements statements) {
+  JdbcLeases(Statements statements, JdbcTransaction transaction, Duration lockWait) {
+    this.transaction = transaction;
+    this.lockWait = lockWait;
     this.statements = statements;
   }
 
@@ -78,9 +84,23 @@ final class JdbcLeases {
     return identity.substring(0, identity.lastIndexOf('-') + 1);
   }
 
-  /** Begins an era, or takes a turn in the current one, and returns the clock's new identity. */
+  /** Reads the clock in one round trip, and commits. */
+  ClockWatch.Reading readClock(LongSupplier nanos) throws SQLException {
+    long askedNanos = nanos.getAsLong();
+    return transaction.commitWith(
+        "SELECT %s, %s, %s".formatted(CLOCK, NOW_MILLIS, DRIFTS),
+        lockWait,
+        row ->
+            new ClockWatch.Reading(
+                new ClockTime(row.getString(1), row.getLong(2)),
+                row.getLong(3),
+                askedNanos,
+                nanos.getAsLong()));
+  }
+
+  /** Begins an era, or takes a turn in the current one. Commits, and returns the new identity. */
   String renameClock(boolean newEra) throws SQLException {
-    return statements.one(
+    return transaction.commitWith(
         """
         INSERT INTO semel_lease AS old VALUES (-1, -1, 0, %1$s || %2$s || %2$s, 0)
         ON CONFLICT (cluster, grp) DO UPDATE SET clock = CASE
@@ -89,13 +109,21 @@ final class JdbcLeases {
         RETURNING clock
         """
             .formatted(START, RANDOM_PART),
+        lockWait,
         row -> row.getString(1),
         newEra);
   }
 
-  /** Tells the other processes that the clock drifts. This ends no lease. */
+  /** Tells the other processes that the clock drifts, and commits. This ends no lease. */
   void announceDrift() throws SQLException {
-    statements.update("UPDATE semel_lease SET view = view + 1 WHERE cluster = -1 AND grp = -1");
+    // The query gives a row even if a crash of the database has emptied the table.
+    transaction.commitWith(
+        """
+        WITH counted AS (UPDATE semel_lease SET view = view + 1 WHERE cluster = -1 AND grp = -1)
+        SELECT true
+        """,
+        lockWait,
+        row -> row.getBoolean(1));
   }
 
   /** The view must be the fence, and the lease must be on the server's clock. */

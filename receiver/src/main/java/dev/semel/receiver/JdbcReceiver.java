@@ -33,6 +33,9 @@ public final class JdbcReceiver {
 
   private static final String LOCK_NOT_AVAILABLE = "55P03";
 
+  /** A call that cannot follow the clock is refused, or it would go on ending leases for ever. */
+  private static final int MAX_CLOCK_CHANGES_PER_CALL = 10;
+
   /**
    * An era of the clock in which this process has ended every lease. Any that runs in it now was
    * therefore made while the watch was following the clock.
@@ -82,8 +85,9 @@ public final class JdbcReceiver {
         JdbcTransaction transaction = new JdbcTransaction(connection, threshold)) {
       Statements statements = new Statements(connection);
       JdbcTables tables = new JdbcTables(statements, lockWait.limit());
+      JdbcLeases leases = new JdbcLeases(statements, transaction, lockWait.limit());
       try {
-        Answer known = decideWithoutService(call, tables, new JdbcLeases(statements), transaction);
+        Answer known = decideWithoutService(call, tables, leases, transaction);
         if (known != null) {
           if (reportsWhatIsStored(known)) {
             commitOnTheStandbyToo(call, tables, transaction);
@@ -123,7 +127,8 @@ public final class JdbcReceiver {
       Call call, JdbcTables tables, JdbcLeases leases, JdbcTransaction transaction)
       throws SQLException {
     ClockTime lease = call.lease();
-    while (true) {
+    int clockChanges = 0;
+    while (clockChanges < MAX_CLOCK_CHANGES_PER_CALL) {
       transaction.begin();
       // This is read first, or the gate could show leases from before another thread joined.
       Era era = joined;
@@ -135,8 +140,9 @@ public final class JdbcReceiver {
       if (call.view() < gate.fence()) {
         return new Answer.StaleView(gate.fence());
       }
-      ClockWatch watch = followClock(call, era, gate.reading(), leases, transaction);
+      ClockWatch watch = followClock(era, gate.reading(), leases);
       if (watch == null) {
+        clockChanges++;
         continue;
       }
       if (call.view() > gate.fence()) {
@@ -159,6 +165,7 @@ public final class JdbcReceiver {
         return control(call, gate, tables);
       }
     }
+    return Refusal.UNAVAILABLE;
   }
 
   /**
@@ -168,46 +175,36 @@ public final class JdbcReceiver {
    * @param era the one that had been joined before the reading was taken
    */
   private @Nullable ClockWatch followClock(
-      Call call,
-      @Nullable Era era,
-      ClockWatch.Reading reading,
-      JdbcLeases leases,
-      JdbcTransaction transaction)
-      throws SQLException {
+      @Nullable Era era, ClockWatch.Reading reading, JdbcLeases leases) throws SQLException {
     Pace pace = era == null ? Pace.LOST : era.watch().follow(reading);
     if (era != null && pace != Pace.STEADY && !era.watch().sawStep()) {
-      onDrift.accept(() -> pollClock(call));
+      onDrift.accept(this::pollClock);
     }
     if (era == null || pace == Pace.LOST) {
-      join(leases.renameClock(true), new ClockWatch(reading), transaction);
+      join(leases.renameClock(true), new ClockWatch(reading));
     } else if (pace == Pace.DRIFTED) {
       leases.announceDrift();
-      transaction.commit();
       era.watch().restartFrom(reading);
     } else if (!era.name().equals(JdbcLeases.eraOf(reading.time().clock()))) {
-      join(leases.renameClock(false), era.watch(), transaction);
+      join(leases.renameClock(false), era.watch());
     } else {
       return era.watch();
     }
     return null;
   }
 
-  /** Follows the clock as a repeat of this call would, and does nothing else. */
-  private void pollClock(Call call) throws SQLException {
+  /** Follows the clock as a call would. Each round trip here counts towards being idle. */
+  private void pollClock() throws SQLException {
     try (Connection connection = database.getConnection();
         JdbcTransaction transaction = new JdbcTransaction(connection, threshold)) {
-      Statements statements = new Statements(connection);
-      transaction.begin();
+      JdbcLeases leases = new JdbcLeases(new Statements(connection), transaction, lockWait.limit());
       Era era = joined;
-      JdbcTables.Gate gate = new JdbcTables(statements, lockWait.limit()).shareGate(call, nanos);
-      followClock(call, era, gate.reading(), new JdbcLeases(statements), transaction);
+      followClock(era, leases.readClock(nanos), leases);
     }
   }
 
-  /** Commits the clock's new identity. Only then have the earlier leases ended. */
-  private void join(String clock, ClockWatch watch, JdbcTransaction transaction)
-      throws SQLException {
-    transaction.commit();
+  /** The clock's new identity must have committed. Only then have the earlier leases ended. */
+  private void join(String clock, ClockWatch watch) {
     joined = new Era(JdbcLeases.eraOf(clock), watch);
   }
 

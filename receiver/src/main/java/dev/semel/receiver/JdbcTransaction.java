@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * the service may have given them before, so both are sent as text.
  */
 final class JdbcTransaction implements AutoCloseable {
+  private static final String READ_COMMITTED = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
+
   private final Connection connection;
   private final PrepareThreshold threshold;
   private final boolean foundAutoCommit;
@@ -37,7 +40,7 @@ final class JdbcTransaction implements AutoCloseable {
   /** Each statement must see what committed while the one before it waited for a lock. */
   void begin() throws SQLException {
     open = true;
-    execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    execute(READ_COMMITTED);
   }
 
   /**
@@ -48,6 +51,22 @@ final class JdbcTransaction implements AutoCloseable {
     SQLWarning warning = execute("SET LOCAL client_min_messages = warning; COMMIT");
     open = false;
     return warning;
+  }
+
+  /**
+   * Begins a transaction unless one is open, runs a statement that gives a row, and commits, all in
+   * one round trip. So no row stays locked while a message travels.
+   */
+  <T> T commitWith(
+      String sql, Duration lockWait, Statements.RowReader<T> reader, Object... arguments)
+      throws SQLException {
+    open = true;
+    String whole =
+        "%s; SET LOCAL lock_timeout = %s; %s; COMMIT"
+            .formatted(READ_COMMITTED, lockWait.toMillis(), sql);
+    T result = new Statements(connection).firstRow(whole, reader, arguments);
+    open = false;
+    return result;
   }
 
   void rollback() throws SQLException {

@@ -35,6 +35,22 @@ record Statements(Connection connection) {
     }
   }
 
+  /** Sends several statements in one round trip, and reads the first row that they give. */
+  <T> T firstRow(String sql, RowReader<T> reader, Object... arguments) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      boolean hasRows = bind(statement, arguments).execute();
+      while (!hasRows && statement.getUpdateCount() != -1) {
+        hasRows = statement.getMoreResults();
+      }
+      try (ResultSet rows = statement.getResultSet()) {
+        if (rows == null || !rows.next()) {
+          throw new SQLException("the statements gave no row");
+        }
+        return reader.read(rows);
+      }
+    }
+  }
+
   int update(String sql, Object... arguments) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       return bind(statement, arguments).executeUpdate();

@@ -1,5 +1,6 @@
 package dev.semel.receiver;
 
+import static dev.semel.receiver.JdbcPoolTest.proxy;
 import static dev.semel.receiver.ReceiverContract.DONE;
 import static dev.semel.receiver.ReceiverContract.SOURCE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -12,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /**
@@ -41,6 +44,8 @@ class JdbcClockTest {
   private JdbcReceiver receiver;
   private long ownMillis;
   private long databaseMillis = 1_000_000;
+  private long roundTripMillis;
+  private int roundTrips;
 
   @BeforeEach
   void open() throws SQLException {
@@ -142,6 +147,61 @@ class JdbcClockTest {
   }
 
   @Test
+  void aProcessThatPollsADistantDatabaseEndsNoMoreLeases() throws SQLException {
+    assertThatPollsEndNoLease(40);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: slewed-clock-stops-distant-receivers")
+  void aProcessThatPollsADatabaseOnAnotherContinentEndsNoMoreLeases() throws SQLException {
+    assertThatPollsEndNoLease(150);
+  }
+
+  private void assertThatPollsEndNoLease(long distanceMillis) throws SQLException {
+    startOnSetClocks(1, distantDatabase(1.083));
+    pass(1_000, 1_083);
+    String identity = leaseOf(0).clock().clock();
+
+    roundTripMillis = distanceMillis;
+    for (int poll = 0; poll < 20; poll++) {
+      pass(100, 108);
+      for (DriftPoller.Poll each : polls.values()) {
+        each.run();
+      }
+    }
+    roundTripMillis = 0;
+
+    assertThat(leaseOf(0).clock().clock()).isEqualTo(identity);
+  }
+
+  @Test
+  void aCallThatCannotFollowTheClockIsRefused() throws SQLException {
+    startOnSetClocks(1, distantDatabase(100));
+    roundTripMillis = 40;
+
+    assertThat(answer(new Call.Fence(SOURCE, 1))).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  /** Time passes before each statement, and the clock's row must not be locked meanwhile. */
+  private DataSource distantDatabase(double rate) {
+    return proxy(
+        DataSource.class,
+        (pool, borrow, none) -> {
+          Connection connection = database.getConnection();
+          return proxy(
+              Connection.class,
+              (lent, method, arguments) -> {
+                if (roundTripMillis > 0 && method.getName().endsWith("Statement")) {
+                  assertThat(++roundTrips).as("round trips").isLessThan(200);
+                  pass(roundTripMillis, Math.round(roundTripMillis * rate));
+                  sql("SELECT clock FROM semel_lease WHERE cluster = -1 FOR UPDATE NOWAIT");
+                }
+                return method.invoke(connection, arguments);
+              });
+        });
+  }
+
+  @Test
   void aProcessThatWasIdleWhileAStepUndidADriftKnowsThatALeaseHasEnded() throws SQLException {
     JdbcReceiver idle = startOnSetClocks(2)[0];
     for (int call = 0; call < 50; call++) {
@@ -174,13 +234,17 @@ class JdbcClockTest {
 
   /** Starts processes that have met, and whose clocks move only in {@link #pass}. */
   private JdbcReceiver[] startOnSetClocks(int count) throws SQLException {
+    return startOnSetClocks(count, database);
+  }
+
+  private JdbcReceiver[] startOnSetClocks(int count, DataSource pool) throws SQLException {
     pass(0, 0);
     JdbcReceiver[] processes = new JdbcReceiver[count];
     for (int i = 0; i < count; i++) {
       int process = i;
       processes[i] =
           JdbcReceiver.open(
-              database, () -> MILLISECONDS.toNanos(ownMillis), poll -> polls.put(process, poll));
+              pool, () -> MILLISECONDS.toNanos(ownMillis), poll -> polls.put(process, poll));
     }
     meet(processes);
     return processes;
