@@ -8,7 +8,7 @@
 
 **Fix.** A run holds the objects of only a sixteenth of the bytes that it may read. Of later records it notes the classes, and the names of those that are partly known.
 
-**Cost.** A run that reads more than that and meets an unknown field gets 413 if it writes one of those classes or names. With no unknown field, nothing changes.
+**Cost.** A run that reads more than that gets 413 if it writes back one of those names, or puts one of those classes into another record with unknown fields. With no unknown field, nothing changes.
 
 **Not tried.** Weak references would refuse nothing, but take more room than small objects do, and which object continues which would depend on the collector.
 

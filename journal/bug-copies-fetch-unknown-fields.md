@@ -12,6 +12,4 @@
 
 **Tried and failed.** Fetching the fields only at a move, through a cache, cured these commands. Moves that took turns among large records still bound them again.
 
-**What is left.** With a heap of 1 GB, the command of 100 records now gets 413 at once, from [the limit on the objects that a run holds](bug-command-holds-all-that-it-reads.md).
-
 **Test.** `ReadMemoryTest`.

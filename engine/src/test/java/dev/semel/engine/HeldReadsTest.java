@@ -59,15 +59,20 @@ class HeldReadsTest {
   @Test
   void aWriteThatWouldDropALaterRecordsUnknownFieldsIsRefused() {
     var writeBack = app.run(tx -> tx.put("day9", readAll(tx, Amount.class).getLast()));
-    var move =
-        app.run(
-            tx -> {
-              tx.put("archive", readAll(tx, Amount.class).getLast());
-              tx.delete("day9");
-            });
-
-    assertThat(List.of(problem(writeBack), problem(move))).containsOnly(Problem.TOO_LARGE);
+    assertThat(problem(writeBack)).isEqualTo(Problem.TOO_LARGE);
     assertThat(app.read("day9")).contains(NOTES);
+  }
+
+  @Test
+  void soIsOneThatWouldGiveALaterObjectTheFieldsOfAnother() {
+    var replace = app.run(tx -> tx.put("day0", readAll(tx, Amount.class).getLast()));
+    assertThat(problem(replace)).isEqualTo(Problem.TOO_LARGE);
+  }
+
+  @Test
+  void aLaterObjectIsPutInAnotherRecord() {
+    app.run(tx -> tx.put("last", readAll(tx, Amount.class).getLast()));
+    assertThat(app.read("last")).isEqualTo("{\"cents\":1}");
   }
 
   private static <T> List<T> readAll(Transaction tx, Class<T> type) {

@@ -40,18 +40,16 @@ final class ReadLimit {
 
   /** Throws if storing this value could drop an unknown field, or give it to the wrong object. */
   void checkWrite(String name, Object value) {
-    if (notHeld == null
-        || value instanceof byte[]
-        || (notHeld.partlyKnownNames.isEmpty() && !held.hasUnknownParts())) {
+    if (notHeld == null || value instanceof byte[]) {
       return;
     }
     if (notHeld.partlyKnownNames.contains(name)
-        || PartlyKnownRecords.hasObjectOf(value, notHeld.classes)) {
+        || (held.isPartlyKnown(name) && PartlyKnownRecords.hasObjectOf(value, notHeld.classes))) {
       throw new OverLimit(
-          "with this node's heap, a handler that meets unknown fields may write no record or class"
-              + " that it reads after its first "
+          "with this node's heap, a record with unknown fields can be written back only from the"
+              + " first "
               + mostHeldBytes
-              + " bytes");
+              + " bytes that a handler reads");
     }
   }
 }

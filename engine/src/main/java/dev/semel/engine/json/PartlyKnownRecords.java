@@ -117,9 +117,10 @@ public final class PartlyKnownRecords {
     return reads.containsKey(name);
   }
 
-  /** Whether some record that it holds is only partly known. */
-  public boolean hasUnknownParts() {
-    return origins != null;
+  /** Whether it holds a read of this record by a class that lacks a part of it. */
+  public boolean isPartlyKnown(String name) {
+    return reads.getOrDefault(name, Map.of()).values().stream()
+        .anyMatch(it -> it.record.isPartlyKnown());
   }
 
   private boolean isDeleted(Read read) {
