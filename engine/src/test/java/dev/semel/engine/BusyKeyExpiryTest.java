@@ -199,6 +199,17 @@ class BusyKeyExpiryTest {
     assertOthersExpireOnAFullDisk();
   }
 
+  @Test
+  @ExpectedToFail("Known issue: held-key-keeps-its-overwrites")
+  void whatAKeyWritesAfterItFellIdleTakesRoomOnlyForItsLifetime() {
+    group.newView().ask(app.command(tx -> write(tx, 500)));
+    keepBusy(45);
+    group.runSeconds(3);
+    group.ask(app.command(tx -> write(tx, 500, 1, Duration.ofSeconds(1))));
+    IntStream.range(0, 10).forEach(_ -> runWithCheckpoint());
+    assertThat(papersOf("ann", 501)).isLessThanOrEqualTo(500);
+  }
+
   private void assertOthersExpireOnAFullDisk() {
     group.ask(app.command("bob", tx -> write(tx, 0, 1, Duration.ofSeconds(5))));
     group.diskRoom = new DiskRoom(1L << 40, 1L << 40, 0);
