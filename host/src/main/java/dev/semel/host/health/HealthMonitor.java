@@ -64,7 +64,7 @@ public final class HealthMonitor {
   private long readNanos;
   private boolean readsAreStuck;
 
-  /** The oldest task's last progress as of the last tick, and since when by the loop's clock. */
+  /** The reads' oldest progress as of the last tick, and since when by the loop's clock. */
   private @Nullable Long oldestRead;
 
   private long oldestReadSinceNanos;

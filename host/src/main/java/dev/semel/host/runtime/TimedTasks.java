@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An executor that knows how long its oldest unfinished task has taken so far, and when that task
- * last got an answer from the store. Thread-safe.
+ * An executor that knows how long its oldest unfinished task has taken so far, and since when a
+ * task has had no answer from the store. Thread-safe.
  */
 public final class TimedTasks implements Executor {
   private static final ThreadLocal<@Nullable Task> RUNNING = new ThreadLocal<>();
@@ -20,6 +20,7 @@ public final class TimedTasks implements Executor {
   private static final class Task {
     final long startNanos;
     volatile long progressNanos;
+    volatile boolean hasBegun;
 
     Task(long startNanos) {
       this.startNanos = startNanos;
@@ -42,6 +43,7 @@ public final class TimedTasks implements Executor {
     unfinished.add(task);
     executor.execute(
         () -> {
+          task.hasBegun = true;
           RUNNING.set(task);
           work.run();
           RUNNING.set(null);
@@ -55,12 +57,18 @@ public final class TimedTasks implements Executor {
   }
 
   /**
-   * When the oldest unfinished task last finished a read, or else was handed in; null if there is
-   * no task.
+   * The earliest time at which a task last finished a read, or else was handed in; null if there is
+   * no task. Those that wait for their turn behind another do not count.
    */
   public @Nullable Long oldestProgressNanos() {
-    Task oldest = unfinished.peek();
-    return oldest == null ? null : oldest.progressNanos;
+    Long oldest = null;
+    for (Task task : unfinished) {
+      if (oldest != null && !task.hasBegun) {
+        break; // Tasks begin in order, so the rest wait too.
+      }
+      oldest = oldest == null ? task.progressNanos : Math.min(oldest, task.progressNanos);
+    }
+    return oldest;
   }
 
   public long oldestNanos() {

@@ -54,4 +54,28 @@ class TimedTasksTest {
 
     assertThat(tasks.oldestProgressNanos()).isZero();
   }
+
+  /** The inner task stands for one on another thread, whose read has not returned. */
+  @Test
+  void norDoesAnOlderTaskThatGoesOnReading() {
+    tasks.execute(
+        () -> {
+          rows.get(KEY);
+          tasks.execute(() -> assertThat(tasks.oldestProgressNanos()).isEqualTo(10));
+          rows.get(KEY);
+          queued.remove().run();
+        });
+    queued.remove().run();
+  }
+
+  @Test
+  void aTaskThatWaitsForItsTurnBehindALongOneDoesNotHang() {
+    tasks.execute(
+        () -> {
+          rows.get(KEY);
+          assertThat(tasks.oldestProgressNanos()).isEqualTo(10);
+        });
+    tasks.execute(() -> {});
+    queued.remove().run();
+  }
 }
