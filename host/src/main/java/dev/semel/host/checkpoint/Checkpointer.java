@@ -9,7 +9,9 @@ import dev.semel.host.port.Loop;
 import dev.semel.host.runtime.CheckpointWriters;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.storage.StateStore;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
@@ -40,6 +42,9 @@ public final class Checkpointer {
 
   /** The sum of the groups' commit numbers when the last round began. */
   private long storedCommits = -1;
+
+  /** Each group's last op when the last round began. */
+  private final Map<Integer, Long> begunOps = new HashMap<>();
 
   /** What had been carried over when the last finished round began. */
   private long releasedCarriedOver;
@@ -88,14 +93,29 @@ public final class Checkpointer {
   public void tick(long now, List<GroupStatus> groups) {
     writers.review(now, running ? now - begunNanos : 0, backlogBytes());
     boolean due = now >= dueNanos && !isStandingStill(groups);
-    if (!running && (due || backlogBytes() >= settings.checkpointBytes())) {
+    if (!running && (due || wouldFreeMuch(groups))) {
       running = true;
       storedCommits = commitsOf(groups);
+      groups.forEach(group -> begunOps.put(group.group(), group.op()));
       begunNanos = now;
       dueNanos = now + intervalNanos;
       intervalNanos = settings.checkpointNanos();
       runRound(log.shared().plainPosition(), log.shared().appended());
     }
+  }
+
+  /**
+   * Entries that the last round logged again count only once they have committed. Otherwise each
+   * round would call for the next, and keep the disk busy with them.
+   */
+  private boolean wouldFreeMuch(List<GroupStatus> groups) {
+    long excessBytes = backlogBytes() - settings.checkpointBytes();
+    return excessBytes >= carriedOverBytes()
+        || (excessBytes >= 0 && groups.stream().allMatch(this::hasCommittedWhatItCarried));
+  }
+
+  private boolean hasCommittedWhatItCarried(GroupStatus group) {
+    return group.commit() >= Math.min(group.op(), begunOps.getOrDefault(group.group(), 0L));
   }
 
   /**
