@@ -13,6 +13,7 @@ import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.ToIntFunction;
@@ -272,6 +273,28 @@ class BusyKeyExpiryTest {
       assertExpiredInOrder("ann", papers + 2);
     }
     assertThat(papersOf("ann", papers + 2)).isZero();
+  }
+
+  /** The row of holds has room for about a third of these keys. */
+  @Test
+  void soTheyDoInMoreLargeKeysThanCanBeHeld() {
+    List<String> keys = IntStream.range(0, 200).mapToObj(i -> "k".repeat(240) + i).toList();
+    Duration lifetime = Duration.ofSeconds(10);
+    group.newView();
+    keys.forEach(key -> group.ask(app.command(key, tx -> write(tx, 0, 40, lifetime))));
+    for (int second = 0; second < 30; second++) {
+      int paper = 40 + second;
+      keys.forEach(
+          key -> group.ask(app.command(key, tx -> write(tx, paper, 1, lifetime) + call(tx))));
+      runWithCheckpoint();
+    }
+    assertThat(keys).allMatch(key -> papersOf(key, 70) == 70);
+    group.newView();
+    for (int second = 0; second < 90; second++) {
+      runWithCheckpoint();
+      keys.forEach(key -> assertExpiredInOrder(key, 70));
+    }
+    assertThat(keys).allMatch(key -> papersOf(key, 70) == 0);
   }
 
   @Test
