@@ -129,6 +129,26 @@ class ExpiryOrderTest {
     assertThat(group.rows.rows.values().stream().map(Row::bucket).distinct()).hasSizeLessThan(50);
   }
 
+  /** Only a full disk delays expiry for so long. */
+  @Test
+  void aDelayOfHoursAddsOnlyMinutesToLaterRecords() {
+    Series papers = new Series("ann", 1);
+    group.newView();
+    new Series("other", 1).write();
+    delayExpiry();
+    group.diskRoom = new DiskRoom(0, 0, 0);
+    for (int minute = 0; minute < 5 * 60; minute++) {
+      group.runSeconds(60);
+      group.checkpoint();
+    }
+    group.diskRoom = DiskRoom.AMPLE;
+    group.runSeconds(2);
+    endDelay();
+    papers.write();
+    group.runSeconds(20 * 60);
+    assertThat(papers.assertInOrder()).as("expired").isOne();
+  }
+
   @Test
   void itWritesNothingToAFullDisk() {
     group.newView();

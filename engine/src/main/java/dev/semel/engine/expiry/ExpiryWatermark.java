@@ -250,11 +250,12 @@ public final class ExpiryWatermark {
 
   /**
    * While the watermark lags, short lifetimes would fill ever more buckets. So all that start
-   * within a quarter to a half of the lag are counted from the same second.
+   * within a quarter to a half of the lag are counted from the same second. A full disk can make
+   * the lag days long, and new records must not stay for days because of that.
    */
   private void roundUpLifetimes() {
     long nowSeconds = clock.seconds();
-    long lagSeconds = nowSeconds - clock.watermarkSeconds();
+    long lagSeconds = Math.min(nowSeconds - clock.watermarkSeconds(), LONGEST_HOLD_SECONDS);
     if (lagSeconds >= LEAST_ROUNDED_LAG_SECONDS
         && nowSeconds >= clock.earliestStartSeconds()
         && !isDiskFull()) {
