@@ -124,7 +124,9 @@ final class ExactNumbers extends BeanDeserializerModifier {
     return new KeyDeserializer() {
       @Override
       public Object deserializeKey(String text, DeserializationContext context) throws IOException {
-        Object key = standard.deserializeKey(text, context);
+        Object parsed = standard.deserializeKey(text, context);
+        // Jackson rounds a float key twice: to a double, and then to a float.
+        Object key = parsed instanceof Float ? Float.valueOf(text) : parsed;
         if (!NumberBounds.fits(key, text)) {
           throw NumberBounds.outOfRange(context.getParser(), type.getRawClass());
         }
@@ -178,10 +180,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
         }
       }
       try {
-        Object value =
-            lenient && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && WHOLE.contains(type)
-                ? whole(parser, context)
-                : super.deserialize(parser, context);
+        Object value = read(parser, context);
         if (value instanceof Long
             || value instanceof Integer
             || NumberBounds.fits(value, parser.getText())) {
@@ -191,6 +190,18 @@ final class ExactNumbers extends BeanDeserializerModifier {
       } catch (NumberFormatException exponentBeyondAnInt) {
         throw NumberBounds.outOfRange(parser, type);
       }
+    }
+
+    private @Nullable Object read(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      boolean isFraction = parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT);
+      if (isFraction && type == Float.class) {
+        // Jackson rounds a number that it has buffered twice: to a double, and then to a float.
+        return Float.valueOf(parser.getText());
+      }
+      return isFraction && lenient && WHOLE.contains(type)
+          ? whole(parser, context)
+          : super.deserialize(parser, context);
     }
 
     private Object whole(JsonParser parser, DeserializationContext context) throws IOException {

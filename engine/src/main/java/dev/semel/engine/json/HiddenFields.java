@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
@@ -54,6 +56,12 @@ final class HiddenFields extends BeanSerializerModifier {
     }
   }
 
+  /** The field that a method would be the getter or setter of, in any case of its letters. */
+  static String fieldOf(Method method, Class<?> owner) {
+    String name = method.getName();
+    return owner.isRecord() ? name : name.replaceFirst("^(get|is|set)", "");
+  }
+
   /**
    * Whether its class extends one of the JDK's whole collections, and has fields. Those of any
    * other collection are taken to hold its elements.
@@ -89,8 +97,7 @@ final class HiddenFields extends BeanSerializerModifier {
       Collections.addAll(ignored, listed == null ? new String[0] : listed.value());
       for (Method method : each.getDeclaredMethods()) {
         if (method.isAnnotationPresent(JsonIgnore.class)) {
-          String name = method.getName();
-          ignored.add(type.isRecord() ? name : name.replaceFirst("^(get|is|set)", ""));
+          ignored.add(fieldOf(method, type));
         }
       }
     }
@@ -98,8 +105,10 @@ final class HiddenFields extends BeanSerializerModifier {
     List<Field> fields = new ArrayList<>();
     for (Class<?> each = type; each != null; each = each.getSuperclass()) {
       for (Field field : each.getDeclaredFields()) {
+        JsonProperty named = field.getAnnotation(JsonProperty.class);
         if (holdsState(field)
             && !ignored.contains(field.getName())
+            && !ignored.contains(Property.nameIn(named, field.getName()))
             && (only == null || List.of(only.value()).contains(field.getName()))) {
           fields.add(field);
         }
@@ -113,6 +122,7 @@ final class HiddenFields extends BeanSerializerModifier {
     return !field.isAnnotationPresent(JsonIgnore.class)
         && !field.isAnnotationPresent(JsonBackReference.class)
         && !field.isAnnotationPresent(JacksonInject.class)
+        && !field.getType().isAnnotationPresent(JsonIgnoreType.class)
         && !field.isSynthetic()
         && !Modifier.isStatic(modifiers)
         && !Modifier.isTransient(modifiers);

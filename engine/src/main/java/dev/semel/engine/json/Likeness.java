@@ -3,10 +3,9 @@ package dev.semel.engine.json;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.io.IOException;
 import java.lang.reflect.Array;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URL;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -14,8 +13,10 @@ import java.time.ZonedDateTime;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -49,9 +50,9 @@ final class Likeness {
     };
   }
 
-  /** Whether the copy is the value, as far as its field's type and format let it be. */
+  /** Whether the copy is the value, as far as the field that holds it lets it be. */
   @SuppressWarnings("ReferenceEquality")
-  boolean holds(@Nullable Object value, @Nullable Object copy, @Nullable JsonFormat format) {
+  boolean holds(@Nullable Object value, @Nullable Object copy, @Nullable Property holder) {
     if (value == null || copy == null) {
       // @JsonInclude may leave an empty value out.
       return copy == null && (value == null || isEmpty(value));
@@ -63,19 +64,23 @@ final class Likeness {
     boolean sameClass = value.getClass() == copy.getClass();
     if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> other) {
       return !HiddenFields.addsStateToACollection(value)
-          && alike(map.entrySet(), other.entrySet(), format);
+          && alike(map.entrySet(), other.entrySet(), holder);
     } else if (value instanceof Collection<?> all && copy instanceof Collection<?> other) {
-      return !HiddenFields.addsStateToACollection(value) && alike(all, other, format);
+      return !HiddenFields.addsStateToACollection(value) && alike(all, other, holder);
     } else if (value instanceof Object[] all && copy instanceof Object[] other) {
-      return alike(Arrays.asList(all), Arrays.asList(other), format);
+      return alike(Arrays.asList(all), Arrays.asList(other), holder);
     } else if (copy.getClass().isInstance(value)
         && !(value instanceof Enum)
         && !ApplicationTypes.of(copy.getClass()).isEmpty()) {
-      return (sameClass || addsNothingTo(value, copy)) && fieldsAlike(value, copy);
+      return (sameClass || addsNothingTo(value, copy)) && fieldsAlike(value, copy, holder);
     } else if (value instanceof Map.Entry<?, ?> entry && copy instanceof Map.Entry<?, ?> other) {
       return holds(entry.getKey(), other.getKey(), null)
-          && holds(entry.getValue(), other.getValue(), format);
+          && holds(entry.getValue(), other.getValue(), holder);
+    } else if (sameClass && value instanceof URL) {
+      // Its equals method looks up its host, which can take longer than a run may.
+      return value.toString().equals(copy.toString());
     }
+    JsonFormat format = holder == null ? null : holder.format;
     return Objects.deepEquals(value, copy)
         || (sameClass ? isNear(value, copy, format) : isPlainFormOf(value, copy));
   }
@@ -86,15 +91,11 @@ final class Likeness {
         && copy.equals(value);
   }
 
-  private boolean fieldsAlike(Object value, Object copy) {
+  private boolean fieldsAlike(Object value, Object copy, @Nullable Property holder) {
     open.put(value, copy);
     try {
-      for (Field field : HiddenFields.ownState(value.getClass())) {
-        Object own = HiddenFields.valueOf(field, value);
-        Object copied = HiddenFields.valueOf(field, copy);
-        JsonFormat format = field.getAnnotation(JsonFormat.class);
-        if (!holds(own, copied, format)
-            && !(isUnset(own) && holds(throughGetter(field, value), copied, format))) {
+      for (Property property : Property.of(value.getClass())) {
+        if ((holder == null || !holder.leavesOut(property)) && !fieldAlike(property, value, copy)) {
           return false;
         }
       }
@@ -104,39 +105,26 @@ final class Likeness {
     }
   }
 
+  /** A getter may give a default for a field that is unset. Storing that default loses nothing. */
+  private boolean fieldAlike(Property property, Object value, Object copy) {
+    Object own = HiddenFields.valueOf(property.field, value);
+    Object copied = HiddenFields.valueOf(property.field, copy);
+    return holds(own, copied, property)
+        || (isUnset(own) && holds(property.throughGetter(value), copied, property));
+  }
+
   private static boolean isUnset(@Nullable Object value) {
     return value == null
         || isEmpty(value)
         || (value instanceof Number number && number.doubleValue() == 0);
   }
 
-  /** A getter may give a default for a field that is unset. Storing that default loses nothing. */
-  private static @Nullable Object throughGetter(Field field, Object owner) {
-    String name = field.getName();
-    for (Class<?> type : ApplicationTypes.of(owner.getClass())) {
-      for (Method method : type.getDeclaredMethods()) {
-        if (method.getParameterCount() == 0
-            && (type.isRecord()
-                ? method.getName().equals(name)
-                : method.getName().replaceFirst("^(get|is)", "").equalsIgnoreCase(name))
-            && method.trySetAccessible()) {
-          try {
-            return method.invoke(owner);
-          } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(method + " failed", e);
-          }
-        }
-      }
-    }
-    return HiddenFields.valueOf(field, owner);
-  }
-
-  private boolean alike(Collection<?> all, Collection<?> copies, @Nullable JsonFormat format) {
+  private boolean alike(Collection<?> all, Collection<?> copies, @Nullable Property holder) {
     if (all.size() != copies.size()) {
       return false;
     }
     Iterator<?> next = copies.iterator();
-    if (all.stream().allMatch(each -> holds(each, next.next(), format))) {
+    if (all.stream().allMatch(each -> holds(each, next.next(), holder))) {
       return true;
     } else if (all instanceof SequencedCollection && copies instanceof SequencedCollection) {
       return false;
@@ -149,14 +137,13 @@ final class Likeness {
     return all.stream()
         .allMatch(
             each ->
-                takeCopy(each, left.getOrDefault(fingerprint(each), List.of()), format)
-                    || left.values().stream().anyMatch(some -> takeCopy(each, some, format)));
+                takeCopy(each, left.getOrDefault(fingerprint(each), List.of()), holder)
+                    || left.values().stream().anyMatch(some -> takeCopy(each, some, holder)));
   }
 
-  private boolean takeCopy(
-      @Nullable Object value, List<Object> copies, @Nullable JsonFormat format) {
+  private boolean takeCopy(@Nullable Object value, List<Object> copies, @Nullable Property holder) {
     for (int i = copies.size() - 1; i >= 0; i--) {
-      if (holds(value, copies.get(i), format)) {
+      if (holds(value, copies.get(i), holder)) {
         copies.remove(i);
         return true;
       }
@@ -179,7 +166,13 @@ final class Likeness {
 
   /** For two unequal values of one of the JDK's classes. A format may round a time. */
   private static boolean isNear(Object value, Object copy, @Nullable JsonFormat format) {
-    if (format == null) {
+    if (format == null && value instanceof Calendar calendar) {
+      // UTC has several names, and a calendar reads back with one of them.
+      Calendar renamed = (Calendar) ((Calendar) copy).clone();
+      renamed.setTimeZone(calendar.getTimeZone());
+      return calendar.equals(renamed)
+          && !TimePatterns.dropsZone(JsonFormat.Value.empty(), value, copy);
+    } else if (format == null || !isTime(value)) {
       // Some classes, such as AtomicLong, have no equals method. A bare Object is a lock.
       return value.getClass() == Object.class || value.toString().equals(copy.toString());
     } else if (value instanceof Duration length) {
@@ -194,6 +187,13 @@ final class Likeness {
       return Duration.between((Temporal) value, (Temporal) copy).abs().toSeconds() == 0;
     }
     return true;
+  }
+
+  private static boolean isTime(Object value) {
+    return value instanceof Temporal
+        || value instanceof Duration
+        || value instanceof Date
+        || value instanceof Calendar;
   }
 
   /** A field of type {@code Object}, or of a type variable, gives back what JSON itself has. */

@@ -4,17 +4,21 @@ import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
+import java.util.EnumMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +52,25 @@ public final class MalformedInput extends RuntimeException {
           case UnrecognizedPropertyException _ -> field + " is not a known field";
           case InvalidNullException _ -> field + " must not be null";
           case MismatchedInputException mismatch -> mismatch(field, mismatch);
+          case InvalidDefinitionException text ->
+              field + " must be " + expected(text.getType().getRawClass());
           case ValueInstantiationException _
               when mapping.getCause() instanceof IllegalArgumentException rule ->
               (mapping.getPath().isEmpty() ? "" : field + ": ") + rule.getMessage();
           case JsonMappingException _ when mapping.getCause() instanceof IOException cause ->
               syntax(field, cause);
+          case JsonMappingException _
+              when mapping.getCause() instanceof DateTimeException
+                  && !(mapping instanceof ValueInstantiationException) ->
+              field + " is out of range";
           default -> throw new IllegalStateException("the input's constructor failed", mapping);
         });
+  }
+
+  /** Jackson blames the class, and not the input, if an array or an EnumMap is given a string. */
+  static boolean isTextForAContainer(InvalidDefinitionException failure) {
+    JavaType type = failure.getType();
+    return type != null && (type.isArrayType() || type.hasRawClass(EnumMap.class));
   }
 
   private static String syntax(String field, IOException failure) {

@@ -96,7 +96,7 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
 
   private static String nameOf(RecordComponent component) {
     JsonProperty named = component.getAccessor().getAnnotation(JsonProperty.class);
-    return named == null || named.value().isEmpty() ? component.getName() : named.value();
+    return Property.nameIn(named, component.getName());
   }
 
   /** An input cannot set such a component, so it must not have to. */

@@ -47,9 +47,11 @@ public final class ValueJson {
         throw new MalformedInput("the body must not be null");
       }
       return input;
-    } catch (InvalidDefinitionException e) {
-      throw new IllegalStateException(type.getName() + " cannot be bound to JSON: " + reason(e), e);
     } catch (IOException e) {
+      if (e instanceof InvalidDefinitionException bad && !MalformedInput.isTextForAContainer(bad)) {
+        throw new IllegalStateException(
+            type.getName() + " cannot be bound to JSON: " + reason(e), e);
+      }
       throw MalformedInput.explaining(e);
     }
   }

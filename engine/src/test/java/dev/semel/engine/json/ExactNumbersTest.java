@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -317,6 +318,20 @@ class ExactNumbersTest {
         .isInstanceOf(MalformedInput.class)
         .hasMessageStartingWith(field)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aFloatIsRoundedOnceWhereverItStands() {
+    record Renamed(@JsonAlias("old") float rate, float[] all, Map<Float, Long> byRate) {}
+    record Rate(float rate) {}
+    record Flat(@JsonUnwrapped Rate part) {}
+    // The nearest double is half-way between this float and the next.
+    float rate = 7.038531E-26f;
+    byte[] json = ValueJson.writeRecord(new Renamed(rate, new float[] {rate}, Map.of(rate, 1L)));
+
+    assertThat(ValueJson.write(readBothWays(json, Renamed.class))).isEqualTo(json);
+    assertThat(ValueJson.write(ValueJson.readInput(json, Renamed.class))).isEqualTo(json);
+    assertThat(readBothWays(json, Flat.class).part.rate).isEqualTo(rate);
   }
 
   private static byte[] json(String field, String value) {

@@ -4,12 +4,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIgnoreType;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.time.LocalTime;
 import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +115,125 @@ class HarmlessChangesTest {
     for (Object value : List.of(Map.of(42L, 1, "42", 2), List.of(Map.of(1, 1, 1L, 2)))) {
       assertThatThrownBy(() -> write(value)).hasMessageContaining("same name");
     }
+  }
+
+  static class Team {
+    @JsonIgnoreProperties("team")
+    public List<Player> players = new ArrayList<>();
+  }
+
+  static class Player {
+    public String name = "Ada";
+    public Team team;
+  }
+
+  @Test
+  void aFieldMayLeaveOutSomeFieldsOfWhatItHolds() {
+    Team team = new Team();
+    Player player = new Player();
+    player.team = team;
+    team.players.add(player);
+    assertThat(write(team)).isEqualTo("{\"players\":[{\"name\":\"Ada\"}]}");
+
+    record Login(@JsonProperty("user") String name, @JsonProperty("pin") String secret) {}
+    record Visit(@JsonIgnoreProperties("pin") Login a, @JsonIncludeProperties("user") Login b) {}
+    assertThat(write(new Visit(new Login("a", "1"), new Login("b", "2"))))
+        .isEqualTo("{\"a\":{\"user\":\"a\"},\"b\":{\"user\":\"b\"}}");
+  }
+
+  @Test
+  void butTheOthersMustReadBack() {
+    record Wallet(
+        @JsonIgnoreProperties("pin") Profile a, @JsonIncludeProperties("card") Profile b) {}
+    Profile profile = new Profile();
+    profile.card = "4242";
+    for (Wallet wallet : List.of(new Wallet(profile, null), new Wallet(null, profile))) {
+      assertThatThrownBy(() -> write(wallet)).hasMessageContaining("would read back as another");
+    }
+  }
+
+  @Test
+  void aFieldMayBeLeftOutByItsTypeOrItsJsonName() {
+    @JsonIgnoreType
+    record Cache(int hits) {}
+    @JsonIgnoreProperties("pin")
+    record Login(String name, Cache cache, @JsonProperty("pin") String secret) {}
+    assertThat(write(new Login("a", new Cache(1), "1"))).isEqualTo("{\"name\":\"a\"}");
+  }
+
+  @SuppressWarnings("unused") // Jackson calls these.
+  static class Shift {
+    private final LocalTime from;
+    private LocalTime pause = LocalTime.of(12, 0, 30);
+    private LocalTime until = LocalTime.of(17, 0, 30);
+
+    @JsonCreator
+    Shift(@JsonProperty("from") @JsonFormat(pattern = "HH:mm") LocalTime start) {
+      from = start;
+    }
+
+    public LocalTime getFrom() {
+      return from;
+    }
+
+    @JsonFormat(pattern = "HH:mm")
+    public LocalTime getPause() {
+      return pause;
+    }
+
+    public LocalTime getUntil() {
+      return until;
+    }
+
+    @JsonFormat(pattern = "HH:mm")
+    public void setUntil(LocalTime until) {
+      this.until = until;
+    }
+  }
+
+  @Test
+  void aPatternMayRoundATimeWhereverItStands() {
+    assertThat(write(new Shift(LocalTime.of(9, 0, 30))))
+        .isEqualTo("{\"from\":\"09:00\",\"pause\":\"12:00\",\"until\":\"17:00\"}");
+  }
+
+  @Test
+  void butAFormatExcusesNoChangeOfAnotherValue() {
+    record Cents(@JsonFormat(shape = JsonFormat.Shape.STRING) long amount) {
+      Cents {
+        amount *= 100;
+      }
+    }
+    assertThatThrownBy(() -> write(new Cents(1))).hasMessageContaining("as another");
+  }
+
+  @Test
+  void aCalendarMayBeInUtcUnderAnyOfItsNames() {
+    record Due(Calendar at) {}
+    Calendar at = Calendar.getInstance(TimeZone.getTimeZone("Etc/UTC"));
+    at.setTimeInMillis(0);
+    assertThat(write(new Due(at))).isEqualTo("{\"at\":\"1970-01-01T00:00:00.000+00:00\"}");
+    at.setTimeZone(TimeZone.getTimeZone("Europe/Berlin"));
+    assertThatThrownBy(() -> write(new Due(at))).hasMessageContaining("as another");
+  }
+
+  @Test
+  void aUrlIsComparedWithoutLookingUpItsHost() throws MalformedURLException {
+    record Hook(URL url) {}
+    var offline =
+        new URLStreamHandler() {
+          @Override
+          protected URLConnection openConnection(URL url) {
+            throw new AssertionError("it was opened");
+          }
+
+          @Override
+          protected InetAddress getHostAddress(URL url) {
+            throw new AssertionError("its host was looked up");
+          }
+        };
+    assertThat(write(new Hook(URL.of(URI.create("http://127.0.0.1:80/paid"), offline))))
+        .isEqualTo("{\"url\":\"http://127.0.0.1:80/paid\"}");
   }
 
   private static String write(Object value) {

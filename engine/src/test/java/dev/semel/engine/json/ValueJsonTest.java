@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.Year;
 import java.time.ZonedDateTime;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -75,6 +78,37 @@ class ValueJsonTest {
     assertThatThrownBy(() -> read(json.getBytes(UTF_8)))
         .isInstanceOf(MalformedInput.class)
         .hasMessageStartingWith(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"tags":"a"}        | tags must be an array
+      {"rates":["a"]}     | rates[0] must be an array
+      {"stock":"a"}       | stock must be an object
+      {"year":1799224906} | year is out of range
+      {"from":[25,0]}     | from is out of range
+      """)
+  void blamesTheInputWhereJacksonBlamesTheClass(String json, String message) {
+    record Shelf(
+        String @Nullable [] tags,
+        @Nullable List<double[]> rates,
+        @Nullable EnumMap<Size, Long> stock,
+        @Nullable Year year,
+        @Nullable LocalTime from) {}
+    assertThatThrownBy(() -> ValueJson.readInput(json.getBytes(UTF_8), Shelf.class))
+        .isInstanceOf(MalformedInput.class)
+        .hasMessage(message);
+  }
+
+  @Test
+  void butNotForAClassThatCanTakeNoInput() {
+    record Shelf(Runnable[] tasks) {}
+    assertThatThrownBy(() -> ValueJson.readInput("{\"tasks\":[{}]}".getBytes(UTF_8), Shelf.class))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("cannot be bound to JSON");
   }
 
   @Test
