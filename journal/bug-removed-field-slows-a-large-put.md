@@ -14,4 +14,6 @@ Open, for a node that has just started.
 
 **What is left.** A warm node now moves each point in 0.5 s. On a busy machine, the first such put after a restart was still stopped as hung.
 
-**Test.** No deterministic one is possible for what is left, which depends on the time that a cold JVM takes. The hash has `PartlyKnownRecordsTest.objectsOfSmallNumbersHaveDifferentHashes`.
+**Tried and failed.** A profile shows no single cause. Half of the time goes to matching objects, and the rest to binding and writing the record again. Cold, the put takes 1.5 s, and 0.2 s with no unknown field.
+
+**Test.** `ReadMemoryTest.aRemovedFieldMakesAPutBindNoMoreObjects`, which is expected to fail, counts the extra work. The hash has `PartlyKnownRecordsTest.objectsOfSmallNumbersHaveDifferentHashes`.

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.semel.api.Transaction;
+import dev.semel.engine.command.WriteSet;
 import dev.semel.engine.request.GroupReply;
 import java.util.List;
 import java.util.Map;
@@ -198,15 +199,16 @@ class SeveralReadsTest {
 
   @Test
   void aCopyThatIsReadBackShowsNoFieldThatWasLeftOutOfIt() {
-    for (Class<?> type : List.of(Receipt.class, Map.class, byte[].class)) {
-      run(tx -> copyHeadThrough(type, tx));
+    for (Class<?> type : List.of(Head.class, Receipt.class, Map.class, byte[].class)) {
+      run(
+          tx -> {
+            tx.put("copy", tx.get("order", Head.class).orElseThrow());
+            tx.put("copy", tx.get("copy", type).orElseThrow());
+            tx.put("order", order(tx));
+          });
       assertThat(stored("copy")).doesNotContain("lines", "5");
+      assertThat(stored("order")).isEqualTo(ORDER);
     }
-  }
-
-  private static void copyHeadThrough(Class<?> type, Transaction tx) {
-    tx.put("copy", tx.get("order", Head.class).orElseThrow());
-    tx.put("copy", tx.get("copy", type).orElseThrow());
   }
 
   @Test
@@ -246,9 +248,11 @@ class SeveralReadsTest {
     run(
         tx -> {
           tx.get("order", Points.class);
-          tx.put("line", tx.get("order", View.class).orElseThrow().lines.getFirst());
-          tx.delete("order");
+          Line tea = tx.get("order", View.class).orElseThrow().lines.getFirst();
+          tx.put("line", tea);
+          tx.put("order", tea);
         });
+    assertThat(stored("order")).isEqualTo(TEA);
     assertThat(stored("line")).isEqualTo("{'item':'tea','count':1}");
   }
 
@@ -333,7 +337,9 @@ class SeveralReadsTest {
   }
 
   private void run(Consumer<Transaction> handler) {
-    assertThat(app.run(handler)).isInstanceOf(GroupReply.Done.class);
+    // A node ends a run on another thread than the handler's.
+    Consumer<Transaction> leave = tx -> ((WriteSet<?>) tx).confine(() -> false);
+    assertThat(app.run(handler.andThen(leave))).isInstanceOf(GroupReply.Done.class);
   }
 
   private void assertFails(Consumer<Transaction> handler) {

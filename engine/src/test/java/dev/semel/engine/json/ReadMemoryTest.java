@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a run holds on to of the records that it has read through a smaller class. */
 class ReadMemoryTest {
@@ -45,6 +46,13 @@ class ReadMemoryTest {
     assertThat(held()).noneMatch(TokenBuffer.class::isInstance);
   }
 
+  @Test
+  void butItHoldsThoseOfARecordThatItWritesBack() {
+    records.write("day", records.read("day", DAY, Amount[].class));
+    assertThat(held()).filteredOn(TokenBuffer.class::isInstance).hasSize(SALES);
+    assertThat(held()).anyMatch(Amount.class::isInstance);
+  }
+
   record Counted(int cents) {
     static final AtomicInteger BOUND = new AtomicInteger();
 
@@ -68,6 +76,20 @@ class ReadMemoryTest {
           .isEqualTo(json("[{'cents':1},{'cents':1}]"));
     }
     assertThat(Counted.BOUND).hasValueLessThan(10 * SALES);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: removed-field-slows-a-large-put")
+  void aRemovedFieldMakesAPutBindNoMoreObjects() {
+    byte[] without = json(Collections.nCopies(SALES, "{'cents':1}").toString());
+    assertThat(boundToWriteBack(DAY)).isEqualTo(boundToWriteBack(without));
+  }
+
+  private static int boundToWriteBack(byte[] stored) {
+    PartlyKnownRecords run = new PartlyKnownRecords();
+    Counted.BOUND.set(0);
+    run.write("day", run.read("day", stored, Counted[].class));
+    return Counted.BOUND.get();
   }
 
   @Test
