@@ -1,14 +1,17 @@
 # The read-back missed some annotations
 
-**Found by** a model, reading the code.
+**Found by** a model, reading the code, and another, testing from outside.
 
-**How it showed.** `put` threw for values that e92b62ad stored: a field with its own `@JsonIgnoreProperties` or `@JsonIncludeProperties`, a field of a `@JsonIgnoreType` or ignored by its JSON name, and a time that
-was rounded by a pattern on its getter, setter or constructor. So it did for a `Calendar` in `Etc/UTC`.
+**How it showed.** `put` threw for values that e92b62ad stored:
 
-**Cause.** [The comparison with the copy](bug-equal-json-hid-a-changed-record.md) knew only of the `@JsonFormat` on a field, and of what a class ignores by Java names. It compared a calendar's zone by name.
+- a time that was rounded by a pattern on its getter, setter or constructor, or in a bundle of annotations;
+- a field that was left out by its holder's `@JsonIgnoreProperties` or `@JsonIncludeProperties`, by `@JsonIgnoreType`, by its JSON name, or by a getter such as `isDirty()` for `isDirty`;
+- a map that an annotation sorts, a null that `@JsonSetter` replaces, and a `Calendar` in `Etc/UTC`.
 
-**Fix.** It reads a field's annotations from all those places, and skips what they leave out.
+**Cause.** [The comparison with the copy](bug-equal-json-hid-a-changed-record.md) knew of few annotations, and looked for most of them only on the field. It compared a calendar's zone by name.
 
-**Cost.** None. A field's `@JsonIgnoreProperties` that drops a map's entry is still refused.
+**Fix.** One class, `Property`, collects a field's annotations from all those places. The comparison allows what they ask for.
 
-**Test.** `HarmlessChangesTest`, from `aFieldMayLeaveOutSomeFieldsOfWhatItHolds` to `aPatternMayRoundATimeWhereverItStands`, and `aCalendarMayBeInUtcUnderAnyOfItsNames`.
+**Cost.** None. A map's entry that an annotation drops, and a value in a `READ_ONLY` or `WRITE_ONLY` field, are still refused, since they would be lost. The manual and the changelog now say so.
+
+**Test.** `HarmlessChangesTest`, from `aFieldMayLeaveOutSomeFieldsOfWhatItHolds` to `aFieldMaySortItsMapOrReplaceANull`, and `aCalendarMayBeInUtcUnderAnyOfItsNames`.

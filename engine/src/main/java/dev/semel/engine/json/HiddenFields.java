@@ -1,12 +1,7 @@
 package dev.semel.engine.json;
 
-import com.fasterxml.jackson.annotation.JacksonInject;
-import com.fasterxml.jackson.annotation.JsonBackReference;
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
@@ -15,13 +10,14 @@ import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.impl.UnknownSerializer;
 import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,20 +27,33 @@ import org.jspecify.annotations.Nullable;
 final class HiddenFields extends BeanSerializerModifier {
   private static final long serialVersionUID = 1;
 
-  private static final ClassValue<List<Field>> OWN_STATE =
+  private record OwnState(List<Field> fields, List<Property> scalarsFirst) {}
+
+  private static final ClassValue<OwnState> OWN_STATE =
       new ClassValue<>() {
         @Override
-        protected List<Field> computeValue(Class<?> type) {
-          return state(type).stream()
-              .filter(field -> !ApplicationTypes.of(field.getDeclaringClass()).isEmpty())
-              .filter(Field::trySetAccessible)
-              .toList();
+        protected OwnState computeValue(Class<?> type) {
+          List<Property> own =
+              ApplicationTypes.of(type).isEmpty()
+                  ? List.of()
+                  : state(type).stream()
+                      .filter(it -> !ApplicationTypes.of(it.field.getDeclaringClass()).isEmpty())
+                      .filter(it -> it.field.trySetAccessible())
+                      .toList();
+          return new OwnState(
+              own.stream().map(it -> it.field).toList(),
+              own.stream().sorted(Comparator.comparing(it -> !it.isScalar())).toList());
         }
       };
 
   /** The fields that the application's classes declare, and have not said to leave out. */
   static List<Field> ownState(Class<?> type) {
-    return OWN_STATE.get(type);
+    return OWN_STATE.get(type).fields;
+  }
+
+  /** The same fields, with those first that tell two objects apart without a look at any other. */
+  static List<Property> ownProperties(Class<?> type) {
+    return OWN_STATE.get(type).scalarsFirst;
   }
 
   /** Reads a field of {@link #ownState}. */
@@ -54,12 +63,6 @@ final class HiddenFields extends BeanSerializerModifier {
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("an application's fields are open to Semel", e);
     }
-  }
-
-  /** The field that a method would be the getter or setter of, in any case of its letters. */
-  static String fieldOf(Method method, Class<?> owner) {
-    String name = method.getName();
-    return owner.isRecord() ? name : name.replaceFirst("^(get|is|set)", "");
   }
 
   /**
@@ -90,40 +93,26 @@ final class HiddenFields extends BeanSerializerModifier {
     return standard;
   }
 
-  private static List<Field> state(Class<?> type) {
+  private static List<Property> state(Class<?> type) {
     Set<String> ignored = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (Class<?> each : ApplicationTypes.of(type)) {
       JsonIgnoreProperties listed = each.getAnnotation(JsonIgnoreProperties.class);
       Collections.addAll(ignored, listed == null ? new String[0] : listed.value());
-      for (Method method : each.getDeclaredMethods()) {
-        if (method.isAnnotationPresent(JsonIgnore.class)) {
-          ignored.add(fieldOf(method, type));
-        }
-      }
     }
     JsonIncludeProperties only = type.getAnnotation(JsonIncludeProperties.class);
-    List<Field> fields = new ArrayList<>();
-    for (Class<?> each = type; each != null; each = each.getSuperclass()) {
-      for (Field field : each.getDeclaredFields()) {
-        JsonProperty named = field.getAnnotation(JsonProperty.class);
-        if (holdsState(field)
-            && !ignored.contains(field.getName())
-            && !ignored.contains(Property.nameIn(named, field.getName()))
-            && (only == null || List.of(only.value()).contains(field.getName()))) {
-          fields.add(field);
-        }
-      }
-    }
-    return fields;
+    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+        .flatMap(each -> Stream.of(each.getDeclaredFields()))
+        .filter(HiddenFields::holdsState)
+        .map(field -> new Property(type, field))
+        .filter(it -> !it.isIgnored())
+        .filter(it -> !ignored.contains(it.name) && !ignored.contains(it.field.getName()))
+        .filter(it -> only == null || List.of(only.value()).contains(it.name))
+        .toList();
   }
 
   private static boolean holdsState(Field field) {
     int modifiers = field.getModifiers();
-    return !field.isAnnotationPresent(JsonIgnore.class)
-        && !field.isAnnotationPresent(JsonBackReference.class)
-        && !field.isAnnotationPresent(JacksonInject.class)
-        && !field.getType().isAnnotationPresent(JsonIgnoreType.class)
-        && !field.isSynthetic()
+    return !field.isSynthetic()
         && !Modifier.isStatic(modifiers)
         && !Modifier.isTransient(modifiers);
   }

@@ -1,6 +1,7 @@
 package dev.semel.engine.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
@@ -37,8 +39,11 @@ import org.jspecify.annotations.Nullable;
  * do: many classes have none, and that of a set or a map ignores its order.
  */
 final class Likeness {
-  /** The objects whose fields are being compared, each with its copy, so that a cycle ends. */
-  private final IdentityHashMap<Object, Object> open = new IdentityHashMap<>(4);
+  /**
+   * Each object with the copy that it is being compared with, or has been found alike. So a cycle
+   * ends, and an object that many others share is compared once.
+   */
+  private final IdentityHashMap<Object, @Nullable Object> paired = new IdentityHashMap<>(4);
 
   static @Nullable Comparator<?> comparatorOf(Object value) {
     return switch (value) {
@@ -53,18 +58,21 @@ final class Likeness {
   /** Whether the copy is the value, as far as the field that holds it lets it be. */
   @SuppressWarnings("ReferenceEquality")
   boolean holds(@Nullable Object value, @Nullable Object copy, @Nullable Property holder) {
-    if (value == null || copy == null) {
-      // @JsonInclude may leave an empty value out.
-      return copy == null && (value == null || isEmpty(value));
-    } else if (value == copy || open.get(value) == copy) {
+    if (value == null) {
+      return copy == null || (holder != null && holder.replacesNulls());
+    } else if (copy == null) {
+      return isEmpty(value); // @JsonInclude may leave an empty value out.
+    } else if (value == copy || paired.get(value) == copy) {
       return true;
     } else if (losesItsOrdering(value, copy)) {
       return false;
     }
     boolean sameClass = value.getClass() == copy.getClass();
     if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> other) {
+      // The wrapper is not sequenced, so its entries may come back in any order.
+      Map<?, ?> own = holder != null && holder.sortsMaps() ? Collections.unmodifiableMap(map) : map;
       return !HiddenFields.addsStateToACollection(value)
-          && alike(map.entrySet(), other.entrySet(), holder);
+          && alike(own.entrySet(), other.entrySet(), holder);
     } else if (value instanceof Collection<?> all && copy instanceof Collection<?> other) {
       return !HiddenFields.addsStateToACollection(value) && alike(all, other, holder);
     } else if (value instanceof Object[] all && copy instanceof Object[] other) {
@@ -80,7 +88,7 @@ final class Likeness {
       // Its equals method looks up its host, which can take longer than a run may.
       return value.toString().equals(copy.toString());
     }
-    JsonFormat format = holder == null ? null : holder.format;
+    JsonFormat format = holder == null ? null : holder.format();
     return Objects.deepEquals(value, copy)
         || (sameClass ? isNear(value, copy, format) : isPlainFormOf(value, copy));
   }
@@ -92,17 +100,14 @@ final class Likeness {
   }
 
   private boolean fieldsAlike(Object value, Object copy, @Nullable Property holder) {
-    open.put(value, copy);
-    try {
-      for (Property property : Property.of(value.getClass())) {
-        if ((holder == null || !holder.leavesOut(property)) && !fieldAlike(property, value, copy)) {
-          return false;
-        }
+    Object earlier = paired.put(value, copy);
+    for (Property property : HiddenFields.ownProperties(value.getClass())) {
+      if ((holder == null || !holder.leavesOut(property)) && !fieldAlike(property, value, copy)) {
+        paired.put(value, earlier);
+        return false;
       }
-      return true;
-    } finally {
-      open.remove(value);
     }
+    return true;
   }
 
   /** A getter may give a default for a field that is unset. Storing that default loses nothing. */
@@ -123,8 +128,7 @@ final class Likeness {
     if (all.size() != copies.size()) {
       return false;
     }
-    Iterator<?> next = copies.iterator();
-    if (all.stream().allMatch(each -> holds(each, next.next(), holder))) {
+    if (alikeInOrder(all, copies, holder)) {
       return true;
     } else if (all instanceof SequencedCollection && copies instanceof SequencedCollection) {
       return false;
@@ -139,6 +143,17 @@ final class Likeness {
             each ->
                 takeCopy(each, left.getOrDefault(fingerprint(each), List.of()), holder)
                     || left.values().stream().anyMatch(some -> takeCopy(each, some, holder)));
+  }
+
+  /** A stream would take several frames of the stack at each level of a deep record. */
+  private boolean alikeInOrder(Collection<?> all, Collection<?> copies, @Nullable Property holder) {
+    Iterator<?> next = copies.iterator();
+    for (Object each : all) {
+      if (!holds(each, next.next(), holder)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean takeCopy(@Nullable Object value, List<Object> copies, @Nullable Property holder) {
@@ -156,12 +171,20 @@ final class Likeness {
     Object value = element instanceof Map.Entry<?, ?> entry ? entry.getKey() : element;
     if (value instanceof String || value instanceof Long || value instanceof Integer) {
       return value.toString().hashCode();
+    } else if (value != null && hasAnIdentity(value.getClass())) {
+      // Its JSON would hold every object that it leads to.
+      return Labels.of(value).key().hashCode();
     }
     try {
       return Trees.hashInAnyOrder(Trees.parse(Mappers.RECORDS.write(value)));
     } catch (IOException _) {
       return 0; // It can be written only as a part of its record.
     }
+  }
+
+  private static boolean hasAnIdentity(Class<?> type) {
+    return ApplicationTypes.of(type).stream()
+        .anyMatch(it -> it.isAnnotationPresent(JsonIdentityInfo.class));
   }
 
   /** For two unequal values of one of the JDK's classes. A format may round a time. */

@@ -4,12 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.MalformedURLException;
@@ -23,11 +33,15 @@ import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A value is stored although its copy has other fields, if no reader of it could tell. */
 class HarmlessChangesTest {
@@ -195,6 +209,80 @@ class HarmlessChangesTest {
   void aPatternMayRoundATimeWhereverItStands() {
     assertThat(write(new Shift(LocalTime.of(9, 0, 30))))
         .isEqualTo("{\"from\":\"09:00\",\"pause\":\"12:00\",\"until\":\"17:00\"}");
+  }
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @JacksonAnnotationsInside
+  @JsonFormat(pattern = "HH:mm")
+  @interface Minutes {}
+
+  @Test
+  void alsoInABundle() {
+    record Alarm(@Minutes LocalTime at) {}
+    assertThat(write(new Alarm(LocalTime.of(9, 0, 30)))).isEqualTo("{\"at\":\"09:00\"}");
+  }
+
+  @SuppressWarnings("unused") // Jackson looks at these.
+  static class Draft {
+    public int id;
+    private boolean isDirty = true;
+    private long settled = 1;
+    private Team team = new Team();
+
+    @JsonIgnore
+    public boolean isDirty() {
+      return isDirty;
+    }
+
+    @JsonIgnore
+    public long settled() {
+      return settled;
+    }
+
+    @JsonBackReference
+    public Team getTeam() {
+      return team;
+    }
+  }
+
+  @Test
+  void aGetterOfAnyStyleMayLeaveItsFieldOut() {
+    assertThat(write(new Draft())).isEqualTo("{\"id\":0}");
+  }
+
+  @Test
+  void aFieldMaySortItsMapOrReplaceANull() {
+    record Basket(
+        @JsonPropertyOrder(alphabetic = true) Map<String, Long> a,
+        @JsonFormat(with = JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES) Map<String, Long> b,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tags) {}
+    Map<String, Long> items = new LinkedHashMap<>();
+    items.put("tea", 1L);
+    items.put("jam", 2L);
+    assertThat(write(new Basket(items, items, null)))
+        .isEqualTo("{\"a\":{\"jam\":2,\"tea\":1},\"b\":{\"jam\":2,\"tea\":1},\"tags\":null}");
+  }
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.IntSequenceGenerator.class)
+  static class Friend {
+    public List<Friend> inOrder = new ArrayList<>();
+    public HashSet<Friend> inAnyOrder = new HashSet<>();
+    public Line line;
+    public String name;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anObjectThatOthersShareIsComparedOnce(boolean inSets) {
+    List<Friend> all = Stream.generate(Friend::new).limit(8).toList();
+    for (Friend friend : all) {
+      (inSets ? friend.inAnyOrder : friend.inOrder).addAll(all);
+      friend.line = new Line();
+      friend.name = "friend " + all.indexOf(friend);
+    }
+    Line.reads = 0;
+    write(all.getFirst());
+    assertThat(Line.reads).as("once to write, and once to compare").isEqualTo(2 * all.size());
   }
 
   @Test
