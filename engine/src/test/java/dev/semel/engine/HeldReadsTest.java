@@ -11,6 +11,8 @@ import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command reads ten records of 200 KB, on a node that has room for the objects of three. */
 class HeldReadsTest {
@@ -67,6 +69,18 @@ class HeldReadsTest {
   void soIsOneThatWouldGiveALaterObjectTheFieldsOfAnother() {
     var replace = app.run(tx -> tx.put("day0", readAll(tx, Amount.class).getLast()));
     assertThat(problem(replace)).isEqualTo(Problem.TOO_LARGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day0", "day9"})
+  void aRecordThatIsDeletedFirstIsReplacedWhole(String name) {
+    app.run(
+        tx -> {
+          Amount last = readAll(tx, Amount.class).getLast();
+          tx.delete(name);
+          tx.put(name, last);
+        });
+    assertThat(app.read(name)).isEqualTo("{\"cents\":1}");
   }
 
   @Test

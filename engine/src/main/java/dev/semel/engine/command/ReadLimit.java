@@ -38,6 +38,13 @@ final class ReadLimit {
         json, type, it -> rest.classes.add(it.getClass()), () -> rest.partlyKnownNames.add(name));
   }
 
+  void onDeleted(String name) {
+    held.onDeleted(name);
+    if (notHeld != null) {
+      notHeld.partlyKnownNames.remove(name);
+    }
+  }
+
   /** Throws if storing this value could drop an unknown field, or give it to the wrong object. */
   void checkWrite(String name, Object value) {
     if (notHeld == null || value instanceof byte[]) {

@@ -212,7 +212,7 @@ public abstract class WriteSet<R> implements Transaction {
   public final void delete(String name) {
     HandlerStack.requireRoom();
     write(name, null, null);
-    partlyKnown.onDeleted(name);
+    readLimit.onDeleted(name);
   }
 
   @Override

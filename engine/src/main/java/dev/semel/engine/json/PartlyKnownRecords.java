@@ -117,10 +117,13 @@ public final class PartlyKnownRecords {
     return reads.containsKey(name);
   }
 
-  /** Whether it holds a read of this record by a class that lacks a part of it. */
+  /** Whether it holds a read of this record, since its last delete, that lacks a part of it. */
   public boolean isPartlyKnown(String name) {
-    return reads.getOrDefault(name, Map.of()).values().stream()
-        .anyMatch(it -> it.record.isPartlyKnown());
+    return reads.getOrDefault(name, Map.of()).values().stream().anyMatch(this::isToBeContinued);
+  }
+
+  private boolean isToBeContinued(Read read) {
+    return read.record.isPartlyKnown() && !isDeleted(read);
   }
 
   private boolean isDeleted(Read read) {
@@ -147,7 +150,9 @@ public final class PartlyKnownRecords {
   public byte[] write(String name, Object value) {
     byte[] json = ValueJson.writeRecord(value);
     try {
-      return origins == null || value instanceof byte[] ? json : complete(name, value, origins);
+      return origins == null || !holds(name) || value instanceof byte[]
+          ? json
+          : complete(name, value, origins);
     } catch (IOException e) {
       throw new UncheckedIOException(
           "a " + value.getClass().getName() + " cannot be written back: " + ValueJson.reason(e), e);
@@ -198,7 +203,7 @@ public final class PartlyKnownRecords {
   /** The read whose next version this is, if it is only partly known. */
   private @Nullable Read replacedBy(String name, Object value) {
     return reads.getOrDefault(name, Map.of()).values().stream()
-        .filter(it -> it.record.isPartlyKnown() && it.record.isRewrittenBy(value) && !isDeleted(it))
+        .filter(it -> isToBeContinued(it) && it.record.isRewrittenBy(value))
         .findFirst()
         .orElse(null);
   }

@@ -225,9 +225,9 @@ class HarmlessChangesTest {
   @SuppressWarnings("unused") // Jackson looks at these.
   static class Draft {
     public int id;
-    private boolean isDirty = true;
-    private long settled = 1;
-    private Team team = new Team();
+    private boolean isDirty;
+    private long settled;
+    private Team team;
 
     @JsonIgnore
     public boolean isDirty() {
@@ -247,7 +247,11 @@ class HarmlessChangesTest {
 
   @Test
   void aGetterOfAnyStyleMayLeaveItsFieldOut() {
-    assertThat(write(new Draft())).isEqualTo("{\"id\":0}");
+    Draft draft = new Draft();
+    draft.isDirty = true;
+    draft.settled = 1;
+    draft.team = new Team();
+    assertThat(write(draft)).isEqualTo("{\"id\":0}");
   }
 
   @Test
