@@ -2,6 +2,7 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** More effects are stuck than a queue keeps in memory. */
@@ -128,6 +130,54 @@ class ManyStuckTest {
     group.runSeconds(40);
     assertThat(group.primary.report().pendingOutcomes()).isZero();
     assertThat(ship.actions).hasSize(100).doesNotHaveDuplicates();
+  }
+
+  /** The handler is so slow to fail that some of its retries are always waiting. */
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void pendingOutcomesThatFailSlowlyHoldUpNoCall(Kind kind) {
+    Scripted app = new Scripted(group);
+    app.onOutcome = (_, _) -> failAfter(Duration.ZERO);
+    group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
+    group.startWithPay(kind);
+    for (int i = 0; i < 1000; i++) {
+      app.run(tx -> tx.emit(Effect.call("pay", "", "old").then(Scripted.OUTCOME, "")));
+    }
+    group.checkpoint();
+    app.onOutcome = (_, _) -> failAfter(Duration.ofMillis(50));
+    runTurns(2000);
+    pay.actions.clear();
+
+    group.submit(
+        app.command(
+            tx -> {
+              tx.emit(Effect.call("pay", "", "new"));
+              return 0;
+            }));
+    runTurns(100);
+    assertThat(pay.actions).hasSize(1);
+
+    app.onOutcome = (_, _) -> {};
+    group.runSeconds(60);
+    assertThat(group.primary.report().pendingOutcomes()).isZero();
+    assertThat(group.report("pay").open()).isZero();
+  }
+
+  private void failAfter(Duration work) {
+    group.freeze(work);
+    throw new IllegalStateException("broken");
+  }
+
+  /** Each turn has one flush, so ticks go on while outcomes wait. */
+  private void runTurns(int turns) {
+    for (int turn = 0; turn < turns; turn++) {
+      group.tick();
+      List<Runnable> ready = List.copyOf(group.tasks());
+      group.tasks().clear();
+      ready.forEach(Runnable::run);
+      group.replicate(group.log.size());
+      group.checkpoint();
+    }
   }
 
   private List<EffectReport> stuck() {

@@ -270,18 +270,24 @@ public final class Outbox {
 
   /**
    * An effect that has its answer, or null. The caller must close it, postpone it or queue it
-   * again. The answers of this view's calls go before those that a take-over has found.
+   * again. This view's answers go first, then those that a take-over has found, then retries.
    */
   public @Nullable OpenEffect takeOutcome() {
     for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
-      OpenEffect effect = queues[turn].acknowledgements.answered().poll();
+      OpenEffect effect = queues[turn].acknowledgements.take();
       if (effect != null) {
         return effect;
       }
     }
     for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
       if (drivers[turn].hasRecovered() && drivers[turn].recover()) {
-        return queues[turn].acknowledgements.answered().remove();
+        return queues[turn].acknowledgements.take();
+      }
+    }
+    for (int i = 0; i < queues.length; i++, turn = (turn + 1) % queues.length) {
+      OpenEffect effect = queues[turn].acknowledgements.takeRetry();
+      if (effect != null) {
+        return effect;
       }
     }
     return null;

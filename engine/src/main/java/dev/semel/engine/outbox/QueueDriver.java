@@ -187,8 +187,7 @@ final class QueueDriver {
 
   /** Whether the primary could take an outcome here now. */
   boolean hasOutcome() {
-    return !acknowledgements.answered().isEmpty()
-        || (takeOver.hasRecovered() && acknowledgements.hasRoom());
+    return acknowledgements.hasQueued() || (takeOver.hasRecovered() && acknowledgements.hasRoom());
   }
 
   /** Queues some of the outcomes that the take-over found, and returns whether there were any. */

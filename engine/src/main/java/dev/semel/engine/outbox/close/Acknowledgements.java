@@ -13,7 +13,7 @@ import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.port.Urgency;
 import dev.semel.engine.state.DecisionLog;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One destination's answered effects. Each waits here until the primary takes it for its outcome
@@ -30,6 +30,9 @@ public final class Acknowledgements {
   /** With more answers than this waiting, new requests' reads from the disk queue behind theirs. */
   private static final int FEW_HANDLING = 256;
 
+  /** A pending outcome that is due is passed over at most this many times in a row. */
+  private static final int MOST_PASSES = 64;
+
   private final DecisionLog log;
 
   private final Sequences sequences;
@@ -42,7 +45,15 @@ public final class Acknowledgements {
   /** The effects that the primary has not taken yet. */
   private final ArrayDeque<OpenEffect> answered = new ArrayDeque<>();
 
-  /** How many effects are between their answer and their closing, taken or not. */
+  /**
+   * The pending outcomes that are due. They wait apart, because a handler that fails slowly may
+   * never get through them, and no call or new answer may wait for that.
+   */
+  private final ArrayDeque<OpenEffect> retries = new ArrayDeque<>();
+
+  private int passes;
+
+  /** How many new answers have been neither closed nor postponed, whether taken or not. */
   private int handling;
 
   public Acknowledgements(
@@ -73,7 +84,7 @@ public final class Acknowledgements {
     return handling <= FEW_HANDLING;
   }
 
-  /** How many effects are between their answer and their closing. */
+  /** How many new answers have been neither closed nor postponed. */
   public int handling() {
     return handling;
   }
@@ -88,6 +99,12 @@ public final class Acknowledgements {
     queue(effect);
   }
 
+  /** Queues an answer that is in the log already for another run of its handler. */
+  public void retry(OpenEffect effect, ServiceAnswer answer) {
+    effect.retriesHandler = true;
+    acknowledge(effect, answer);
+  }
+
   /** Moves an effect to the handling stage. The caller must then close or postpone it. */
   public void begin(OpenEffect effect, ServiceAnswer answer) {
     effect.moveTo(Stage.HANDLING);
@@ -97,13 +114,29 @@ public final class Acknowledgements {
 
   /** Lets the primary take an effect that is in the handling stage. */
   public void queue(OpenEffect effect) {
-    answered.add(effect);
+    (effect.retriesHandler ? retries : answered).add(effect);
     log.requestWork(hasRoom() ? Urgency.LAZY : Urgency.PROMPT);
   }
 
-  /** The effects that wait for the primary, in the order in which it should take them. */
-  public Queue<OpenEffect> answered() {
+  /** The new answers that wait for the primary, in the order in which it will take them. */
+  public Iterable<OpenEffect> answered() {
     return answered;
+  }
+
+  public boolean hasQueued() {
+    return !answered.isEmpty() || !retries.isEmpty();
+  }
+
+  /** Removes the next new answer, if any, or now and then a pending outcome. */
+  public @Nullable OpenEffect take() {
+    passes += retries.isEmpty() ? 0 : 1;
+    return passes > MOST_PASSES ? takeRetry() : answered.poll();
+  }
+
+  /** Removes the next pending outcome that is due, if any. */
+  public @Nullable OpenEffect takeRetry() {
+    passes = 0;
+    return retries.poll();
   }
 
   /**
@@ -137,7 +170,7 @@ public final class Acknowledgements {
 
   /** Counts an effect and its answer in, with 1, or out, with -1. */
   private void countHandling(OpenEffect effect, int sign) {
-    handling += sign;
+    handling += effect.retriesHandler ? 0 : sign;
     table.memory().addAnswer((long) sign * requireNonNull(effect.answer).body().length);
     table.memory().addActive((long) sign * effect.bytes);
   }

@@ -122,6 +122,9 @@ public final class OpenEffect {
   /** Whether it was read back from the store for a retry, and has had no call since. */
   public boolean reloaded;
 
+  /** Whether it has been queued for its handler as a pending outcome, and not as a new answer. */
+  public boolean retriesHandler;
+
   /** What its handler is to be given, once its call or a take-over has found that. */
   public @Nullable ServiceAnswer answer;
 

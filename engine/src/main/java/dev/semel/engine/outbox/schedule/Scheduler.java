@@ -171,7 +171,7 @@ public final class Scheduler {
   /** Tries the call or the handler of an effect again. */
   public void resume(OpenEffect effect) {
     if (effect.row.progress() instanceof EffectProgress.Answered(ServiceAnswer answer)) {
-      acknowledgements.acknowledge(effect, answer);
+      acknowledgements.retry(effect, answer);
     } else if (!askAbout.test(effect)) {
       ready.addRetry(effect);
     }
