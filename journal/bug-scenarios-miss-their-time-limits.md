@@ -16,7 +16,8 @@ On 32 cores, `overload` admitted commands that took 462 ms at p99 against 50, an
 - `rolling-restart`: not traced. The longest waits came as a node returned, and compilers took 41% of the nodes' time.
 - `in-doubt`: the successor makes no call for seconds because `SendGate.recovering` holds new calls while inherited outcomes wait. A build that logged the queues, on eight cores, showed them closing
   at 9,000 a second, with room in memory and in the log. So it is the loop's speed, and no stall. Build 02020fa took 3.7 s on 32 cores; the likely difference is that [handlers now run on a spare thread](bug-stuck-handler-halts-nodes.md).
-  In the third take-over the loop stayed full, so by the code the backlog got only `Drain.LEAST_SHARE`, and it had not drained after 120 s. That run was not logged.
+  In the third take-over the loop stayed full, so by the code the backlog got only `Drain.LEAST_SHARE`, and it had not drained after 120 s. The report agrees: unsettled orders fell
+  steadily from 105,000 to 88,000 in that time, and to none within 55 s once the load had stopped. The lost fence request played no part after the first seconds.
 
 **Tried and failed.** No fix for `starved-node` was tried. No other factor would do, since the starved node often lagged less than its peers. It needs another signal, such as the share of
 their runnable time that the loops get, which heartbeats do not carry.

@@ -10,7 +10,10 @@ Open.
 whose failures lower no rate while any call succeeds.
 
 **Tried and failed.** Limiting each step's growth to 2.5 calls a second for each success gave 1.2 times the limit on real processes. But good effects among bad ones were then found too
-slowly, and `FailingBacklogTest` and `HoldUpTest` failed. Applying that only after a limit has shown is left to try.
+slowly, and `FailingBacklogTest` and `HoldUpTest` failed.
+
+Applying that only after a limit has shown passed those two. In a model with replies of 1 s it cut steady traffic from 5 or 6 times the limit to 2 or 3, but a burst stayed at over 10 times, since
+its effects had all become retries by then. It also left 112,000 effects waiting 30 s after a short outage at 20,000 calls a second, where `AdaptiveRateTest` allows 40,000. It was not run on real processes.
 
 Counting failed retries while some retry has succeeded in the last 5 s held a burst to 1.1 times the limit in a model, but kept a service with steady errors slow after an outage (`AdaptiveRateTest`).
 Doing so only after 2 s without a first attempt passed those tests, but real processes still sent 3.9 times the limit, and steady traffic gained nothing.
