@@ -10,6 +10,6 @@ among 20,000 that kept failing, was tried in 100 s: the node made two calls a se
 **Fix.** That holds only for a node that has seen no success since it started or was last idle.
 
 **Cost.** If an outage begins while a node only retries, it slows when first attempts fail, as in e92b62ad. A node that inherits such effects and has no other traffic
-still tries two a second until one succeeds, and a new effect's retry waits its turn among them.
+[still tries two a second](bug-inherited-failures-pass-for-an-outage.md) until one succeeds.
 
 **Test.** `FailingBacklogTest.aNodeThatSawOthersSucceedSoonFindsTheFewThatNoLongerFail`.

@@ -122,12 +122,50 @@ class FailingBacklogTest {
 
   @Test
   void aNodeThatSawOthersSucceedSoonFindsTheFewThatNoLongerFail() {
+    findsTheOneThatNoLongerFailsAfter(() -> {});
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: inherited-failures-pass-for-an-outage")
+  void soDoesANodeThatInheritsThem() {
+    findsTheOneThatNoLongerFailsAfter(group::newView);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: inherited-failures-pass-for-an-outage")
+  void soDoesANodeThatWasFrozen() {
+    findsTheOneThatNoLongerFailsAfter(() -> group.freeze(Duration.ofMillis(2_500)));
+  }
+
+  private void findsTheOneThatNoLongerFailsAfter(Runnable fault) {
     start(Kind.IDEMPOTENCY_KEY, 429, 0);
     gatherBadOnes("bad");
     emit(1, "bad for now");
-    runWithCheckpoints(20);
+    runWithCheckpoints(10);
+    fault.run();
+    runWithCheckpoints(10);
+    pay.calls.clear();
+    for (int i = 0; i < BAD && pay.calls.stream().noneMatch(it -> it.contains("for now")); i++) {
+      runWithCheckpoints(1); // Its turn is then as far away as it can be.
+    }
     pay.instead = pay.instead.compose(body -> body.contains("for now") ? "good" : body);
     runWithCheckpoints(15);
+
+    assertThat(pay.actions).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCED, 503", "IDEMPOTENCY_KEY, 500", "AT_MOST_ONCE, 429"})
+  void aNewEffectsRetryPassesInheritedOnesThatKeepFailing(Kind kind, int status) {
+    start(kind, status, 0);
+    gatherBadOnes("bad");
+    group.newView();
+    runWithCheckpoints(20);
+    emit(1, "bad for now");
+    runWithCheckpoints(2);
+    assertThat(pay.calls.stream().filter(body -> body.contains("for now"))).isNotEmpty();
+    pay.instead = pay.instead.compose(body -> body.contains("for now") ? "good" : body);
+    runWithCheckpoints(5);
 
     assertThat(pay.actions).hasSize(1);
   }

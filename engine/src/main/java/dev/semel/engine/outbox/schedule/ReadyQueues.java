@@ -44,7 +44,11 @@ public final class ReadyQueues {
   /** Inherited, loaded from the store, or held up. */
   private final KeyTurns old = new KeyTurns();
 
-  private final KeyTurns retries = new KeyTurns();
+  // The retries of effects that keep failing, and the others. The two take turns, because at the
+  // rate of an outage an effect that has failed only once could otherwise wait for hours.
+  private final KeyTurns stuckRetries = new KeyTurns();
+  private final KeyTurns earlyRetries = new KeyTurns();
+  private boolean stuckGoesNext;
 
   /** Whether the old effects are part of a backlog. They remain so until none is left. */
   private boolean backlog;
@@ -84,7 +88,7 @@ public final class ReadyQueues {
 
   public void addRetry(OpenEffect effect) {
     enter(effect);
-    retries.addLast(effect);
+    (effect.keepsFailing() ? stuckRetries : earlyRetries).addLast(effect);
   }
 
   private void enter(OpenEffect effect) {
@@ -101,7 +105,13 @@ public final class ReadyQueues {
   }
 
   public int retryCount() {
-    return retries.size();
+    return stuckRetries.size() + earlyRetries.size();
+  }
+
+  private KeyTurns nextRetries() {
+    return earlyRetries.size() == 0 || (stuckGoesNext && stuckRetries.size() > 0)
+        ? stuckRetries
+        : earlyRetries;
   }
 
   /** Whether any effect waits only for its turn. */
@@ -164,7 +174,7 @@ public final class ReadyQueues {
       boolean found =
           switch (turn) {
             case TURN_OF_THE_OLD -> isDue(old);
-            case TURN_OF_RETRIES -> anyRetry && isDue(retries);
+            case TURN_OF_RETRIES -> anyRetry && isDue(nextRetries());
             default -> anyFresh;
           };
       if (found) {
@@ -176,7 +186,8 @@ public final class ReadyQueues {
 
   /** Removes an effect for the turn that {@link #seek} found. */
   public OpenEffect take(boolean scarce) {
-    KeyTurns queue = turn == TURN_OF_THE_OLD ? old : turn == TURN_OF_RETRIES ? retries : null;
+    KeyTurns queue = turn == TURN_OF_THE_OLD ? old : turn == TURN_OF_RETRIES ? nextRetries() : null;
+    stuckGoesNext ^= turn == TURN_OF_RETRIES;
     turn = (turn + 1) % TURNS;
     size--;
     if (queue == null) {
@@ -195,7 +206,7 @@ public final class ReadyQueues {
   }
 
   private boolean isPaced(KeyTurns queue) {
-    return queue.equals(old) ? backlog : retries.size() > FEW_RETRIES;
+    return queue.equals(old) ? backlog : retryCount() > FEW_RETRIES;
   }
 
   private boolean isCommitted(@Nullable OpenEffect effect) {
@@ -206,7 +217,8 @@ public final class ReadyQueues {
   public void withdraw(OpenEffect effect) {
     Invariant.check(
         old.remove(effect)
-            || retries.remove(effect)
+            || stuckRetries.remove(effect)
+            || earlyRetries.remove(effect)
             || fresh.remove(effect)
             || emitted.remove(effect),
         "a queued effect is in one of the queues");
@@ -228,6 +240,6 @@ public final class ReadyQueues {
 
   /** Offers every retry to {@code spill}, and drops those that it takes. */
   void spillRetries(Predicate<OpenEffect> spill) {
-    size -= retries.offerEach(spill);
+    size -= stuckRetries.offerEach(spill) + earlyRetries.offerEach(spill);
   }
 }
