@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.net.URL;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -84,8 +83,9 @@ final class Likeness {
     } else if (value instanceof Map.Entry<?, ?> entry && copy instanceof Map.Entry<?, ?> other) {
       return holds(entry.getKey(), other.getKey(), null)
           && holds(entry.getValue(), other.getValue(), holder);
-    } else if (sameClass && value instanceof URL) {
-      // Its equals method looks up its host, which can take longer than a run may.
+    } else if (sameClass && value.getClass().getName().equals("java.net.URL")) {
+      // Its equals method looks up its host, which can take longer than a run may. It is told by
+      // name, because the engine links to no class that can use the network.
       return value.toString().equals(copy.toString());
     }
     JsonFormat format = holder == null ? null : holder.format();
