@@ -14,4 +14,6 @@ Open, in part.
 record without a write, unless it expires before earlier ones. Two ways out were weighed, and not built. Ending the hold brings back a wrong answer to save a wait. Making small copies regardless is worse than the wait:
 a primary cannot tell 28 MiB from under 16 MiB, where backups refuse such an entry, and so all later entries and reads.
 
+**Tried and failed.** [Doing without holds](bug-held-key-keeps-its-overwrites.md) ends it, but brings back an earlier bug that needs no full disk.
+
 **Test.** `BusyKeyExpiryTest.aHeldKeysNewRecordsHoldUpNoOthersOnAFullDisk` and the next. `norDoThoseThatItWroteBeforeItWasHeld` is expected to fail.

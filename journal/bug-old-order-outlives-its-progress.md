@@ -24,4 +24,4 @@ e92b62ad itself [wrote out of order](bug-old-order-in-a-wide-bucket.md) stay so.
 **Tried and failed.** [Limiting what a record gains](bug-often-idle-key-keeps-its-records.md) only shortened the time for which it showed. Larkfield cannot tell the two cases apart, since their
 records are the same. With no gain at all, a large key is copied whole in every round. Searching the whole key at each read of a due record lets steady reads keep a round from ending.
 
-**Test.** `BusyKeyExpiryTest.laterRecordsOutliveThoseThatABusySpellKept`, and the three tests after it.
+**Test.** `BusyKeyExpiryTest.laterRecordsOutliveThoseThatABusySpellKept`, and the four tests after it.
