@@ -170,7 +170,7 @@ class LargeRowsTest {
     }
     group.drain();
     FutureTask<Void> checkpoint = new FutureTask<>(group::checkpoint, null);
-    // The JVM keeps about 100 KiB of any stack, and one compiled frame can take much of the rest.
+    // The JVM keeps about 100 KiB of any stack, and loading a class can take 60 KiB more.
     new Thread(null, checkpoint, "writer", 256 << 10).start();
     checkpoint.get();
     assertThat(group.rows.rows).hasSizeGreaterThan(6_000);
