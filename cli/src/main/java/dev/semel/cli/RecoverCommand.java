@@ -42,7 +42,9 @@ final class RecoverCommand {
       })
   void copies() throws Exception {
     try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
-      report(recovery(admin).acceptCopies());
+      report(
+          recovery(admin).acceptCopies(),
+          "Search the nodes' logs for \"check these outcomes\" too.");
     }
   }
 
@@ -56,7 +58,11 @@ final class RecoverCommand {
       @Parameters(paramLabel = "NODE", description = "The node whose log is kept.") Integer node)
       throws Exception {
     try (ClusterAdmin admin = new ClusterAdmin(config.read())) {
-      report(recovery(admin).keep(node));
+      // A closed effect leaves no row, and the entries since the fork are usually gone.
+      report(
+          recovery(admin).keep(node),
+          "Also check with the providers each effect that was refused or given up since the"
+              + " histories parted: the other may have sent it again. No log lists them all.");
     }
   }
 
@@ -64,13 +70,13 @@ final class RecoverCommand {
     return new GroupRecovery(admin, without, wait.orElse(Duration.ofMinutes(10)));
   }
 
-  private void report(List<Integer> groups) {
+  private void report(List<Integer> groups, String aboutOutcomes) {
     output.result(
         new Result(groups),
         groups.isEmpty()
             ? "No group is waiting for this; nothing was changed in any."
             : ("Groups %s serve again. Their open effects may be in doubt or unknown;"
-                    + " see `semel effects list`. Search the nodes' logs for \"check these outcomes\" too.")
-                .formatted(groups));
+                    + " see `semel effects list`. %s")
+                .formatted(groups, aboutOutcomes));
   }
 }

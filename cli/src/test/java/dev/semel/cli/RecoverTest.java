@@ -88,7 +88,9 @@ class RecoverTest extends CopiedFoldersTest {
         .contains("a commit was lost", "semel recover keep NODE");
     Run.on(cluster, "recover", "keep", "9").exitedWith(2);
 
-    Run.on(cluster, "recover", "keep", "1").succeeded();
+    assertThat(Run.on(cluster, "recover", "keep", "1").succeeded().out())
+        .contains("refused or given up since the histories parted")
+        .doesNotContain("check these outcomes");
     assertThat(add().text()).isEqualTo("4");
     cluster.await(ClusterStatus::healthy);
     assertThat(cluster.node(3).output()).contains("an operator keeps the log of node 1");
