@@ -10,6 +10,8 @@ a moment while some tools replace it, the node accepted the leaked token again.
 **Fix.** A node remembers the tokens that it has seen taken out of `operator.token`. It treats a `node.token` that admits one as a malformed file:
 it warns, and keeps the tokens that it had. The manual now names both files for a leak.
 
-**What is left.** A node that boots with only `node.token` has nothing to compare it with, and obeys it as it does any token's file.
+**What is left.** A node that boots with only `node.token` has nothing to compare it with, and obeys it as it does any token's file. A restart also forgets which tokens were taken out.
+
+**Tried and failed.** Counting as taken out whatever only `node.token` admits at a boot. A node cannot tell which of its two files is the stale one. If it is `operator.token`, deleting that would no longer end its token.
 
 **Test.** `TokensTest.norDoesItOnceTheOperatorsFileIsMissing`.

@@ -17,7 +17,7 @@ class RestoreClockTest {
 
   @Test
   void neitherTheOperatorsClockNorOneNodesSetsTheTime() {
-    RestoreClock clock = clockOf(node(NOW, 0), node(NOW + 2_000, 0), node(NOW, 0));
+    RestoreClock clock = clockOf(node(NOW - 1_000, 0), node(NOW + 2_000, 0), node(NOW, 0));
     own += 1_000;
     assertThat(clock.millis()).isEqualTo(NOW);
 
