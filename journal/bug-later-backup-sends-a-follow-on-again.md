@@ -1,15 +1,27 @@
 # A later backup, restored after an earlier one, sends a follow-on again
 
-Open.
+Fixed for fenced receivers. Open for keyed providers.
 
 **Found by** a model, testing from outside.
 
-**How it shows.** Backup A holds an open charge, and the later backup B the shipment that its outcome emitted. A is restored, and the operator repeats the unknown shipment, which ships under a new ID.
-Then B is restored, and sends its own shipment unasked.
+**How it showed.** Backup A holds an open charge, and the later backup B the shipment that its outcome emitted. A is restored, and the operator repeats the unknown shipment, which ships under a new ID.
+Then B is restored, and sends its own shipment unasked. A command that only B holds does the same if its client retries it in A's history.
 
 **Cause.** A restore takes a copy's committed entries to be common with the history that is given up. That is false of a history which an earlier restore started from an older copy, and B holds no trace of that one.
 
-**Tried and failed.** On paper only. A third party shows nothing of the other history. A fenced receiver's highest sequence shows a jump that B never made, but it shows the same after B itself was restored once before,
-when the open effects have the same IDs and are safe to send. Making them unknown in both cases is possible. It needs a new logged change, since only a restore's first entry can mark effects as uncertain, and the receiver answers later.
+**Fix.** A fenced receiver that has served such a history shows a highest sequence beyond its jump. The log already holds that number when the restored sequences jump, so every replica then counts the open effects
+as [uncertain](bug-restored-tail-charges-twice.md), with no new step in the log. A rule for follow-ons alone would miss the retried command, and no row says who emitted it.
 
-**Test.** `UncertainEffectsTest.aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent`, which is expected to fail.
+**Cost.** Those effects are unknown too if the same or an older backup is restored after a restore whose new effects reached the receiver, or if the lost log issued over 8 million effects to it. Most were unknown there
+already, since the lost log had closed them. An ordinary first restore is as before.
+
+**What is left.** A keyed provider shows nothing of the other history, so B's restore sees the same whether or not one has served. It can only send in both cases or in neither.
+A receiver can hide it too, if the backups themselves follow a restore of the last 70 minutes or a clock was set back: jumps are then random, and the other history's may be the lower.
+
+**Tried and failed.**
+
+- Making every open effect with a drawn key unknown at each restore. That is one line, and on real nodes one parcel then shipped. But after folders were only moved during a provider's outage,
+  none of 500 open charges was made, against all 500 without it. Every ordinary restore would hand its whole backlog to an operator, whose repeats in bulk act twice in this case all the same.
+- On paper, deriving a follow-on's key from its parent's, so that both histories send the same. Keys would no longer start with the effect's ID, by which providers' records are searched, and a handler need not emit the same twice.
+
+**Test.** `UncertainEffectsTest.aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent`, and `norDoesItToAKeyedProvider`, which is expected to fail.

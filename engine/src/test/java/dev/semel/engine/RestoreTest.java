@@ -192,7 +192,7 @@ class RestoreTest {
     group.startWithPay(Kind.FENCED);
     int copy = group.commit;
     pay.down = true;
-    group.order("waiting");
+    EffectId waiting = idOfOrder("waiting");
     List<Entry> kept = List.copyOf(group.log);
     pay.down = false;
     group.restore(copy);
@@ -202,10 +202,29 @@ class RestoreTest {
     group.log.clear();
     group.log.addAll(kept);
     group.restore(kept.size());
+    group.runSeconds(40);
+    assertThat(pay.actions).containsExactly("later");
+    group.ask(new GroupRequest.RepeatEffect(waiting, 0));
     group.runSeconds(3);
 
     assertThat(pay.actions).containsExactly("later", "waiting");
     assertThat(group.read("waiting")).isEqualTo("\"paid\"");
+  }
+
+  @Test
+  void aSecondRestoreSendsTheCopysEffectsIfTheReceiverSawNothingOfTheFirst() {
+    group.startWithPay(Kind.FENCED);
+    group.ask(new GroupRequest.SetPaused("pay", true));
+    group.order("waiting");
+    int copy = group.commit;
+    group.restore(copy);
+    group.order("lost");
+
+    group.restore(copy);
+    group.ask(new GroupRequest.SetPaused("pay", false));
+    group.runSeconds(3);
+
+    assertThat(pay.actions).containsExactly("waiting");
   }
 
   @ParameterizedTest

@@ -17,12 +17,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore adopts entries that the lost history may have dropped, and decided again. */
 class UncertainEffectsTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
+  private final Service ship = group.services.get("ship");
 
   private int common;
   private List<Entry> copy = List.of();
@@ -231,14 +233,15 @@ class UncertainEffectsTest {
     assertThat(group.report("pay").unknown()).isEqualTo(1);
   }
 
-  @Test
-  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
-  void aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent() {
-    Service ship = group.services.get("ship");
+  /**
+   * Copies the log with an open shipment. Then restores an earlier copy, in which an operator has
+   * that shipment sent under another ID.
+   */
+  private void shipInTheHistoryOfAnEarlierCopy(Kind kind) {
     group.destinations =
         List.of(
             Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
-            Destination.of("ship", Kind.FENCED, Duration.ZERO));
+            Destination.of("ship", kind, Duration.ofHours(kind == Kind.IDEMPOTENCY_KEY ? 1 : 0)));
     pay.down = true;
     group.newView().order("o");
     int earlier = group.commit;
@@ -246,22 +249,82 @@ class UncertainEffectsTest {
     ship.down = true;
     group.newView().runSeconds(3);
     copy = List.copyOf(group.log);
+    common = copy.size();
     ship.down = false;
     group.restore(earlier);
     group.runSeconds(3);
-    GroupReply unknown = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
-    repeat(((GroupReply.Effects) unknown).effects().getFirst().id());
+    repeat(theUnknownEffect());
     group.runSeconds(3);
+    assertThat(ship.actions).containsExactly("o");
+  }
 
-    common = copy.size();
+  private EffectId theUnknownEffect() {
+    GroupReply unknown = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
+    assertThat(((GroupReply.Effects) unknown).effects()).hasSize(1);
+    return ((GroupReply.Effects) unknown).effects().getFirst().id();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FENCED", "AT_MOST_ONCE"})
+  void aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent(Kind kind) {
+    shipInTheHistoryOfAnEarlierCopy(kind);
+
     restoreTheCopy();
+    group.runSeconds(20);
+
+    assertThat(ship.actions).containsExactly("o");
+    assertThat(group.report("ship").unknown()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
+  void norDoesItToAKeyedProvider() {
+    shipInTheHistoryOfAnEarlierCopy(Kind.IDEMPOTENCY_KEY);
+
+    restoreTheCopy();
+    group.runSeconds(20);
 
     assertThat(ship.actions).containsExactly("o");
   }
 
+  /** Each run loses the entries after another of those that the restored primary has logged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesTheNextPrimaryWhereverTheFirstStopped(boolean stored) {
+    shipInTheHistoryOfAnEarlierCopy(Kind.FENCED);
+    restoreTheCopy();
+    List<Entry> restored = List.copyOf(group.log);
+
+    for (int kept = copy.size() + 1; kept <= restored.size(); kept++) {
+      group.log.clear();
+      group.log.addAll(restored.subList(0, kept));
+      group.commit = kept;
+      if (stored) {
+        group.checkpoint();
+      }
+      group.newView().runSeconds(3);
+
+      assertThat(ship.actions).containsExactly("o");
+      assertThat(group.report("ship").unknown()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void anOperatorCanStillHaveTheLaterBackupsEffectSentAcrossAFailOver() {
+    shipInTheHistoryOfAnEarlierCopy(Kind.FENCED);
+    restoreTheCopy();
+    group.ask(new GroupRequest.SetPaused("ship", true));
+
+    repeat(theUnknownEffect());
+    group.checkpoint();
+    group.newView().ask(new GroupRequest.SetPaused("ship", false));
+    group.runSeconds(3);
+
+    assertThat(ship.actions).containsExactly("o", "o");
+  }
+
   @Test
   void whatBothHistoriesEmittedIsNotSentByTheOneThatIsKept() {
-    Service ship = group.services.get("ship");
     group.destinations =
         List.of(
             Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),

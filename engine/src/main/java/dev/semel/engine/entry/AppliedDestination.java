@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +49,6 @@ public final class AppliedDestination {
 
   /** No row is packed below this index of {@link #emitted}. */
   private int firstPacked;
-
-  /** See {@link #uncertainEffects}. A restore adds at most one range. */
-  final List<Range> uncertain = new ArrayList<>();
 
   private DestinationRecord record;
 
@@ -123,30 +119,6 @@ public final class AppliedDestination {
     record = record.afterRestore(sequences.issued());
   }
 
-  void markUncertainAbove(long sequence) {
-    if (sequences.open() == 0) {
-      uncertain.clear();
-    } else if (sequence < sequences.issued()) {
-      uncertain.add(new Range(sequence + 1, sequences.issued()));
-    }
-  }
-
-  /**
-   * How many restores adopted a sequence from entries that the lost history may not have had. That
-   * history may then have made the same action under another ID and key, or another action under
-   * the same ID.
-   */
-  public LongToIntFunction uncertainEffects() {
-    List<Range> ranges = List.copyOf(uncertain);
-    return ranges.isEmpty()
-        ? _ -> 0
-        : sequence ->
-            (int)
-                ranges.stream()
-                    .filter(it -> it.first() <= sequence && sequence <= it.last())
-                    .count();
-  }
-
   void emit(int rowNumber, boolean hasHandler) {
     sequences.issue(hasHandler);
     emitted.add(rowNumber);
@@ -154,7 +126,7 @@ public final class AppliedDestination {
 
   void skipThrough(long sequence) {
     skipped.add(new Range(sequences.issued() + 1, sequence));
-    sequences.skipThrough(sequence);
+    sequences.skipThrough(sequence, record.receiver());
   }
 
   /** Before the third level the log names no excused sequences, so all that are forgiven count. */

@@ -216,7 +216,7 @@ public final class Applier {
     if (summary.length > 0) {
       List<Long> issued = new ByteReader(summary).list(ByteReader::varint);
       for (int i = 0; i < metadata.destinations.size(); i++) {
-        metadata.destinations.get(i).markUncertainAbove(i < issued.size() ? issued.get(i) : 0);
+        destination(i + 1).sequences().markUncertainAbove(i < issued.size() ? issued.get(i) : 0);
       }
     }
   }

@@ -7,7 +7,7 @@ import dev.semel.engine.port.ServiceAnswer;
 /**
  * An effect from its emission until its outcome has been handled, which deletes the row.
  *
- * @param nonce see {@link Nonce}. A fenced effect needs none, and keeps here how many restores had
+ * @param nonce see {@link Nonce}. A fenced effect needs none, and keeps here how often restores had
  *     made it uncertain when it was last repeated.
  * @param repeats how often an operator has had it sent again while it was unknown
  */
@@ -33,6 +33,11 @@ public record EffectRow(
   /** The row of an unknown effect that an operator wants sent once more. */
   public EffectRow repeated() {
     return new EffectRow(commandId, appKey, intent, EffectProgress.PLAIN, nonce, repeats + 1);
+  }
+
+  /** Whether a fenced effect has been repeated since it last became uncertain, if it ever did. */
+  public boolean isRepeatedSince(int timesUncertain) {
+    return nonce >= timesUncertain;
   }
 
   /** The row that is kept of a refused effect with no handler. It holds neither body. */

@@ -57,7 +57,8 @@ public final class GroupMetadata {
         metadata.featureLevel = in.varint32();
       }
       if (in.hasMore()) {
-        metadata.destinations.forEach(it -> it.uncertain.addAll(in.list(SequenceSet::readRange)));
+        metadata.destinations.forEach(
+            it -> it.sequences().uncertain.addAll(in.list(SequenceSet::readRange)));
       }
     }
     return metadata;
@@ -73,8 +74,8 @@ public final class GroupMetadata {
     out.list(destinations, (each, item) -> each.writeTo(item, featureLevel));
     out.varint(restoredCommandId);
     out.int64(rowHash.secret()).int64(rowHash.mask()).varint(featureLevel);
-    if (destinations.stream().anyMatch(each -> !each.uncertain.isEmpty())) {
-      destinations.forEach(each -> out.list(each.uncertain, SequenceSet::writeRange));
+    if (destinations.stream().anyMatch(each -> !each.sequences().uncertain.isEmpty())) {
+      destinations.forEach(each -> out.list(each.sequences().uncertain, SequenceSet::writeRange));
     }
     return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT);
   }

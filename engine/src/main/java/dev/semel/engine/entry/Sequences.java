@@ -3,12 +3,24 @@ package dev.semel.engine.entry;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.engine.port.Range;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One destination's effect counters. The primary and the {@link Applier} both update them through
  * {@link #issue} and {@link #close}, so they agree.
  */
 public final class Sequences {
+  /**
+   * A receiver that is this far ahead of a restored log may have seen another restore's jump. Jumps
+   * are made from the time of day, so those of two restores 8 s apart differ by this much. A lost
+   * log that issued so many has long closed the copy's effects, which are then unknown anyway.
+   */
+  private static final long SIGN_OF_A_JUMP = 1L << 23;
+
+  /** See {@link #timesUncertain}. A restore adds at most two ranges. */
+  final List<Range> uncertain = new ArrayList<>();
+
   private long issued;
   private long highestClosed;
   private long open;
@@ -30,9 +42,37 @@ public final class Sequences {
     highestClosed = Math.max(highestClosed, sequence);
   }
 
-  /** Passes over the sequences up to this one, which no effect will have. */
-  public void skipThrough(long sequence) {
+  /**
+   * Passes over the sequences up to this one, which no effect will have, after a restore. If the
+   * receiver has served another restored history, that may have parted from this one anywhere.
+   */
+  public void skipThrough(long sequence, ReceiverRecord receiver) {
+    if (receiver.highest() - issued >= SIGN_OF_A_JUMP) {
+      markUncertainAbove(0);
+    }
     issued = sequence;
+  }
+
+  void markUncertainAbove(long sequence) {
+    if (open == 0) {
+      uncertain.clear();
+    } else if (sequence < issued) {
+      uncertain.add(new Range(sequence + 1, issued));
+    }
+  }
+
+  /**
+   * How often a restore has found that a lost history may have lacked the entry which issued this
+   * sequence. That history may then have made the same action under another ID and key, or another
+   * action under the same ID.
+   */
+  public int timesUncertain(long sequence) {
+    return uncertain.isEmpty()
+        ? 0
+        : (int)
+            uncertain.stream()
+                .filter(it -> it.first() <= sequence && sequence <= it.last())
+                .count();
   }
 
   public void setExcused(Range range, boolean isExcused) {

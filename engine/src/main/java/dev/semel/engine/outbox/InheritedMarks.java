@@ -8,6 +8,7 @@ import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.effect.OpenEffect.Doubt;
 import dev.semel.engine.outbox.effect.ProgressLog;
+import dev.semel.engine.outbox.send.TakeOver;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.state.GroupClock;
@@ -50,10 +51,7 @@ final class InheritedMarks {
         && wouldBeSent
         && !wasRepeatedSinceTheRestore(effect)
         && row.intent().idempotencyKey().isEmpty()) {
-      String why =
-          "the history that a restore gave up may have sent it under another ID, or used its ID for"
-              + " another action";
-      progress.amend(effect, new EffectProgress.Unknown(why));
+      progress.amend(effect, new EffectProgress.Unknown(TakeOver.UNCERTAIN));
       effect.addDoubt(Doubt.UNANSWERED);
     }
   }
@@ -64,7 +62,7 @@ final class InheritedMarks {
    */
   private boolean wasRepeatedSinceTheRestore(OpenEffect effect) {
     return declared.kind() == Kind.FENCED
-        ? effect.row.nonce() >= timesUncertain.applyAsInt(effect.sequence)
+        ? effect.row.isRepeatedSince(timesUncertain.applyAsInt(effect.sequence))
         : effect.row.repeats() > 0 && !destinationState.record().restore().isPending();
   }
 

@@ -123,7 +123,7 @@ public abstract class QueueParts {
     this.number = number;
     this.declared = limiter.destination();
     this.sequences = applied.sequences();
-    this.timesUncertain = applied.uncertainEffects();
+    this.timesUncertain = sequences::timesUncertain;
     LongPredicate isUncertain = sequence -> timesUncertain.applyAsInt(sequence) > 0;
     this.inheritedThrough = sequences.issued();
 
@@ -189,7 +189,7 @@ public abstract class QueueParts {
             destinationState,
             share,
             scheduler,
-            isUncertain,
+            timesUncertain,
             () -> requireNonNull(fence).onInProgress());
     protocol =
         fence != null

@@ -90,7 +90,7 @@ public final class SequenceJump {
       destinationState.update(record.withRestore(record.restore().jumpedOver(gap)));
     }
     log.entry().skipThrough(destinationState.channel().number(), last);
-    sequences.skipThrough(last);
+    sequences.skipThrough(last, destinationState.record().receiver());
     return gap;
   }
 }

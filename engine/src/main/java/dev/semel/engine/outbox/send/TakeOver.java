@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
@@ -27,6 +27,11 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * answer is final only after the fence: before that, an old primary's call could still land.
  */
 public final class TakeOver {
+  /** Why an uncertain effect is unknown. */
+  public static final String UNCERTAIN =
+      "the history that a restore gave up may have sent it under another ID, or used its ID for"
+          + " another action";
+
   /** Why an uncertain effect stays unknown, although an operator has had it repeated. */
   static final String ID_TAKEN =
       "the receiver has taken its ID, which since a restore may be another action's";
@@ -50,7 +55,7 @@ public final class TakeOver {
   private final DestinationState destinationState;
   private final MemoryShare memory;
   private final Scheduler scheduler;
-  private final LongPredicate isUncertain;
+  private final LongToIntFunction timesUncertain;
   private final Runnable onInProgress;
 
   private final List<Question> questions = new ArrayList<>();
@@ -76,14 +81,14 @@ public final class TakeOver {
       DestinationState destinationState,
       MemoryShare memory,
       Scheduler scheduler,
-      LongPredicate isUncertain,
+      LongToIntFunction timesUncertain,
       Runnable onInProgress) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
     this.memory = memory;
     this.scheduler = scheduler;
-    this.isUncertain = isUncertain;
+    this.timesUncertain = timesUncertain;
     this.onInProgress = onInProgress;
   }
 
@@ -218,12 +223,16 @@ public final class TakeOver {
         questions.addFirst(new Question(rest, question.again(), question.repeats(), ports.nanos()));
         break;
       }
+      int doubts = timesUncertain.applyAsInt(effect.sequence);
       if (effect.stage() != Stage.CHECKING) {
         count(question.again(), -1); // An operator has given it up.
+      } else if (!effect.row.isRepeatedSince(doubts)) {
+        count(question.again(), -1); // It was loaded before the fence's reply made it uncertain.
+        scheduler.makeUnknown(effect, UNCERTAIN);
       } else if (!isTaken) {
         count(question.again(), -1);
         scheduler.queueInherited(effect);
-      } else if (isUncertain.test(effect.sequence)) {
+      } else if (doubts > 0) {
         count(question.again(), -1);
         scheduler.makeUnknown(effect, ID_TAKEN);
       } else if (answer != null) {
