@@ -17,6 +17,12 @@ public interface Journal {
   /** Runs the task once everything appended so far is durable; never, if the journal fails. */
   void whenDurable(Runnable task);
 
+  /**
+   * Says that a change could not be appended, as when memory has run out. The journal must then
+   * fail as after a failed write, and run no task that it is given from now on.
+   */
+  default void fail(Throwable cause) {}
+
   /** Whether so much waits to be written that new calls should be turned away. */
   default boolean isCongested() {
     return false;

@@ -51,7 +51,8 @@ final class JournalRecords {
     end();
   }
 
-  void taken(Source source, long sequence, TakenEffect effect) {
+  /** Returns the size of the record. */
+  int taken(Source source, long sequence, TakenEffect effect) {
     begin(TAKEN, source, sequence);
     record.putInt(length, effect.fingerprint());
     length += Integer.BYTES;
@@ -63,6 +64,7 @@ final class JournalRecords {
       putBytes(outcome.body());
     }
     end();
+    return length;
   }
 
   void released(EffectId id) {
@@ -138,7 +140,12 @@ final class JournalRecords {
   }
 
   private void end() {
-    journal.append(record.limit(length));
+    try {
+      journal.append(record.limit(length));
+    } catch (RuntimeException | Error e) {
+      journal.fail(e); // The change is in memory, and a later answer would report it as durable.
+      throw e;
+    }
   }
 
   private void putBytes(byte[] content) {

@@ -1,10 +1,8 @@
 package dev.semel.receiver;
 
 import dev.semel.receiver.Answer.Refusal;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -23,9 +21,7 @@ public final class Receiver {
   private final String identity;
   private final LeaseClock clock;
   private final List<Reservation> interrupted = new ArrayList<>();
-
-  /** The sources that the running compaction has yet to restate; null between compactions. */
-  private @Nullable Queue<Source> toRestate;
+  private final Compaction compaction;
 
   /** Recovers from the journal. If that is empty, the store gets a new random identity. */
   public static Receiver open(Journal journal) {
@@ -57,6 +53,7 @@ public final class Receiver {
       records.identity(identityIfEmpty);
     }
     this.identity = recovered == null ? identityIfEmpty : recovered;
+    this.compaction = new Compaction(journal, records, state, identity, this::onCompactionSynced);
     state.sources().forEach(this::collectInterrupted);
   }
 
@@ -87,11 +84,10 @@ public final class Receiver {
       return;
     }
     Call.Effect effect = (Call.Effect) call;
-    TakenEffect reserved = new TakenEffect(effect.fingerprint(), null);
     SourceState source = state.of(effect.source());
     source.raiseReservations(source.reservations() + 1);
     records.reservations(effect.source(), source.reservations());
-    store(effect.id(), reserved);
+    TakenEffect reserved = store(effect.id(), effect.fingerprint(), null);
     Reservation reservation = reservation(effect.id(), reserved, reply);
     journal.whenDurable(() -> action.accept(reservation));
   }
@@ -150,7 +146,7 @@ public final class Receiver {
       records.released(id);
       journal.whenDurable(() -> reply.accept(Refusal.UNAVAILABLE));
     } else {
-      store(id, new TakenEffect(reserved.fingerprint(), outcome));
+      store(id, reserved.fingerprint(), outcome);
       answer(new Answer.Accepted(outcome), reply);
     }
   }
@@ -161,8 +157,9 @@ public final class Receiver {
       return known;
     }
     Call.Effect effect = (Call.Effect) call;
+    int fingerprint = effect.fingerprint();
     Outcome outcome = action.get();
-    store(effect.id(), new TakenEffect(effect.fingerprint(), outcome));
+    store(effect.id(), fingerprint, outcome);
     return new Answer.Accepted(outcome);
   }
 
@@ -171,7 +168,7 @@ public final class Receiver {
     if (journal.isCongested()) {
       return Refusal.UNAVAILABLE;
     }
-    continueCompaction();
+    compaction.advance();
     if (!call.isFor(identity)) {
       return Refusal.WRONG_STORE;
     }
@@ -235,9 +232,17 @@ public final class Receiver {
     return new Answer.Position(identity, source.highest(), source.reservations(), clock.now());
   }
 
-  private void store(EffectId id, TakenEffect effect) {
-    state.of(id.source()).put(id.sequence(), effect);
-    records.taken(id.source(), id.sequence(), effect);
+  /** If memory runs out here, the service may have acted on an effect that nothing remembers. */
+  private TakenEffect store(EffectId id, int fingerprint, @Nullable Outcome outcome) {
+    try {
+      TakenEffect effect = new TakenEffect(fingerprint, outcome);
+      state.of(id.source()).put(id.sequence(), effect);
+      records.taken(id.source(), id.sequence(), effect);
+      return effect;
+    } catch (RuntimeException | Error e) {
+      journal.fail(e);
+      throw e;
+    }
   }
 
   /** An answer that changed nothing waits too: it may report what another call has just changed. */
@@ -256,31 +261,8 @@ public final class Receiver {
     }
   }
 
-  /** Restates one source a call, so that no call waits for the whole state to be written. */
-  private void continueCompaction() {
-    if (toRestate == null) {
-      if (journal.beginCompactionIfDue()) {
-        toRestate = new ArrayDeque<>(state.sources());
-      }
-    } else if (!toRestate.isEmpty()) {
-      restate(toRestate.remove());
-    } else {
-      // Last, so that a journal without an identity is known to be incomplete.
-      records.identity(identity);
-      journal.endCompaction();
-      toRestate = null;
-    }
-  }
-
-  private void restate(Source source) {
-    SourceState known = state.of(source);
-    records.fence(source, known.fence().view());
-    records.highest(source, known.highest());
-    if (known.reservations() > 0) {
-      records.reservations(source, known.reservations());
-    }
-    records.closed(source, known.closed());
-    known.forEach((sequence, effect) -> records.taken(source, sequence, effect));
+  private synchronized void onCompactionSynced() {
+    compaction.onSynced();
   }
 
   private void collectInterrupted(Source source) {

@@ -16,6 +16,12 @@ final class FakeJournal implements Journal {
   private int compactionStart;
   private int droppable;
 
+  /** If positive, the append that comes this many from now throws. */
+  int appendsToError;
+
+  /** What the receiver has failed it with. It works on all the same. */
+  final List<Throwable> failures = new ArrayList<>();
+
   void sync() {
     while (!tasks.isEmpty()) {
       records.subList(0, droppable).clear();
@@ -44,6 +50,9 @@ final class FakeJournal implements Journal {
 
   @Override
   public void append(ByteBuffer record) {
+    if (appendsToError > 0 && --appendsToError == 0) {
+      throw new OutOfMemoryError();
+    }
     byte[] copy = new byte[record.remaining()];
     record.get(copy);
     records.add(copy);
@@ -53,6 +62,11 @@ final class FakeJournal implements Journal {
   @Override
   public void whenDurable(Runnable task) {
     tasks.add(task);
+  }
+
+  @Override
+  public void fail(Throwable cause) {
+    failures.add(cause);
   }
 
   @Override

@@ -175,6 +175,55 @@ class ReceiverTest extends ReceiverContract {
   }
 
   @Test
+  void anEffectThatCannotBeAppendedFailsTheJournal() throws Exception {
+    answer(new Call.Fence(SOURCE, 1));
+    journal.appendsToError = 1;
+
+    assertThatThrownBy(() -> answer(effect(1, 1), () -> DONE)).isIn(journal.failures);
+  }
+
+  @Test
+  void aCompactionThatThrewForgetsNothing() throws Exception {
+    for (int sequence = 1; sequence <= 40; sequence++) {
+      answer(effect(sequence, 1), () -> DONE);
+    }
+    journal.appendsToError = 30;
+    assertThatThrownBy(() -> raiseFence(2, 30)).isIn(journal.failures);
+    raiseFence(30, 40);
+    restart();
+
+    assertThat(receiver.openSequences(SOURCE)).hasSize(40);
+  }
+
+  private void raiseFence(int fromView, int toView) throws Exception {
+    for (int view = fromView; view < toView; view++) {
+      answer(new Call.Fence(SOURCE, view));
+    }
+  }
+
+  @Test
+  void aLargeSourceKeepsWhatChangesBetweenThePartsOfItsCompaction() throws Exception {
+    Outcome large = Outcome.of(200, "x".repeat(60_000));
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      receiver.reserve(effect(sequence, 1), reservations::add, replies::add);
+    }
+    journal.sync();
+    reservations.subList(1, 99).forEach(each -> each.resolve(large));
+    // No sync comes between these calls, so the compaction waits after its first part.
+    for (int call = 0; call < 10; call++) {
+      receiver.reserve(new Call.Fence(SOURCE, 1), reservations::add, replies::add);
+    }
+    reservations.get(0).release();
+    reservations.get(99).resolve(DONE);
+    answer(new Call.Closed(SOURCE, 1, store(), Ranges.of(2, 3, 90, 98)));
+    raiseFence(2, 10);
+    restart();
+
+    assertThat(receiver.takeInterrupted()).isEmpty();
+    assertThat(receiver.openSequences(SOURCE)).hasSize(88).startsWith(4).endsWith(89, 99, 100);
+  }
+
+  @Test
   void moreRangesThanFitOneRecordSurviveARestart() throws Exception {
     long[] bounds = new long[20_000];
     for (int i = 0; i < bounds.length; i++) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +64,9 @@ public final class FileJournal implements Journal, Closeable {
   private volatile boolean compacting;
 
   private volatile boolean congested;
+
+  /** Why the receiver has failed the journal, if it has. No batch is cut after that. */
+  private volatile @Nullable Throwable failure;
 
   // Used only within the receiver's calls, which come one at a time.
   private long bytesSinceCompactionBegan;
@@ -133,8 +137,14 @@ public final class FileJournal implements Journal, Closeable {
   }
 
   @Override
+  public synchronized void fail(Throwable cause) {
+    failure = cause;
+    notifyAll();
+  }
+
+  @Override
   public boolean isCongested() {
-    return congested || stopped.isDone();
+    return congested || failure != null || stopped.isDone();
   }
 
   @Override
@@ -181,16 +191,20 @@ public final class FileJournal implements Journal, Closeable {
         LockSupport.parkNanos(nextSyncNanos - System.nanoTime());
       }
     } catch (Throwable e) {
-      LOG.error("The receiver's journal failed, so no further call will be accepted", e);
-      stopped.completeExceptionally(e);
+      try {
+        LOG.error("The receiver's journal failed, so no further call will be accepted", e);
+      } finally {
+        stopped.completeExceptionally(e); // Logging may have run out of memory.
+      }
     }
     stopped.complete(null);
   }
 
   private synchronized boolean awaitTasks() throws InterruptedException {
-    while (filling.tasks.isEmpty() && !closing) {
+    while (filling.tasks.isEmpty() && !closing && failure == null) {
       wait();
     }
+    requireNoFailure();
     return !filling.tasks.isEmpty();
   }
 
@@ -214,7 +228,14 @@ public final class FileJournal implements Journal, Closeable {
     writing.clear();
   }
 
+  private void requireNoFailure() {
+    if (failure != null) {
+      throw new IllegalStateException("the receiver could not append a change", failure);
+    }
+  }
+
   private synchronized void cut() {
+    requireNoFailure();
     Batch empty = writing;
     writing = filling;
     filling = empty;

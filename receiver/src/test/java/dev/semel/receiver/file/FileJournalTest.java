@@ -126,14 +126,48 @@ class FileJournalTest {
         }
       }
     }
+
+    assertThat(outputOf(Open.class, "-Xmx24m")).endsWith(STORE);
+  }
+
+  private String outputOf(Class<?> main, String heap) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classPath = System.getProperty("java.class.path");
     Process service =
-        new ProcessBuilder(java, "-Xmx24m", "-cp", classPath, Open.class.getName(), "" + folder)
+        new ProcessBuilder(java, heap, "-cp", classPath, main.getName(), "" + folder)
             .redirectErrorStream(true)
             .start();
+    return new String(service.getInputStream().readAllBytes(), UTF_8);
+  }
 
-    assertThat(new String(service.getInputStream().readAllBytes(), UTF_8)).endsWith(STORE);
+  @Test
+  void aSourceThatTakesHalfOfTheHeapIsCompacted() throws Exception {
+    assertThat(outputOf(Fill.class, "-Xmx96m")).endsWith("compacted");
+    assertThat(openInNewLife()).hasSize(Fill.EFFECTS);
+  }
+
+  /** Takes 48 MB of outcomes, and calls on until a compaction has ended. */
+  static final class Fill {
+    static final int EFFECTS = 800;
+
+    private Fill() {}
+
+    public static void main(String[] arguments) throws Exception {
+      Path folder = Path.of(arguments[0]);
+      FileJournal.Settings settings = new FileJournal.Settings(Duration.ZERO, 45_000_000);
+      try (FileJournal journal =
+          FileJournal.start(JournalFiles.open(folder), Participant.NONE, settings)) {
+        Receiver receiver = Receiver.open(journal, STORE);
+        for (int sequence = 1; sequence <= EFFECTS; sequence++) {
+          receiver.transact(effect(sequence), () -> Outcome.of(200, "x".repeat(60_000)), it -> {});
+          await(receiver, new Call.Fence(SOURCE, 1));
+        }
+        for (int call = 0; call < 1000 && Files.exists(folder.resolve("1.journal")); call++) {
+          await(receiver, new Call.Fence(SOURCE, 1));
+        }
+      }
+      System.out.print(Files.exists(folder.resolve("1.journal")) ? "not yet" : "compacted");
+    }
   }
 
   /** Opens the journal in a folder, and prints its store's identity. */
@@ -259,6 +293,19 @@ class FileJournalTest {
     assertThatThrownBy(journal::close).hasRootCauseMessage("no space");
     assertThat(replies).isEmpty();
     assertThat(await(receiver, effect(1))).isEqualTo(Answer.Refusal.UNAVAILABLE);
+  }
+
+  @Test
+  void norAfterTheReceiverHasFailedTheJournal() throws Exception {
+    FileJournal journal = FileJournal.open(folder);
+    Receiver receiver = Receiver.open(journal, STORE);
+    List<String> ran = new ArrayList<>();
+    journal.fail(new OutOfMemoryError("no heap"));
+    journal.whenDurable(() -> ran.add("a reply"));
+
+    assertThat(await(receiver, effect(1))).isEqualTo(Answer.Refusal.UNAVAILABLE);
+    assertThatThrownBy(journal::close).hasRootCauseMessage("no heap");
+    assertThat(ran).isEmpty();
   }
 
   private FileJournal start(Participant participant) throws IOException {
