@@ -9,6 +9,7 @@ import dev.semel.engine.port.Limits;
 import dev.semel.engine.request.GroupReply.Problem;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,48 @@ class HeldReadsTest {
           tx.put(name, last);
         });
     assertThat(app.read(name)).isEqualTo("{\"cents\":1}");
+  }
+
+  @Test
+  void aRecordThatAScanChoseIsWrittenThroughItsFullClass() {
+    app.run(
+        tx -> {
+          readAll(tx, Amount.class);
+          tx.put("day9", new Day(2, tx.get("day9", Day.class).orElseThrow().notes()));
+          tx.put("day8", new Day(3, ""));
+        });
+    assertThat(app.read("day9")).contains("\"cents\":2", NOTES);
+    assertThat(app.read("day8")).isEqualTo("{\"cents\":3,\"notes\":\"\"}");
+  }
+
+  @Test
+  void alsoIfTheTwoClassesShareAPart() {
+    record Whole(Total total, int tax) {}
+    record View(Total total) {}
+    app.run(tx -> tx.put("sum", new Whole(new Total(1), 2)));
+    app.run(
+        tx -> {
+          readAll(tx, Day.class);
+          tx.get("sum", View.class);
+          tx.put("sum", new Whole(tx.get("sum", Whole.class).orElseThrow().total, 3));
+        });
+    assertThat(app.read("sum")).contains("\"tax\":3");
+  }
+
+  @Test
+  void butNotAsAListOfTheSmallerClassOrInsideAnother() {
+    record Wrapper(Amount amount) {}
+    app.run(tx -> tx.put("list", List.of(new Day(1, "a"))));
+    for (Function<Amount[], Object> next :
+        List.<Function<Amount[], Object>>of(List::of, all -> new Wrapper(all[0]))) {
+      var writeBack =
+          app.run(
+              tx -> {
+                readAll(tx, Day.class);
+                tx.put("list", next.apply(tx.get("list", Amount[].class).orElseThrow()));
+              });
+      assertThat(problem(writeBack)).isEqualTo(Problem.TOO_LARGE);
+    }
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.semel.engine.command;
 
 import dev.semel.engine.json.PartlyKnownRecords;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +15,12 @@ final class ReadLimit {
   /** Small maps take about this much. Most classes take less. */
   private static final int OBJECT_BYTES_PER_STORED_BYTE = 16;
 
-  /** What is still known of the records that are not held. */
-  private record NotHeld(Set<Class<?>> classes, Set<String> partlyKnownNames) {}
+  /**
+   * What is still known of the records that are not held.
+   *
+   * @param narrowClasses by name, the classes that a partly known record was read as
+   */
+  private record NotHeld(Set<Class<?>> classes, Map<String, Set<Class<?>>> narrowClasses) {}
 
   private final PartlyKnownRecords held;
   private final long mostHeldBytes;
@@ -32,16 +38,25 @@ final class ReadLimit {
       heldBytes += isHeld ? 0 : json.length;
       return held.read(name, json, type);
     }
-    NotHeld rest = notHeld == null ? new NotHeld(new HashSet<>(), new HashSet<>()) : notHeld;
+    NotHeld rest = notHeld == null ? new NotHeld(new HashSet<>(), new HashMap<>()) : notHeld;
     notHeld = rest;
-    return PartlyKnownRecords.bindOnly(
-        json, type, it -> rest.classes.add(it.getClass()), () -> rest.partlyKnownNames.add(name));
+    PartlyKnownRecords.Unheld<T> record = PartlyKnownRecords.bindOnly(json, type);
+    rest.classes.addAll(record.classes());
+    if (record.isPartlyKnown()) {
+      Set<Class<?>> narrow = rest.narrowClasses.computeIfAbsent(name, _ -> new HashSet<>());
+      narrow.addAll(record.classes());
+      narrow.add(record.value().getClass());
+    } else if (rest.narrowClasses.containsKey(name)) {
+      // A smaller view may share the classes of its parts with the whole.
+      rest.narrowClasses.get(name).removeAll(record.classes());
+    }
+    return record.value();
   }
 
   void onDeleted(String name) {
     held.onDeleted(name);
     if (notHeld != null) {
-      notHeld.partlyKnownNames.remove(name);
+      notHeld.narrowClasses.remove(name);
     }
   }
 
@@ -50,7 +65,8 @@ final class ReadLimit {
     if (notHeld == null || value instanceof byte[]) {
       return;
     }
-    if (notHeld.partlyKnownNames.contains(name)
+    Set<Class<?>> narrow = notHeld.narrowClasses.get(name);
+    if ((narrow != null && PartlyKnownRecords.mayContinue(value, narrow))
         || (held.isPartlyKnown(name) && PartlyKnownRecords.hasObjectOf(value, notHeld.classes))) {
       throw new OverLimit(
           "with this node's heap, a record with unknown fields can be written back only from the"

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,9 @@ public final class PartlyKnownRecords {
       return UnknownFields.namesWithValues(fields);
     }
   }
+
+  /** A record that no run holds, and the classes of its objects. */
+  public record Unheld<T>(T value, Set<Class<?>> classes, boolean isPartlyKnown) {}
 
   private static final String IF_REMOVED =
       "if a field was removed on purpose, name it in @JsonIgnoreProperties";
@@ -92,15 +94,18 @@ public final class PartlyKnownRecords {
     return record.value();
   }
 
-  /** Binds a record that no run holds, and tells of its objects and whether it is partly known. */
-  public static <T> T bindOnly(
-      byte[] json, Class<T> type, Consumer<Object> eachObject, Runnable ifPartlyKnown) {
+  /** Binds a record that no run holds. */
+  public static <T> Unheld<T> bindOnly(byte[] json, Class<T> type) {
     StoredRecord<T> record = new StoredRecord<>(json, type);
-    record.objects().forEach(eachObject);
-    if (record.isPartlyKnown()) {
-      ifPartlyKnown.run();
-    }
-    return record.value();
+    Set<Class<?>> classes = new HashSet<>();
+    record.objects().forEach(object -> classes.add(object.getClass()));
+    return new Unheld<>(record.value(), classes, record.isPartlyKnown());
+  }
+
+  /** Whether a value might be the next version of a record that was read as these classes. */
+  public static boolean mayContinue(Object value, Set<Class<?>> classes) {
+    return classes.stream().anyMatch(type -> StoredRecord.isRewrittenBy(type, value))
+        || hasObjectOf(value, classes);
   }
 
   /** Whether a value would be stored with an object of one of these classes. */
@@ -203,7 +208,10 @@ public final class PartlyKnownRecords {
   /** The read whose next version this is, if it is only partly known. */
   private @Nullable Read replacedBy(String name, Object value) {
     return reads.getOrDefault(name, Map.of()).values().stream()
-        .filter(it -> isToBeContinued(it) && it.record.isRewrittenBy(value))
+        .filter(
+            it ->
+                isToBeContinued(it)
+                    && StoredRecord.isRewrittenBy(it.record.value().getClass(), value))
         .findFirst()
         .orElse(null);
   }

@@ -136,10 +136,10 @@ final class StoredRecord<T> {
         : other.hasAnywhere(field);
   }
 
-  /** Whether {@code next} is a later version of this value, and no value of another kind. */
-  boolean isRewrittenBy(Object next) {
-    return next.getClass() == value.getClass()
-        || (value instanceof Object[] && next instanceof Collection);
+  /** Whether {@code next} is a later version of a value of this class, and of no other kind. */
+  static boolean isRewrittenBy(Class<?> read, Object next) {
+    return next.getClass() == read
+        || (Object[].class.isAssignableFrom(read) && next instanceof Collection);
   }
 
   Object instanceOf(WrittenObject object) {
