@@ -2,6 +2,7 @@ package dev.semel.client.routing;
 
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
+import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,11 @@ public abstract class Delivery {
 
   /** The latest attempt is given up unanswered. Its node had it, and was last heard then. */
   protected void onLost(long heardNanos) {}
+
+  /** Whether to go on waiting, past its patience, for a node that has it and answers no probe. */
+  protected boolean awaitsSilent(URI node) {
+    return false;
+  }
 
   /** Whether a sound primary holds it unanswered, as it does a wait for effects. */
   protected abstract boolean isWait();

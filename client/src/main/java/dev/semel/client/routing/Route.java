@@ -174,6 +174,9 @@ final class Route {
       }
       noteLoss(delivery);
       if (nowNanos - delivery.patienceNanos >= 0) {
+        if (delivery.awaitsSilent(link.url)) {
+          continue;
+        }
         delivery.inDoubt = true;
         delivery.refusal = null;
         giveUp(delivery, link.url + " does not answer");

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a request to its group's primary: this node's replica, or else another node's API. */
@@ -42,6 +43,12 @@ final class Gateway {
    * hand-over.
    */
   private static final long LEAST_FIND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /**
+   * A primary answers no probe while a handler runs on its first loop. This outlasts any run, and
+   * the confirmation of the view after it.
+   */
+  private static final long SLOW_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** Only a backstop: a primary that is alive answers every request, if only to refuse it. */
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -197,7 +204,16 @@ final class Gateway {
             router,
             findNanosAfter(heldNanos),
             new SettleWait(router.nanos() - heldNanos, settleMillis),
+            node -> isHeardAsPrimary(group, node),
             responder));
+  }
+
+  /**
+   * This node's replica names another node as its primary only while that one's heartbeats arrive.
+   */
+  private boolean isHeardAsPrimary(int group, URI node) {
+    int primary = cluster.primary(group);
+    return primary != cluster.self() && routing().nodes().contains(new Routing.Node(primary, node));
   }
 
   private static Headers only(List<CharSequence> names, Headers headers) {
@@ -218,6 +234,8 @@ final class Gateway {
     /** Its length is 0 unless the request is a command that waits for its effects. */
     private final SettleWait wait;
 
+    private final Predicate<URI> isHeardAsPrimary;
+    private final long beganNanos;
     private final boolean changes;
     private final boolean keyed;
     private final Responder responder;
@@ -227,6 +245,7 @@ final class Gateway {
         RequestRouter router,
         long findNanos,
         SettleWait wait,
+        Predicate<URI> isHeardAsPrimary,
         Responder responder) {
       super(
           router.nanos() + findNanos,
@@ -234,6 +253,8 @@ final class Gateway {
       this.request = request;
       this.router = router;
       this.wait = wait;
+      this.isHeardAsPrimary = isHeardAsPrimary;
+      this.beganNanos = router.nanos();
       this.changes = !request.method().equals("GET");
       this.keyed = request.target().startsWith(ApiNames.APPS_PATH);
       this.responder = responder;
@@ -266,6 +287,14 @@ final class Gateway {
       if (isWait()) {
         extendPatience((fromNanos - wait.endNanos() < 0 ? fromNanos : wait.endNanos()) + findNanos);
       }
+    }
+
+    /** A command's repeat finds the stored answer, but a query would run as long each time. */
+    @Override
+    protected boolean awaitsSilent(URI node) {
+      return !changes
+          && router.nanos() - beganNanos < SLOW_QUERY_NANOS
+          && isHeardAsPrimary.test(node);
     }
 
     @Override

@@ -1,0 +1,87 @@
+package dev.semel.server.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.engine.request.GroupReply;
+import dev.semel.engine.request.GroupRequest;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpRequest;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.client.ResponseHandler;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Node 2 leads, and answers nothing while a query's handler runs. Node 3 answers nothing. */
+class SlowQueryTest extends ClockedNode {
+  private static final HttpRequest QUERY = HttpRequest.get("/v1/apps/app/key/sum", new Headers());
+  private static final long NEVER = 60_000;
+
+  private long runMillis = 990;
+
+  /** Until when this node's replica names node 2. It stops when the heartbeats do. */
+  private long namedMillis = NEVER;
+
+  private boolean pointsToNode3;
+
+  @Test
+  void itsAnswerIsAwaitedWhileItsHeartbeatsArrive() {
+    assertThat(statusBy(1000)).isEqualTo(200);
+  }
+
+  @Test
+  void butNotForLongerThanAHandlerMayRun() {
+    runMillis = NEVER;
+    assertThat(statusBy(1550)).isEqualTo(503);
+  }
+
+  @Test
+  void aNodeThatIsCutOffStillRefusesWithinASecond() {
+    runMillis = NEVER;
+    namedMillis = 300;
+    assertThat(statusBy(750)).isEqualTo(503);
+  }
+
+  @Test
+  void soDoesOneThatWasSentOnToANodeThatItDoesNotHear() {
+    runMillis = 0;
+    pointsToNode3 = true;
+    assertThat(statusBy(750)).isEqualTo(503);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: forwarder-gives-up-on-a-slow-query")
+  void aNodeWithNoReplicaOfTheGroupAwaitsItToo() {
+    namedMillis = 1;
+    assertThat(statusBy(1000)).isEqualTo(200);
+  }
+
+  private int statusBy(int millis) {
+    handle(QUERY, millis);
+    assertThat(responses).hasSize(1);
+    return responses.getFirst().status();
+  }
+
+  @Override
+  void onSent(int node, HttpRequest request, ResponseHandler handler) {
+    if (node == 3) {
+      return;
+    }
+    HttpResponse response =
+        HttpResponse.text(pointsToNode3 && request.target().equals(QUERY.target()) ? 421 : 200, "")
+            .with("semel-primary", pointsToNode3 ? "3" : "2");
+    long waitNanos = node == 2 ? Math.max(0, MILLISECONDS.toNanos(runMillis) - nanos()) : 0;
+    schedule(waitNanos, () -> handler.onResponse(response));
+  }
+
+  @Override
+  public int primary(int group) {
+    return nanos() < MILLISECONDS.toNanos(namedMillis) ? 2 : GroupReply.NotPrimary.UNKNOWN;
+  }
+
+  @Override
+  public void submit(int group, GroupRequest request, Consumer<GroupReply> onReply) {
+    throw new AssertionError("node 1 does not lead");
+  }
+}
