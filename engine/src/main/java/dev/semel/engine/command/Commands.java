@@ -182,9 +182,8 @@ final class Commands {
             fail(Problem.MALFORMED, String.valueOf(malformed.getMessage()));
         case HandlerRun.Threw(Throwable cause) ->
             log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
-        case HandlerRun.Refused _ when ports.shortOfRoom() -> answers.refuse(SHORT_OF_ROOM, then);
-        case HandlerRun.Returned _
-            when ports.shortOfRoom() && !(run.makesRoom() && log.hasRoomForFreeing()) ->
+        case HandlerRun.Refused _ when lacksRoom(false) -> answers.refuse(SHORT_OF_ROOM, then);
+        case HandlerRun.Returned _ when ports.shortOfRoom() && lacksRoom(run.makesRoom()) ->
             answers.refuse(SHORT_OF_ROOM, then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
             decide(recordRef, CommandId.NONE, refusal.status(), List.of(), reply);
@@ -195,6 +194,12 @@ final class Commands {
           decide(recordRef, commandId, OK, ids, reply);
         }
       }
+    }
+
+    /** A change of the map counts as making room, since it is how an operator adds nodes. */
+    private boolean lacksRoom(boolean makesRoom) {
+      boolean mayUseReserve = makesRoom || request.app().equals(GroupRequest.MAP_APP);
+      return ports.shortOfRoom() && !(mayUseReserve && log.hasRoomForFreeing());
     }
 
     private void decide(

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Something asked of one group's primary. Any of these may end in a {@link GroupReply.Failure}. */
 public sealed interface GroupRequest {
+  /** The application that holds the cluster's map. No client can call it, or use its name. */
+  String MAP_APP = "semel";
+
   /**
    * Answered by {@link GroupReply.Done}.
    *

@@ -19,8 +19,7 @@ import java.util.Set;
  * group to be up.
  */
 public final class MapAuthority implements Application {
-  /** Reserved: clients cannot call it, and no other application can have this name. */
-  private static final String APP = "semel";
+  private static final String APP = GroupRequest.MAP_APP;
 
   private static final String KEY = "cluster";
   private static final String MAP = "map";

@@ -17,6 +17,7 @@ import dev.semel.simulator.world.Prng;
 import dev.semel.vsr.port.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,17 @@ class FullDiskScriptsTest {
     assertThat(send("store-briefly", 0)).isInstanceOf(GroupReply.Done.class);
     semel.run(2 * ScriptedCluster.BRIEF_LIFETIME.toNanos());
     assertThat(store("store")).isInstanceOf(GroupReply.Done.class);
+  }
+
+  @Test
+  void theMapCanChangeWhileClientsAreRefused() {
+    all.forEach(machine -> machine.drive().fill(RESERVE_BYTES / 2));
+    semel.run(2 * SECOND);
+    assertThat(isRefused(store("store"))).isTrue();
+
+    semel.assign(semel.cluster.assignment().groups(), Set.of());
+
+    assertThat(isRefused(store("store"))).isTrue();
   }
 
   @Test
