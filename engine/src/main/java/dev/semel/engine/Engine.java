@@ -30,6 +30,7 @@ import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -239,12 +240,12 @@ public final class Engine {
     return destinations.values().stream().map(RateLimiter::destination).toList();
   }
 
-  /** The destinations at which a last probe has failed, in order of name. */
-  public List<Destination> unreachable() {
-    return destinations.values().stream()
-        .filter(RateLimiter::hasFailedProbe)
-        .map(RateLimiter::destination)
-        .toList();
+  /** The destinations at which a last probe has failed, in order of name, and those addresses. */
+  public Map<Destination, List<String>> unreachable() {
+    Map<Destination, List<String>> failing = new LinkedHashMap<>();
+    destinations.values().forEach(it -> failing.put(it.destination(), it.unreachableAddresses()));
+    failing.values().removeIf(List::isEmpty);
+    return failing;
   }
 
   /** What the node's primaries hold of their memory now. */

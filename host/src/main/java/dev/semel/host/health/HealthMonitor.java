@@ -175,10 +175,10 @@ public final class HealthMonitor {
       List<TransferTarget> transferTargets) {
     long now = clock.nanos();
 
-    List<Destination> failing = engine.unreachable();
-    List<String> unreachable = failing.stream().map(Destination::name).toList();
+    Map<Destination, List<String>> failing = engine.unreachable();
+    List<String> unreachable = failing.values().stream().flatMap(List::stream).toList();
     long probeNanos =
-        failing.stream()
+        failing.keySet().stream()
             .mapToLong(it -> it.probeGap(true).plus(Destination.PROBE_TIMEOUT).toNanos())
             .max()
             .orElse(0);

@@ -21,7 +21,7 @@ import java.util.List;
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
  * @param featureLevel the highest that its release supports
  * @param transferTargets the hand-overs that it is about to make, or has just made
- * @param unreachable the destinations to which it has no connection
+ * @param unreachable the destinations, or single addresses of them, whose probes fail
  * @param rates one for each destination that has a rate limit
  */
 public record NodeHealth(

@@ -5,6 +5,7 @@ import static dev.semel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.engine.port.Destination;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.HostStatus;
 import dev.semel.simulator.cluster.Machine;
@@ -13,18 +14,18 @@ import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.service.ServiceTrouble;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Which failures to reach a third party move groups. Each node probes at its own times. */
 class ReachScriptsTest {
-  private final ScriptedCluster semel =
-      new ScriptedCluster(
-          5, 10, 1, HostSettings.DEFAULTS, 0, List.of(FakeServices.declare(Provider.CARDS)));
-  private final Machine first = semel.cluster.machine(1);
+  private ScriptedCluster semel;
+  private Machine first;
 
-  @BeforeEach
-  void restartOneNodeSoThatItsProbesAreOutOfStep() {
+  /** Restarts one node, so that its probes are out of step. */
+  private void start(String... addresses) {
+    Destination cards = FakeServices.declare(Provider.CARDS).withAddresses(List.of(addresses));
+    semel = new ScriptedCluster(5, 10, 1, HostSettings.DEFAULTS, 0, List.of(cards));
+    first = semel.cluster.machine(1);
     first.kill();
     semel.run(1_200 * MILLI);
     first.start();
@@ -34,6 +35,7 @@ class ReachScriptsTest {
 
   @Test
   void aProvidersOutageAndItsReturnMoveNoGroup() {
+    start("cards");
     long views = status(first).viewChanges();
     for (int outage = 0; outage < 6; outage++) {
       ServiceTrouble down = cutOff(ServiceTrouble.ANY_NODE);
@@ -47,6 +49,19 @@ class ReachScriptsTest {
 
   @Test
   void aNodeThatAloneIsCutOffHandsEachGroupOverOnce() {
+    start("cards");
+    cutOffTheFirstNodeUntilItHasHandedOver();
+  }
+
+  @Test
+  void soDoesOneWhoseServiceHasAnotherAddressThatIsDownForAll() {
+    start("cards", "down");
+    cutOffTheFirstNodeUntilItHasHandedOver();
+    assertThat(status(first).nodeHealth().unreachable())
+        .containsExactly("cards (URL 1)", "cards (URL 2)");
+  }
+
+  private void cutOffTheFirstNodeUntilItHasHandedOver() {
     long handOvers = status(first).handOvers();
     cutOff(first.node());
     semel.run(15 * SECOND);

@@ -74,9 +74,18 @@ public final class RateLimiter {
         _ -> new AddressState(destination.kind(), nowNanos));
   }
 
-  /** Whether the last probe of any address failed. */
-  public synchronized boolean hasFailedProbe() {
-    return addresses.values().stream().anyMatch(AddressState::hasFailedProbe);
+  /**
+   * Names the addresses whose last probes failed. Each has a name of its own, so that one which is
+   * down for all nodes does not hide another that only this node cannot reach.
+   */
+  public synchronized List<String> unreachableAddresses() {
+    String name = destination.name();
+    return addresses.entrySet().stream()
+        .filter(address -> address.getValue().hasFailedProbe())
+        .map(address -> address.getKey() + 1)
+        .sorted()
+        .map(number -> destination.addresses().size() == 1 ? name : name + " (URL " + number + ")")
+        .toList();
   }
 
   /** Books the next free time. Grants are about a tick long, so busy groups take turns. */

@@ -211,6 +211,10 @@ public final class NodeProcess {
   private void keepProbing(Engine engine, Destination destination) {
     boolean served = !cluster.services.unreachableFrom(machine.node()).contains(destination.name());
     engine.onProbe(destination.name(), 0, served, fakeProcess.nanos());
+    // A simulated service answers probes only at its first address.
+    for (int address = 1; address < destination.addresses().size(); address++) {
+      engine.onProbe(destination.name(), address, false, fakeProcess.nanos());
+    }
     sockets.schedule(
         destination.probeGap(served).toNanos(), () -> keepProbing(engine, destination));
   }
