@@ -4,7 +4,7 @@
 
 **How it showed.** `put` threw for values that e92b62ad stored:
 
-- a time that was rounded by a pattern on its getter, setter or constructor, or in a bundle of annotations;
+- a time that was rounded by a pattern on its getter, setter or creator, or in a bundle of annotations;
 - a field that was left out by its holder's `@JsonIgnoreProperties` or `@JsonIncludeProperties`, by `@JsonIgnoreType`, by its JSON name, or by a getter such as `isDirty()` for `isDirty`;
 - a map that an annotation sorts, a null that `@JsonSetter` replaces, and a `Calendar` in `Etc/UTC`.
 
@@ -12,6 +12,6 @@
 
 **Fix.** One class, `Property`, collects a field's annotations from all those places. The comparison allows what they ask for.
 
-**Cost.** None. A map's entry that an annotation drops, and a value in a `READ_ONLY` or `WRITE_ONLY` field, are still refused, since they would be lost. The manual and the changelog now say so.
+**Cost.** A getter is known by its field's name, so one for a field such as `mAt` is not seen. A map's entry that an annotation drops, and a value in a `READ_ONLY` or `WRITE_ONLY` field, are still refused, since they would be lost. The manual and the changelog now say so.
 
-**Test.** `HarmlessChangesTest`, from `aFieldMayLeaveOutSomeFieldsOfWhatItHolds` to `aFieldMaySortItsMapOrReplaceANull`, and `aCalendarMayBeInUtcUnderAnyOfItsNames`.
+**Test.** `HarmlessChangesTest`, from `aFieldMayLeaveOutSomeFieldsOfWhatItHolds` to `aFieldMaySortItsMapOrReplaceANull`, and `aCalendarMayBeInUtcUnderAnyOfItsNames`; and `AccessorsTest`.

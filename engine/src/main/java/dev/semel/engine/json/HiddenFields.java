@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class HiddenFields extends BeanSerializerModifier {
   private static final long serialVersionUID = 1;
 
-  private record OwnState(List<Field> fields, List<Property> scalarsFirst) {}
+  private record OwnState(List<Field> fields, List<Property> nearestFirst) {}
 
   private static final ClassValue<OwnState> OWN_STATE =
       new ClassValue<>() {
@@ -42,7 +42,7 @@ final class HiddenFields extends BeanSerializerModifier {
                       .toList();
           return new OwnState(
               own.stream().map(it -> it.field).toList(),
-              own.stream().sorted(Comparator.comparing(it -> !it.isScalar())).toList());
+              own.stream().sorted(Comparator.comparingInt(Property::reach)).toList());
         }
       };
 
@@ -51,9 +51,11 @@ final class HiddenFields extends BeanSerializerModifier {
     return OWN_STATE.get(type).fields;
   }
 
-  /** The same fields, with those first that tell two objects apart without a look at any other. */
+  /**
+   * The same fields, with those first that tell two objects apart without a look at many others.
+   */
   static List<Property> ownProperties(Class<?> type) {
-    return OWN_STATE.get(type).scalarsFirst;
+    return OWN_STATE.get(type).nearestFirst;
   }
 
   /** Reads a field of {@link #ownState}. */

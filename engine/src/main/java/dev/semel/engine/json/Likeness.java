@@ -1,7 +1,6 @@
 package dev.semel.engine.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
@@ -171,7 +170,7 @@ final class Likeness {
     Object value = element instanceof Map.Entry<?, ?> entry ? entry.getKey() : element;
     if (value instanceof String || value instanceof Long || value instanceof Integer) {
       return value.toString().hashCode();
-    } else if (value != null && hasAnIdentity(value.getClass())) {
+    } else if (value != null && Property.hasAnIdentity(value.getClass())) {
       // Its JSON would hold every object that it leads to.
       return Labels.of(value).key().hashCode();
     }
@@ -180,11 +179,6 @@ final class Likeness {
     } catch (IOException _) {
       return 0; // It can be written only as a part of its record.
     }
-  }
-
-  private static boolean hasAnIdentity(Class<?> type) {
-    return ApplicationTypes.of(type).stream()
-        .anyMatch(it -> it.isAnnotationPresent(JsonIdentityInfo.class));
   }
 
   /** For two unequal values of one of the JDK's classes. A format may round a time. */

@@ -3,7 +3,9 @@ package dev.semel.engine.json;
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonBackReference;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
@@ -13,8 +15,9 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.lang.annotation.Annotation;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
@@ -22,12 +25,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A field of a class, with its annotations. Jackson also takes those from its getter, its setter
- * and its constructor's parameter, and from annotations that bundle others.
+ * and its creator's parameter, and from annotations that bundle others.
  */
 final class Property {
   final Field field;
@@ -39,23 +43,24 @@ final class Property {
   private final @Nullable Method getter;
 
   Property(Class<?> owner, Field field) {
-    List<Method> accessors =
+    List<Method> methods =
         ApplicationTypes.of(owner).stream()
             .flatMap(type -> Stream.of(type.getDeclaredMethods()))
-            .filter(it -> isNamedAfter(it, field, "") || isBeanAccessor(it, field, owner))
             .toList();
     this.field = field;
+    List<Method> accessors = methods.stream().filter(it -> isAccessor(it, field, owner)).toList();
     getter =
         accessors.stream()
-            .filter(it -> it.getParameterCount() == 0 && !isNamedAfter(it, field, "set"))
-            .filter(Method::trySetAccessible)
+            .filter(it -> it.getParameterCount() == 0 && it.trySetAccessible())
             .findFirst()
             .orElse(null);
     accessors.forEach(this::addAnnotationsOf);
     addAnnotationsOf(field);
     name = nameIn(find(JsonProperty.class), field.getName());
-    for (Constructor<?> constructor : owner.getDeclaredConstructors()) {
-      for (Parameter parameter : constructor.getParameters()) {
+    List<Executable> creators = new ArrayList<>(List.of(owner.getDeclaredConstructors()));
+    methods.stream().filter(it -> it.isAnnotationPresent(JsonCreator.class)).forEach(creators::add);
+    for (Executable creator : creators) {
+      for (Parameter parameter : creator.getParameters()) {
         if (nameIn(parameter.getAnnotation(JsonProperty.class), "").equals(name)) {
           addAnnotationsOf(parameter);
         }
@@ -102,12 +107,20 @@ final class Property {
             .anyMatch(it -> it == Nulls.AS_EMPTY || it == Nulls.SKIP);
   }
 
-  /** Whether its type is a simple one, whose values refer to none of the application's objects. */
-  boolean isScalar() {
+  /** How far its value may lead: to no other object, to its own parts, or to any object. */
+  int reach() {
     Class<?> type = field.getType();
-    return type.isPrimitive()
+    if (type.isPrimitive()
         || type.isEnum()
-        || (Comparable.class.isAssignableFrom(type) && ApplicationTypes.of(type).isEmpty());
+        || (Comparable.class.isAssignableFrom(type) && ApplicationTypes.of(type).isEmpty())) {
+      return 0;
+    }
+    return ApplicationTypes.of(type).isEmpty() || hasAnIdentity(type) ? 2 : 1;
+  }
+
+  static boolean hasAnIdentity(Class<?> type) {
+    return ApplicationTypes.of(type).stream()
+        .anyMatch(it -> it.isAnnotationPresent(JsonIdentityInfo.class));
   }
 
   /** The field's own value, if it has no getter. */
@@ -119,13 +132,32 @@ final class Property {
     }
   }
 
-  private static boolean isBeanAccessor(Method method, Field field, Class<?> owner) {
-    return !owner.isRecord()
-        && Stream.of("get", "is", "set").anyMatch(prefix -> isNamedAfter(method, field, prefix));
+  /**
+   * A helper such as {@code isPaid()} for a time {@code paid} does not speak for the field,
+   * although Jackson drops the field if that helper is ignored.
+   */
+  private static boolean isAccessor(Method method, Field field, Class<?> owner) {
+    String name = method.getName().replace("_", "");
+    String own = field.getName().replace("_", "");
+    boolean isGetter = method.getParameterCount() == 0;
+    List<String> prefixes =
+        owner.isRecord() ? List.of("") : isGetter ? List.of("", "get", "is") : List.of("", "set");
+    if (prefixes.stream().noneMatch(prefix -> name.equalsIgnoreCase(prefix + own))) {
+      return false;
+    }
+    Class<?> type = boxed(field.getType());
+    if (isGetter) {
+      return boxed(method.getReturnType()) != Boolean.class
+          || type == Boolean.class
+          || type == AtomicBoolean.class;
+    }
+    Class<?> taken = boxed(method.getParameterTypes()[0]);
+    return method.getParameterCount() == 1
+        && (type.isAssignableFrom(taken) || taken.isAssignableFrom(type));
   }
 
-  private static boolean isNamedAfter(Method method, Field field, String prefix) {
-    return method.getName().equalsIgnoreCase(prefix + field.getName());
+  private static Class<?> boxed(Class<?> type) {
+    return MethodType.methodType(type).wrap().returnType();
   }
 
   private void addAnnotationsOf(AnnotatedElement place) {

@@ -41,15 +41,22 @@ final class TimePatterns {
 
   /**
    * Whether the copy is in another zone, which the format did not ask for. A number has no zone,
-   * and Jackson reads none into a {@code Calendar}.
+   * and Jackson reads none into a {@code Calendar}. A pattern may keep only the offset, but a short
+   * name such as MST may not read back as a region with other summer times.
    */
   static boolean dropsZone(JsonFormat.Value format, Object value, Object copy) {
     ZoneId zone = zoneOf(copy);
     boolean isNumber = format.getShape().isNumeric() || format.getShape() == JsonFormat.Shape.ARRAY;
     return zone != null
-        && (isNumber || value instanceof Calendar)
+        && (isNumber || value instanceof Calendar || hasOtherSummerTimes(zone, zoneOf(value)))
         && !zone.equals(zoneOf(value))
         && !(format.hasTimeZone() && zone.equals(format.getTimeZone().toZoneId().normalized()));
+  }
+
+  private static boolean hasOtherSummerTimes(ZoneId read, @Nullable ZoneId written) {
+    return !(read instanceof ZoneOffset)
+        && written != null
+        && !read.getRules().getTransitionRules().equals(written.getRules().getTransitionRules());
   }
 
   private static @Nullable ZoneId zoneOf(Object value) {

@@ -298,6 +298,17 @@ class AnnotationsTest {
   }
 
   @Test
+  void aZonesShortNameMayNotReadBackAsARegionWithOtherSummerTimes() {
+    record Named(@JsonFormat(pattern = "yyyy-MM-dd HH:mm z", locale = "en") ZonedDateTime at) {}
+    LocalDateTime ten = LocalDateTime.parse("2027-01-08T10:00");
+    assertThatThrownBy(
+            () -> ValueJson.writeRecord(new Named(ten.atZone(ZoneId.of("America/Phoenix")))))
+        .hasMessageContaining("as another");
+    assertThat(ValueJson.writeRecord(new Named(ten.atZone(ZoneId.of("Europe/Berlin")))))
+        .isEqualTo(json("at", "\"2027-01-08 10:00 CET\""));
+  }
+
+  @Test
   void aRootNameIsRefusedWhereItWouldApply() {
     @JsonRootName("payment")
     record Payment(long cents) {}

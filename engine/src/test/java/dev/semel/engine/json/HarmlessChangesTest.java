@@ -271,9 +271,11 @@ class HarmlessChangesTest {
   static class Friend {
     public List<Friend> inOrder = new ArrayList<>();
     public HashSet<Friend> inAnyOrder = new HashSet<>();
+    public Name name;
     public Line line;
-    public String name;
   }
+
+  record Name(String text) {}
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -282,7 +284,7 @@ class HarmlessChangesTest {
     for (Friend friend : all) {
       (inSets ? friend.inAnyOrder : friend.inOrder).addAll(all);
       friend.line = new Line();
-      friend.name = "friend " + all.indexOf(friend);
+      friend.name = new Name("friend " + all.indexOf(friend));
     }
     Line.reads = 0;
     write(all.getFirst());

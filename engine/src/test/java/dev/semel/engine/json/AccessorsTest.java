@@ -1,0 +1,84 @@
+package dev.semel.engine.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Which methods' annotations speak for a field, when a record is read back. */
+@SuppressWarnings("unused") // Jackson calls the methods.
+class AccessorsTest {
+  static class Invoice {
+    public int id;
+    public Instant paid;
+    public long cents;
+    private long balance;
+
+    @JsonIgnore
+    public boolean isPaid() {
+      return paid != null;
+    }
+
+    @JsonIgnore
+    public void setCents(String text) {
+      cents = Long.parseLong(text);
+    }
+
+    @JsonIgnore
+    public long balance(String currency) {
+      return balance;
+    }
+  }
+
+  @Test
+  void anIgnoredHelperHidesNoLossOfTheFieldThatItIsNamedAfter() {
+    List<Consumer<Invoice>> changes =
+        List.of(it -> it.paid = Instant.EPOCH, it -> it.cents = 1, it -> it.balance = 1);
+    for (Consumer<Invoice> change : changes) {
+      Invoice invoice = new Invoice();
+      change.accept(invoice);
+      assertThatThrownBy(() -> ValueJson.writeRecord(invoice)).hasMessageContaining("as another");
+    }
+  }
+
+  static class Exam {
+    private LocalTime from;
+    private LocalTime ends_at = LocalTime.of(10, 0, 30);
+
+    @JsonCreator
+    static Exam of(@JsonProperty("from") @JsonFormat(pattern = "HH:mm") LocalTime from) {
+      Exam exam = new Exam();
+      exam.from = from;
+      return exam;
+    }
+
+    public LocalTime getFrom() {
+      return from;
+    }
+
+    @JsonFormat(pattern = "HH:mm")
+    public LocalTime getEndsAt() {
+      return ends_at;
+    }
+
+    public void setEndsAt(LocalTime time) {
+      ends_at = time;
+    }
+  }
+
+  @Test
+  void aPatternMayStandOnAFactoryOrOnTheGetterOfAFieldWithUnderscores() {
+    assertThat(ValueJson.writeRecord(Exam.of(LocalTime.of(9, 0, 30))))
+        .asString(UTF_8)
+        .isEqualTo("{\"from\":\"09:00\",\"endsAt\":\"10:00\"}");
+  }
+}
