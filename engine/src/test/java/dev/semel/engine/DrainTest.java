@@ -10,9 +10,12 @@ import dev.semel.engine.port.Limits;
 import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog of charges, each of which leads to a shipment. */
 class DrainTest {
@@ -78,6 +81,29 @@ class DrainTest {
     group.backupsConfirm = true;
     group.runSeconds(1);
     assertThat(callsInASecond()).isBetween(900, 1_000);
+  }
+
+  /** It takes 7 ms for each call in turn, even for one whose caller has stopped waiting. */
+  @Test
+  @ExpectedToFail("Known issue: backlog-keeps-a-receiver-flooded")
+  void aBacklogDrainsIntoASmallReceiverThatQueuesItsCalls() {
+    gather(3_000, 1);
+    long timeoutMillis = Destination.fenced("pay").timeout().toMillis();
+    AtomicLong freeMillis = new AtomicLong();
+    LongSupplier waitMillis = () -> freeMillis.get() - group.runningMillis();
+    pay.instead =
+        _ -> {
+          freeMillis.set(Math.max(freeMillis.get(), group.runningMillis()) + 7);
+          return waitMillis.getAsLong() > timeoutMillis ? FakeServices.TIMED_OUT : null;
+        };
+    pay.delayMillis = _ -> Math.min(waitMillis.getAsLong(), timeoutMillis);
+    resume();
+    for (int step = 1; step <= 3_000; step++) {
+      charge(5, "new"); // These take 70% of its time, so the backlog needs 70 s of the 150.
+      group.run(Duration.ofMillis(50));
+    }
+
+    assertThat(group.report("pay").open()).isLessThan(100);
   }
 
   @Test
