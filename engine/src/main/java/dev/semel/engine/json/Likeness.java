@@ -39,9 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class Likeness {
   /**
    * Each object with the copy that it is being compared with, or has been found alike. So a cycle
-   * ends, and an object that many others share is compared once.
+   * ends, and an object that many others share is compared once. A pair that was compared only in
+   * part counts only under the field that left the rest out; the others are under null.
    */
-  private final IdentityHashMap<Object, @Nullable Object> paired = new IdentityHashMap<>(4);
+  private final Map<@Nullable Property, Map<Object, @Nullable Object>> pairs = new HashMap<>();
 
   static @Nullable Comparator<?> comparatorOf(Object value) {
     return switch (value) {
@@ -60,7 +61,7 @@ final class Likeness {
       return copy == null || (holder != null && holder.replacesNulls());
     } else if (copy == null) {
       return isEmpty(value); // @JsonInclude may leave an empty value out.
-    } else if (value == copy || paired.get(value) == copy) {
+    } else if (value == copy) {
       return true;
     } else if (losesItsOrdering(value, copy)) {
       return false;
@@ -98,10 +99,18 @@ final class Likeness {
         && copy.equals(value);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private boolean fieldsAlike(Object value, Object copy, @Nullable Property holder) {
+    List<Property> properties = HiddenFields.ownProperties(value.getClass());
+    Property cut =
+        holder != null && properties.stream().anyMatch(holder::leavesOut) ? holder : null;
+    var paired = pairs.computeIfAbsent(cut, _ -> new IdentityHashMap<>(4));
     Object earlier = paired.put(value, copy);
-    for (Property property : HiddenFields.ownProperties(value.getClass())) {
-      if ((holder == null || !holder.leavesOut(property)) && !fieldAlike(property, value, copy)) {
+    if (earlier == copy) {
+      return true;
+    }
+    for (Property property : properties) {
+      if ((cut == null || !cut.leavesOut(property)) && !fieldAlike(property, value, copy)) {
         paired.put(value, earlier);
         return false;
       }

@@ -20,8 +20,10 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +50,8 @@ final class Property {
             .flatMap(type -> Stream.of(type.getDeclaredMethods()))
             .toList();
     this.field = field;
-    List<Method> accessors = methods.stream().filter(it -> isAccessor(it, field, owner)).toList();
+    List<Method> named = methods.stream().filter(it -> isAccessor(it, field, owner)).toList();
+    List<Method> accessors = named.stream().filter(it -> !isIgnoredRival(it, named)).toList();
     getter =
         accessors.stream()
             .filter(it -> it.getParameterCount() == 0 && it.trySetAccessible())
@@ -145,6 +148,10 @@ final class Property {
     if (prefixes.stream().noneMatch(prefix -> name.equalsIgnoreCase(prefix + own))) {
       return false;
     }
+    if (Modifier.isPublic(field.getModifiers())) {
+      // It needs no accessor, so a method of another type is a helper.
+      return field.getType() == (isGetter ? method.getReturnType() : method.getParameterTypes()[0]);
+    }
     Class<?> type = boxed(field.getType());
     if (isGetter) {
       return boxed(method.getReturnType()) != Boolean.class
@@ -154,6 +161,22 @@ final class Property {
     Class<?> taken = boxed(method.getParameterTypes()[0]);
     return method.getParameterCount() == 1
         && (type.isAssignableFrom(taken) || taken.isAssignableFrom(type));
+  }
+
+  /** Of two getters, or two setters, one that is ignored while the other is not is a helper too. */
+  private static boolean isIgnoredRival(Method method, List<Method> all) {
+    return isIgnored(method, all)
+        && all.stream()
+            .filter(it -> it.getParameterCount() == method.getParameterCount() && !it.isBridge())
+            .anyMatch(it -> it.getName().matches("(get|is|set)\\p{Lu}.*") && !isIgnored(it, all));
+  }
+
+  /** A method shares its annotations with those that it overrides. */
+  private static boolean isIgnored(Method method, List<Method> all) {
+    return all.stream()
+        .filter(it -> it.getName().equals(method.getName()))
+        .filter(it -> Arrays.equals(it.getParameterTypes(), method.getParameterTypes()))
+        .anyMatch(it -> it.isAnnotationPresent(JsonIgnore.class));
   }
 
   private static Class<?> boxed(Class<?> type) {

@@ -48,15 +48,25 @@ final class TimePatterns {
     ZoneId zone = zoneOf(copy);
     boolean isNumber = format.getShape().isNumeric() || format.getShape() == JsonFormat.Shape.ARRAY;
     return zone != null
-        && (isNumber || value instanceof Calendar || hasOtherSummerTimes(zone, zoneOf(value)))
+        && (isNumber || value instanceof Calendar || changesSummerTimes(format, value, copy))
         && !zone.equals(zoneOf(value))
         && !(format.hasTimeZone() && zone.equals(format.getTimeZone().toZoneId().normalized()));
   }
 
-  private static boolean hasOtherSummerTimes(ZoneId read, @Nullable ZoneId written) {
-    return !(read instanceof ZoneOffset)
-        && written != null
-        && !read.getRules().getTransitionRules().equals(written.getRules().getTransitionRules());
+  private static boolean changesSummerTimes(JsonFormat.Value format, Object value, Object copy) {
+    if (value instanceof ZonedDateTime time
+        && copy instanceof ZonedDateTime read
+        && !(read.getZone() instanceof ZoneOffset)) {
+      var own = summerTimesOf(time.getZone());
+      boolean asksForOthers =
+          format.hasTimeZone() && !summerTimesOf(format.getTimeZone().toZoneId()).equals(own);
+      return !asksForOthers && !summerTimesOf(read.getZone()).equals(own);
+    }
+    return false;
+  }
+
+  private static List<?> summerTimesOf(ZoneId zone) {
+    return zone.getRules().getTransitionRules();
   }
 
   private static @Nullable ZoneId zoneOf(Object value) {

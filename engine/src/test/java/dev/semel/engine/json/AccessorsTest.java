@@ -21,7 +21,37 @@ class AccessorsTest {
     public int id;
     public Instant paid;
     public long cents;
+    public String status;
     private long balance;
+    private Boolean sent;
+    private Long tip;
+
+    @JsonIgnore
+    public List<String> getStatus() {
+      return List.of(status);
+    }
+
+    public Boolean getSent() {
+      return sent;
+    }
+
+    @JsonIgnore
+    public boolean isSent() {
+      return Boolean.TRUE.equals(sent);
+    }
+
+    public Long getTip() {
+      return tip;
+    }
+
+    public void setTip(Long tip) {
+      this.tip = tip;
+    }
+
+    @JsonIgnore
+    public void setTip(Number any) {
+      tip = any.longValue();
+    }
 
     @JsonIgnore
     public boolean isPaid() {
@@ -42,12 +72,48 @@ class AccessorsTest {
   @Test
   void anIgnoredHelperHidesNoLossOfTheFieldThatItIsNamedAfter() {
     List<Consumer<Invoice>> changes =
-        List.of(it -> it.paid = Instant.EPOCH, it -> it.cents = 1, it -> it.balance = 1);
+        List.of(
+            it -> it.paid = Instant.EPOCH,
+            it -> it.cents = 1,
+            it -> it.balance = 1,
+            it -> it.status = "a",
+            it -> it.sent = true,
+            it -> it.tip = 1L);
     for (Consumer<Invoice> change : changes) {
       Invoice invoice = new Invoice();
       change.accept(invoice);
       assertThatThrownBy(() -> ValueJson.writeRecord(invoice)).hasMessageContaining("as another");
     }
+  }
+
+  interface HasPin {
+    String getPin();
+  }
+
+  static class Card implements HasPin {
+    public int id;
+    private String pin;
+
+    @Override
+    @JsonIgnore
+    public String getPin() {
+      return pin;
+    }
+
+    public String pin() {
+      return pin;
+    }
+
+    public void setPin(String pin) {
+      this.pin = pin;
+    }
+  }
+
+  @Test
+  void butAFieldsOnlyGetterLeavesItOut() {
+    Card card = new Card();
+    card.pin = "1";
+    assertThat(ValueJson.writeRecord(card)).asString(UTF_8).isEqualTo("{\"id\":0}");
   }
 
   static class Exam {

@@ -301,11 +301,25 @@ class AnnotationsTest {
   void aZonesShortNameMayNotReadBackAsARegionWithOtherSummerTimes() {
     record Named(@JsonFormat(pattern = "yyyy-MM-dd HH:mm z", locale = "en") ZonedDateTime at) {}
     LocalDateTime ten = LocalDateTime.parse("2027-01-08T10:00");
-    assertThatThrownBy(
-            () -> ValueJson.writeRecord(new Named(ten.atZone(ZoneId.of("America/Phoenix")))))
-        .hasMessageContaining("as another");
+    for (String zone : List.of("America/Phoenix", "Europe/London")) {
+      assertThatThrownBy(() -> ValueJson.writeRecord(new Named(ten.atZone(ZoneId.of(zone)))))
+          .hasMessageContaining("as another");
+    }
     assertThat(ValueJson.writeRecord(new Named(ten.atZone(ZoneId.of("Europe/Berlin")))))
         .isEqualTo(json("at", "\"2027-01-08 10:00 CET\""));
+  }
+
+  @Test
+  void unlessTheFormatAsksForThatOrKeepsOnlyTheOffset() {
+    record Stamp(
+        @JsonFormat(pattern = "yyyy-MM-dd HH:mm z", locale = "en", timezone = "Europe/Berlin")
+            ZonedDateTime a,
+        @JsonFormat(pattern = "yyyy-MM-dd HH:mmXXX") ZonedDateTime b) {}
+    ZonedDateTime utc = ZonedDateTime.parse("2027-01-08T10:00Z");
+    assertThat(
+            ValueJson.writeRecord(
+                new Stamp(utc, utc.withZoneSameInstant(ZoneId.of("Europe/London")))))
+        .isEqualTo(json("a", "\"2027-01-08 11:00 CET\",\"b\":\"2027-01-08 10:00Z\""));
   }
 
   @Test

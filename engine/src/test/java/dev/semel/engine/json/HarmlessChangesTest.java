@@ -292,6 +292,16 @@ class HarmlessChangesTest {
   }
 
   @Test
+  void anObjectThatOneFieldCutsDownMustStillBeWholeInAnother() {
+    record Pair(@JsonIgnoreProperties("name") Friend cut, Friend whole) {}
+    Friend friend = new Friend();
+    friend.inOrder.add(friend);
+    write(new Pair(friend, friend));
+    friend.name = new Name("Ada");
+    assertThatThrownBy(() -> write(new Pair(friend, friend))).hasMessageContaining("as another");
+  }
+
+  @Test
   void butAFormatExcusesNoChangeOfAnotherValue() {
     record Cents(@JsonFormat(shape = JsonFormat.Shape.STRING) long amount) {
       Cents {
