@@ -20,6 +20,7 @@ import dev.semel.vsr.recovery.RestoreViews;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator lets a group go on from copies of different ages, or from one of two histories. */
 class RestoreTest extends RestoreScript {
@@ -212,6 +213,22 @@ class RestoreTest extends RestoreScript {
     assertThat(logs.mostCommitted()).isEqualTo(2);
     assertThat(logs.voters()).containsExactly(2);
     assertThat(logs.longestWithHistoryOf(2, new Divergence(1, 1, 2))).isEqualTo(2);
+  }
+
+  @Test
+  void aLearnersLogIsRefusedBeforeAnyReplicaIsDropped() {
+    ScriptedNode f = addLearner();
+    GroupLogs logs = new GroupLogs(Map.of(6, f.replica.outline()));
+
+    assertThatThrownBy(() -> logs.endOf(6)).hasMessageContaining("still joining");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: keep-refuses-a-leavers-history")
+  void aHistoryThatOnlyALearnerHoldsCanBeKept() {
+    LogOutline learner = addLearner().replica.outline();
+
+    assertThat(new GroupLogs(Map.of(6, learner)).endOf(6).lastEntry()).isEqualTo(learner.commit());
   }
 
   @Test

@@ -158,8 +158,17 @@ public final class Group
       afterReplacement = () -> resolveDivergence(keptNode, point, wallMillis);
       return;
     }
+    // Every member jumps from the kept log's epoch, whichever history it had.
+    long restoreView = RestoreViews.after(point, wallMillis);
+    Provenance restored =
+        Provenance.ORIGINAL.restoredAt(
+            restoreView, wallMillis, point.lastEntry(), point.commonEntry());
     if (held == null) {
       forgetLeavingIf(left -> left.epoch() > point.epoch());
+      if (point.precedesItsEpoch()) {
+        // The kept log's holder may have no vote, and the first view must still mark the restore.
+        setProvenance(restored);
+      }
       return;
     }
     Replica replica = held.replica;
@@ -168,8 +177,6 @@ public final class Group
     if (replica.provenance().divergence() == null && !replacingStore && !awaits(replica, point)) {
       return;
     }
-    // Every member jumps from the kept log's epoch, whichever history it had.
-    long restoreView = RestoreViews.after(point, wallMillis);
     if (keeps) {
       LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
       held.restore(restoreView, wallMillis, point);
@@ -177,10 +184,7 @@ public final class Group
       LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
       // Record epoch 0 as the one left, so that this disk accepts a snapshot of the kept log
       // whatever its epoch.
-      drop(
-          new Members(0, replica.members().slots()),
-          Provenance.ORIGINAL.restoredAt(
-              restoreView, wallMillis, point.lastEntry(), point.commonEntry()));
+      drop(new Members(0, replica.members().slots()), restored);
     }
   }
 

@@ -102,9 +102,8 @@ public final class GroupRecovery {
       GroupLogs logs = logsOf(replicas).orElseThrow();
       try {
         int keeper = keeper(node, replicas, logs);
-        byKeeper
-            .computeIfAbsent(keeper, _ -> new TreeMap<>())
-            .put(stopped.group(), logs.endOf(keeper));
+        RestorePoint end = logs.endOf(keeper);
+        byKeeper.computeIfAbsent(keeper, _ -> new TreeMap<>()).put(stopped.group(), end);
         groups.add(stopped.group());
       } catch (IllegalArgumentException refusal) {
         refusals.add("group %d stays stopped: %s".formatted(stopped.group(), refusal.getMessage()));
@@ -329,7 +328,7 @@ public final class GroupRecovery {
             .orElseThrow();
     int keeper = logs.longestWithHistoryOf(named, proof);
     NodeStatus.Group kept = Objects.requireNonNull(replicas.get(keeper));
-    if (!kept.members().contains(keeper) || !hasMajority(kept, replicas)) {
+    if (!hasMajority(kept, replicas)) {
       throw new IllegalArgumentException(cannotGoOn(kept, keeper));
     }
     return keeper;

@@ -1,14 +1,18 @@
 package dev.semel.simulator;
 
 import static dev.semel.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import dev.semel.engine.port.Destination;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.RecoverCommands;
+import dev.semel.vsr.log.Divergence;
+import dev.semel.vsr.recovery.RestorePoint;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The steps of a script in which the hosts of one group are restored. */
 abstract class RestoreScript {
@@ -57,6 +61,35 @@ abstract class RestoreScript {
       recover.acceptCopies(wallMillis, _ -> true);
       semel.run(SECOND);
     }
+  }
+
+  /** Waits for the proof of a lost commit, and does what {@code semel recover keep} does. */
+  void keepAfterTheStop(int named) {
+    Machine machine = semel.cluster.machine(named);
+    semel.await(
+        "the group stops",
+        () -> ScriptedCluster.status(machine, 0).map(GroupStatus::divergence).isPresent());
+    semel.run(3 * SECOND);
+    Divergence proof =
+        requireNonNull(ScriptedCluster.status(machine, 0).orElseThrow().divergence());
+    int keeper = recover.logs().longestWithHistoryOf(named, proof);
+    RestorePoint log = recover.logs().endOf(keeper);
+    long wallMillis = machine.wallMillis();
+    Machine kept = semel.cluster.machine(keeper);
+    allBut(kept).stream()
+        .filter(it -> it.process() != null)
+        .forEach(it -> LossScriptsTest.keep(it, keeper, log, wallMillis));
+    semel.run(SECOND);
+    LossScriptsTest.keep(kept, keeper, log, wallMillis);
+  }
+
+  void count(int times) {
+    IntStream.range(0, times).forEach(_ -> semel.count(0));
+    semel.run(5 * SECOND);
+  }
+
+  List<Machine> allBut(Machine absent) {
+    return all.stream().filter(it -> it != absent).toList();
   }
 
   GroupStatus primary() {

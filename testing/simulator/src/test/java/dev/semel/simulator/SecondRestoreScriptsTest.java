@@ -1,14 +1,10 @@
 package dev.semel.simulator;
 
 import static dev.semel.simulator.world.World.SECOND;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.host.status.GroupStatus;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
-import dev.semel.vsr.log.Divergence;
-import dev.semel.vsr.recovery.RestorePoint;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -75,24 +71,6 @@ class SecondRestoreScriptsTest extends RestoreScript {
     assertThat(semel.count(0)).isEqualTo(4);
   }
 
-  /** Waits for the proof of a lost commit, and does what {@code semel recover keep} does. */
-  private void keepAfterTheStop(int named) {
-    Machine machine = semel.cluster.machine(named);
-    semel.await(
-        "the group stops",
-        () -> ScriptedCluster.status(machine, 0).map(GroupStatus::divergence).isPresent());
-    semel.run(3 * SECOND);
-    Divergence proof =
-        requireNonNull(ScriptedCluster.status(machine, 0).orElseThrow().divergence());
-    int keeper = recover.logs().longestWithHistoryOf(named, proof);
-    RestorePoint log = recover.logs().endOf(keeper);
-    long wallMillis = machine.wallMillis();
-    Machine kept = semel.cluster.machine(keeper);
-    allBut(kept).forEach(it -> LossScriptsTest.keep(it, keeper, log, wallMillis));
-    semel.run(SECOND);
-    LossScriptsTest.keep(kept, keeper, log, wallMillis);
-  }
-
   /** Returns a machine that has never held an entry of the restore's own epoch. */
   private Machine joinByASnapshotOfTheNextEpoch() {
     moveOneMember();
@@ -102,14 +80,5 @@ class SecondRestoreScriptsTest extends RestoreScript {
     Machine added = moveOneMember();
     count(1);
     return added;
-  }
-
-  private void count(int times) {
-    IntStream.range(0, times).forEach(_ -> semel.count(0));
-    semel.run(5 * SECOND);
-  }
-
-  private List<Machine> allBut(Machine absent) {
-    return all.stream().filter(it -> it != absent).toList();
   }
 }

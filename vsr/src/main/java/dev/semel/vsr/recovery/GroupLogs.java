@@ -147,9 +147,18 @@ public record GroupLogs(Map<Integer, LogOutline> byNode) {
   /**
    * The restore that keeps this node's history and gives up another. Where the two parted is not
    * known, and each has committed entries since, so no entry counts as common.
+   *
+   * @throws IllegalArgumentException if the node is no member, unless it has just left
    */
   public RestorePoint endOf(int node) {
-    return new RestorePoint(logOf(node).epoch(), logOf(node).last(), EntryId.NONE, 0);
+    LogOutline log = logOf(node);
+    RestorePoint end = new RestorePoint(log.epoch(), log.last(), EntryId.NONE, 0);
+    // From a replica that is no member, members fetch only the entries that lead into their epoch.
+    if (!log.votes() && !(end.precedesItsEpoch() && log.last().equals(log.commit()))) {
+      throw new IllegalArgumentException(
+          "node %d was still joining it, and no member with that history is up".formatted(node));
+    }
+    return end;
   }
 
   /** Of equally new logs, the first in the list. */

@@ -1,6 +1,7 @@
 package dev.semel.vsr.recovery;
 
 import dev.semel.vsr.log.EntryId;
+import dev.semel.vsr.log.Members;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -21,5 +22,10 @@ public record RestorePoint(int epoch, EntryId lastEntry, EntryId commonEntry, in
         || Stream.of(lastEntry, commonEntry).anyMatch(it -> it.view() < 0 || it.op() < 0)) {
       throw new IllegalArgumentException("a log's epoch, view and op cannot be negative");
     }
+  }
+
+  /** Whether the log has no entry of its own epoch, so that a member who has left may hold it. */
+  public boolean precedesItsEpoch() {
+    return Members.epochOf(lastEntry.view()) < epoch;
   }
 }
