@@ -8,6 +8,6 @@
 
 **Fix.** It refuses only a value that has a class which the record was partly read as. A delete ends that.
 
-**Cost.** None.
+**Cost.** If the smaller class and the full one share the class of a part, the run must still `delete` the record before the `put`.
 
 **Test.** `HeldReadsTest.aRecordThatIsDeletedFirstIsReplacedWhole`, and the three tests after it.

@@ -4,11 +4,13 @@ import static dev.semel.engine.CommandsTest.problem;
 import static dev.semel.engine.TestGroup.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.semel.api.Transaction;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.request.GroupReply.Problem;
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -97,21 +99,25 @@ class HeldReadsTest {
   }
 
   @Test
-  void alsoIfTheTwoClassesShareAPart() {
-    record Whole(Total total, int tax) {}
-    record View(Total total) {}
-    app.run(tx -> tx.put("sum", new Whole(new Total(1), 2)));
-    app.run(
-        tx -> {
-          readAll(tx, Day.class);
-          tx.get("sum", View.class);
-          tx.put("sum", new Whole(tx.get("sum", Whole.class).orElseThrow().total, 3));
-        });
-    assertThat(app.read("sum")).contains("\"tax\":3");
+  void butNotWithAPartThatLacksAFieldWhateverElseItIsReadAs() {
+    record First(Amount first) {}
+    @JsonIgnoreProperties("first")
+    record Other(Amount other) {}
+    record Next(Amount first) {}
+    app.run(tx -> tx.put("it", Map.of("first", new Day(1, "a"), "other", new Amount(2))));
+    var writeBack =
+        app.run(
+            tx -> {
+              readAll(tx, Day.class);
+              Amount first = tx.get("it", First.class).orElseThrow().first;
+              tx.get("it", Other.class);
+              tx.put("it", new Next(first));
+            });
+    assertThat(problem(writeBack)).isEqualTo(Problem.TOO_LARGE);
   }
 
   @Test
-  void butNotAsAListOfTheSmallerClassOrInsideAnother() {
+  void norAsAListOfTheSmallerClassOrInsideAnother() {
     record Wrapper(Amount amount) {}
     app.run(tx -> tx.put("list", List.of(new Day(1, "a"))));
     for (Function<Amount[], Object> next :

@@ -46,9 +46,6 @@ final class ReadLimit {
       Set<Class<?>> narrow = rest.narrowClasses.computeIfAbsent(name, _ -> new HashSet<>());
       narrow.addAll(record.classes());
       narrow.add(record.value().getClass());
-    } else if (rest.narrowClasses.containsKey(name)) {
-      // A smaller view may share the classes of its parts with the whole.
-      rest.narrowClasses.get(name).removeAll(record.classes());
     }
     return record.value();
   }
