@@ -13,18 +13,23 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.CallFault;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.service.ServiceTrouble;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which failures to reach a third party move groups. Each node probes at its own times. */
 class ReachScriptsTest {
+  /** What a node declares when it starts. */
+  private final List<Destination> declared = new ArrayList<>();
+
   private ScriptedCluster semel;
   private Machine first;
 
   /** Restarts one node, so that its probes are out of step. */
   private void start(String... addresses) {
-    Destination cards = FakeServices.declare(Provider.CARDS).withAddresses(List.of(addresses));
-    semel = new ScriptedCluster(5, 10, 1, HostSettings.DEFAULTS, 0, List.of(cards));
+    declared.add(FakeServices.declare(Provider.CARDS).withAddresses(List.of(addresses)));
+    semel = new ScriptedCluster(5, 10, 1, HostSettings.DEFAULTS, 0, declared);
     first = semel.cluster.machine(1);
     first.kill();
     semel.run(1_200 * MILLI);
@@ -45,6 +50,19 @@ class ReachScriptsTest {
       semel.run((6 + outage) * SECOND);
     }
     assertThat(status(first).viewChanges()).isEqualTo(views);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: undeclared-passes-for-reachable")
+  void norDoesANodeThatNoLongerDeclaresItDrawEveryGroup() {
+    start("cards");
+    cutOff(ServiceTrouble.ANY_NODE);
+    first.kill();
+    declared.clear();
+    first.start();
+    semel.run(60 * SECOND);
+
+    assertThat(leads(first)).isEqualTo(2);
   }
 
   @Test
