@@ -45,10 +45,10 @@ final class Gateway {
   private static final long LEAST_FIND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /**
-   * A primary answers no probe while a handler runs on its first loop. This outlasts any run, and
-   * the confirmation of the view after it.
+   * A primary answers no probe while a handler runs on its first loop. A query waits this long for
+   * it, and no longer, since a busy primary may seem to be heard for 1.4 s after a split.
    */
-  private static final long SLOW_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long SLOW_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
   /** Only a backstop: a primary that is alive answers every request, if only to refuse it. */
   private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -197,6 +197,7 @@ final class Gateway {
     String method = http.method().equals("HEAD") ? "GET" : http.method();
     long settleMillis =
         request instanceof GroupRequest.Command command ? command.settleMillis() : 0;
+    long slowUntilNanos = router.nanos() - heldNanos + SLOW_QUERY_NANOS;
     router.deliver(
         group,
         new Forwarding(
@@ -204,7 +205,7 @@ final class Gateway {
             router,
             findNanosAfter(heldNanos),
             new SettleWait(router.nanos() - heldNanos, settleMillis),
-            node -> isHeardAsPrimary(group, node),
+            node -> router.nanos() - slowUntilNanos < 0 && isHeardAsPrimary(group, node),
             responder));
   }
 
@@ -234,8 +235,7 @@ final class Gateway {
     /** Its length is 0 unless the request is a command that waits for its effects. */
     private final SettleWait wait;
 
-    private final Predicate<URI> isHeardAsPrimary;
-    private final long beganNanos;
+    private final Predicate<URI> mayStillAnswer;
     private final boolean changes;
     private final boolean keyed;
     private final Responder responder;
@@ -245,7 +245,7 @@ final class Gateway {
         RequestRouter router,
         long findNanos,
         SettleWait wait,
-        Predicate<URI> isHeardAsPrimary,
+        Predicate<URI> mayStillAnswer,
         Responder responder) {
       super(
           router.nanos() + findNanos,
@@ -253,8 +253,7 @@ final class Gateway {
       this.request = request;
       this.router = router;
       this.wait = wait;
-      this.isHeardAsPrimary = isHeardAsPrimary;
-      this.beganNanos = router.nanos();
+      this.mayStillAnswer = mayStillAnswer;
       this.changes = !request.method().equals("GET");
       this.keyed = request.target().startsWith(ApiNames.APPS_PATH);
       this.responder = responder;
@@ -292,9 +291,7 @@ final class Gateway {
     /** A command's repeat finds the stored answer, but a query would run as long each time. */
     @Override
     protected boolean awaitsSilent(URI node) {
-      return !changes
-          && router.nanos() - beganNanos < SLOW_QUERY_NANOS
-          && isHeardAsPrimary.test(node);
+      return !changes && mayStillAnswer.test(node);
     }
 
     @Override

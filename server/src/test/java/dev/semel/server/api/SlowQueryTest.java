@@ -18,7 +18,7 @@ class SlowQueryTest extends ClockedNode {
   private static final HttpRequest QUERY = HttpRequest.get("/v1/apps/app/key/sum", new Headers());
   private static final long NEVER = 60_000;
 
-  private long runMillis = 990;
+  private long runMillis = 880;
 
   /** Until when this node's replica names node 2. It stops when the heartbeats do. */
   private long namedMillis = NEVER;
@@ -31,9 +31,9 @@ class SlowQueryTest extends ClockedNode {
   }
 
   @Test
-  void butNotForLongerThanAHandlerMayRun() {
+  void butItIsRefusedWithinASecondEvenThen() {
     runMillis = NEVER;
-    assertThat(statusBy(1550)).isEqualTo(503);
+    assertThat(statusBy(950)).isEqualTo(503);
   }
 
   @Test
@@ -54,6 +54,13 @@ class SlowQueryTest extends ClockedNode {
   @ExpectedToFail("Known issue: forwarder-gives-up-on-a-slow-query")
   void aNodeWithNoReplicaOfTheGroupAwaitsItToo() {
     namedMillis = 1;
+    assertThat(statusBy(1000)).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: forwarder-gives-up-on-a-slow-query")
+  void aRunOfNearlyASecondIsAwaitedToo() {
+    runMillis = 990;
     assertThat(statusBy(1000)).isEqualTo(200);
   }
 
