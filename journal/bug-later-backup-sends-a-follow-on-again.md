@@ -1,6 +1,6 @@
 # A later backup, restored after an earlier one, sends a follow-on again
 
-Fixed for fenced receivers. Open for keyed providers.
+Fixed for most fenced receivers. Open for keyed providers.
 
 **Found by** a model, testing from outside.
 
@@ -17,6 +17,8 @@ already, since the lost log had closed them. An ordinary first restore is as bef
 
 **What is left.** A keyed provider shows nothing of the other history, so B's restore sees the same whether or not one has served. It can only send in both cases or in neither.
 A receiver can hide it too, if the backups themselves follow a restore of the last 70 minutes or a clock was set back: jumps are then random, and the other history's may be the lower.
+It also hides it if the destination was declared after A, and A's history gave it another number, as the order of the cluster file can cause. B then asks about another source. On real nodes two parcels shipped.
+Asking the receiver about every other number was not tried.
 
 **Tried and failed.**
 
@@ -24,4 +26,4 @@ A receiver can hide it too, if the backups themselves follow a restore of the la
   none of 500 open charges was made, against all 500 without it. Every ordinary restore would hand its whole backlog to an operator, whose repeats in bulk act twice in this case all the same.
 - On paper, deriving a follow-on's key from its parent's, so that both histories send the same. Keys would no longer start with the effect's ID, by which providers' records are searched, and a handler need not emit the same twice.
 
-**Test.** `UncertainEffectsTest.aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent`, and `norDoesItToAKeyedProvider`, which is expected to fail.
+**Test.** `UncertainEffectsTest.aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent`, and `norDoesItToAKeyedProvider`, and `norIfTheEarlierOneGaveTheDestinationAnotherNumber`, which are expected to fail.

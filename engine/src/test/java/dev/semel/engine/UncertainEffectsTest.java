@@ -287,6 +287,48 @@ class UncertainEffectsTest {
     assertThat(ship.actions).containsExactly("o");
   }
 
+  @Test
+  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
+  void norIfTheEarlierOneGaveTheDestinationAnotherNumber() {
+    shipInTheHistoryOfAnEarlierCopy(Kind.FENCED);
+    // A receiver keeps each number's sequences apart, so it shows none under the later copy's.
+    ship.highest = 0;
+    ship.taken.clear();
+    ship.closed.clear();
+
+    restoreTheCopy();
+    group.runSeconds(20);
+
+    assertThat(ship.actions).containsExactly("o");
+  }
+
+  @Test
+  void norDoesACopyOfTheSecondLevelBeforeItCanJump() {
+    group.featureLevel = 2;
+    group.newView();
+    int earlier = group.commit;
+    pay.down = true;
+    group.order("o");
+    copy = List.copyOf(group.log);
+    common = copy.size();
+    pay.down = false;
+    group.featureLevel = Engine.FEATURE_LEVEL;
+    group.restore(earlier);
+    group.runSeconds(3);
+    group.order("o");
+    assertThat(pay.actions).containsExactly("o");
+
+    group.featureLevel = 2;
+    restoreTheCopy();
+    group.runSeconds(20);
+    assertThat(pay.actions).containsExactly("o");
+
+    group.featureLevel = Engine.FEATURE_LEVEL;
+    group.runSeconds(3);
+    assertThat(pay.actions).containsExactly("o");
+    assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
   /** Each run loses the entries after another of those that the restored primary has logged. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -47,10 +47,15 @@ public final class Sequences {
    * receiver has served another restored history, that may have parted from this one anywhere.
    */
   public void skipThrough(long sequence, ReceiverRecord receiver) {
-    if (receiver.highest() - issued >= SIGN_OF_A_JUMP) {
+    if (showsAnotherRestore(receiver)) {
       markUncertainAbove(0);
     }
     issued = sequence;
+  }
+
+  /** Whether a receiver seems to have served a history that another restore began. */
+  public boolean showsAnotherRestore(ReceiverRecord receiver) {
+    return receiver.highest() - issued >= SIGN_OF_A_JUMP;
   }
 
   void markUncertainAbove(long sequence) {

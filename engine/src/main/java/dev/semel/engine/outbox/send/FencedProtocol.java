@@ -129,6 +129,11 @@ public final class FencedProtocol implements CallProtocol {
     return restoreCheck.isLogRestored();
   }
 
+  /** Whether inherited effects must wait, because it is not yet logged that they are uncertain. */
+  public boolean holdsTakeOver() {
+    return restoreCheck.awaitsJump();
+  }
+
   /** An operator closes this effect, which the receiver may never have taken. */
   public void onGivenUp(long sequence) {
     restoreCheck.excuse(new Range(sequence, sequence));

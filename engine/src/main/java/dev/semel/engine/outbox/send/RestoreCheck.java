@@ -90,6 +90,11 @@ final class RestoreCheck {
     return destinationState.record().restore().isPending();
   }
 
+  /** Whether the open effects will become uncertain at a jump that the group cannot log yet. */
+  boolean awaitsJump() {
+    return isLogRestored() && sequences.showsAnotherRestore(receiver());
+  }
+
   /** Logs that the receiver need not know these sequences when they are reported closed. */
   void excuse(Range range) {
     highest = acknowledged();
