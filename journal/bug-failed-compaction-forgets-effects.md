@@ -12,4 +12,7 @@ An append that threw at any other time left a change in memory that a later answ
 
 **Cost.** A compaction takes a sync for each MiB. A service that runs out of memory while it stores a change answers 503 until it is restarted. A journal of the service's own must implement `fail` for that.
 
+**Tried and failed.** The first fix restated a source up to its newest effect. With over 1 MiB of new outcomes for each sync it never caught up, and the journal grew without end, as a model found from outside.
+It now stops at the highest sequence that the source had when its turn began (`ReceiverTest.aCompactionEndsThoughEachSyncBringsMoreThanItRestates`).
+
 **Test.** `FileJournalTest.aSourceThatTakesHalfOfTheHeapIsCompacted` and `norAfterTheReceiverHasFailedTheJournal`; `ReceiverTest.aCompactionThatThrewForgetsNothing` and `anEffectThatCannotBeAppendedFailsTheJournal`.

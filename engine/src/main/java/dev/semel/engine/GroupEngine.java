@@ -41,6 +41,9 @@ public final class GroupEngine {
   /** Before a hand-over, queued requests get this long. The rest are sent to the next primary. */
   private static final long HAND_OVER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A hand-over runs outcomes for at most this long, so that its node does not pass for dead. */
+  private static final long LAST_OUTCOMES_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** What a primary has once it has loaded its state. */
   record Parts(
       DecisionLog log,
@@ -243,7 +246,8 @@ public final class GroupEngine {
    */
   public void quiesce() {
     if (parts != null && !stopped) {
-      work(parts, Long.MAX_VALUE, HAND_OVER_NANOS);
+      // The next primary gets the outcomes that are left from their services, or from the log.
+      work(parts, LAST_OUTCOMES_NANOS, HAND_OVER_NANOS);
       // An outcome that is not logged now may be lost, so those whose rows have come still run.
       parts.pending.abandonRetries();
       parts.pending.resume(() -> true);

@@ -7,6 +7,7 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.Limits;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.Counters.Event;
 import dev.semel.engine.report.EffectReport;
 import dev.semel.engine.report.EffectReport.State;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More effects are stuck than a queue keeps in memory. */
 class ManyStuckTest {
@@ -136,17 +138,8 @@ class ManyStuckTest {
   @ParameterizedTest
   @EnumSource(Kind.class)
   void pendingOutcomesThatFailSlowlyHoldUpNoCall(Kind kind) {
-    Scripted app = new Scripted(group);
-    app.onOutcome = (_, _) -> failAfter(Duration.ZERO);
     group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
-    group.startWithPay(kind);
-    for (int i = 0; i < 1000; i++) {
-      app.run(tx -> tx.emit(Effect.call("pay", "", "old").then(Scripted.OUTCOME, "")));
-    }
-    group.checkpoint();
-    app.onOutcome = (_, _) -> failAfter(Duration.ofMillis(50));
-    runTurns(2000);
-    pay.actions.clear();
+    Scripted app = gatherOutcomesThatFailSlowly(kind);
 
     group.submit(
         app.command(
@@ -161,6 +154,50 @@ class ManyStuckTest {
     group.runSeconds(60);
     assertThat(group.primary.report().pendingOutcomes()).isZero();
     assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: large-pending-outcomes-stop-calls")
+  void norDoLargeOnes() {
+    group.limits = Limits.DEFAULT.withMemory(8 << 20, 4 << 20, 0);
+    pay.answer = new ServiceAnswer(true, 200, new byte[30_000]);
+    Scripted app = gatherOutcomesThatFailSlowly(Kind.FENCED);
+    for (int i = 0; i < 50; i++) {
+      group.submit(
+          app.command(
+              tx -> {
+                tx.emit(Effect.call("pay", "", "new"));
+                return 0;
+              }));
+    }
+    runTurns(100);
+
+    assertThat(pay.actions).filteredOn(body -> body.contains("new")).hasSize(50);
+  }
+
+  @Test
+  void aHandOverDoesNotRunThemAll() {
+    gatherOutcomesThatFailSlowly(Kind.AT_MOST_ONCE);
+    long beganMillis = group.runningMillis();
+    group.primary.quiesce();
+
+    assertThat(group.runningMillis() - beganMillis).isLessThan(200);
+  }
+
+  private Scripted gatherOutcomesThatFailSlowly(Kind kind) {
+    Scripted app = new Scripted(group);
+    app.onOutcome = (_, _) -> failAfter(Duration.ZERO);
+    group.startWithPay(kind);
+    for (int i = 1; i <= 1000; i++) {
+      app.run(tx -> tx.emit(Effect.call("pay", "", "old").then(Scripted.OUTCOME, "")));
+      if (i % 20 == 0) {
+        group.checkpoint();
+      }
+    }
+    app.onOutcome = (_, _) -> failAfter(Duration.ofMillis(50));
+    runTurns(2000);
+    pay.actions.clear();
+    return app;
   }
 
   private void failAfter(Duration work) {

@@ -27,6 +27,9 @@ final class Compaction {
   /** The first of those is restated through this sequence. Later changes have their own records. */
   private long restatedThrough;
 
+  /** Its highest sequence when its turn began. Chasing later effects might never end. */
+  private long lastToRestate;
+
   private int bytesSinceSync;
 
   Compaction(
@@ -77,6 +80,7 @@ final class Compaction {
   private void restatePartOf(Source source) {
     SourceState known = state.of(source);
     if (restatedThrough == 0) {
+      lastToRestate = known.highest();
       records.fence(source, known.fence().view());
       records.highest(source, known.highest());
       if (known.reservations() > 0) {
@@ -86,7 +90,7 @@ final class Compaction {
     }
     known.scan(
         restatedThrough,
-        Long.MAX_VALUE,
+        lastToRestate,
         (sequence, effect) -> {
           bytesSinceSync += records.taken(source, sequence, effect);
           restatedThrough = sequence;

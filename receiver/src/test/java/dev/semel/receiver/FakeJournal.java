@@ -24,6 +24,13 @@ final class FakeJournal implements Journal {
 
   void sync() {
     while (!tasks.isEmpty()) {
+      syncOnce();
+    }
+  }
+
+  /** Leaves for a later sync whatever this one's tasks append. */
+  void syncOnce() {
+    if (!tasks.isEmpty()) {
       records.subList(0, droppable).clear();
       droppable = 0;
       durable = records.size();

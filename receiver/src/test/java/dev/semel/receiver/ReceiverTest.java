@@ -195,6 +195,23 @@ class ReceiverTest extends ReceiverContract {
     assertThat(receiver.openSequences(SOURCE)).hasSize(40);
   }
 
+  @Test
+  void aCompactionEndsThoughEachSyncBringsMoreThanItRestates() throws Exception {
+    Outcome large = Outcome.of(200, "x".repeat(60_000));
+    String store = store();
+    for (int last = 30; last <= 1200; last += 30) {
+      for (int sequence = last - 29; sequence <= last; sequence++) {
+        receiver.transact(
+            new Call.Effect(new EffectId(SOURCE, sequence), 1, store, 0), () -> large);
+      }
+      Ranges closed = last > 60 ? Ranges.of(1, last - 60) : Ranges.EMPTY;
+      receiver.transact(new Call.Closed(SOURCE, 1, store, closed), () -> DONE, replies::add);
+      journal.syncOnce();
+    }
+
+    assertThat(journal.size()).isLessThan(600);
+  }
+
   private void raiseFence(int fromView, int toView) throws Exception {
     for (int view = fromView; view < toView; view++) {
       answer(new Call.Fence(SOURCE, view));
