@@ -6,9 +6,6 @@ import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZonedDateTime;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,7 +55,7 @@ final class Likeness {
   @SuppressWarnings("ReferenceEquality")
   boolean holds(@Nullable Object value, @Nullable Object copy, @Nullable Property holder) {
     if (value == null) {
-      return copy == null || (holder != null && holder.replacesNulls());
+      return copy == null;
     } else if (copy == null) {
       return isEmpty(value); // @JsonInclude may leave an empty value out.
     } else if (value == copy) {
@@ -123,6 +120,7 @@ final class Likeness {
     Object own = HiddenFields.valueOf(property.field, value);
     Object copied = HiddenFields.valueOf(property.field, copy);
     return holds(own, copied, property)
+        || (own == null && property.replacesNulls())
         || (isUnset(own) && holds(property.throughGetter(value), copied, property));
   }
 
@@ -205,14 +203,11 @@ final class Likeness {
       return ((Duration) copy).abs().compareTo(length.abs()) <= 0;
     } else if (TimePatterns.dropsZone(JsonFormat.Value.from(format), value, copy)) {
       return false;
-    } else if (!format.pattern().isEmpty()) {
-      return TimePatterns.onlyRounds(JsonFormat.Value.from(format), value, copy);
-    } else if (value instanceof Instant
-        || value instanceof OffsetDateTime
-        || value instanceof ZonedDateTime) {
-      return Duration.between((Temporal) value, (Temporal) copy).abs().toSeconds() == 0;
     }
-    return true;
+    // With no pattern, a format drops at most a fraction of a second.
+    JsonFormat.Value rounding = JsonFormat.Value.from(format);
+    return TimePatterns.onlyRounds(
+        rounding.hasPattern() ? rounding : rounding.withPattern("s"), value, copy);
   }
 
   private static boolean isTime(Object value) {

@@ -1,5 +1,7 @@
 package dev.semel.engine.json;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonBackReference;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -36,6 +39,49 @@ import org.jspecify.annotations.Nullable;
  * and its creator's parameter, and from annotations that bundle others.
  */
 final class Property {
+  /** A class's methods by their plain names, and its creators' parameters by their JSON names. */
+  private record Members(
+      Map<String, List<Method>> methods, Map<String, List<Parameter>> parameters) {
+    static Members of(Class<?> owner) {
+      List<Method> methods =
+          ApplicationTypes.of(owner).stream()
+              .flatMap(type -> Stream.of(type.getDeclaredMethods()))
+              .toList();
+      return new Members(
+          methods.stream().collect(groupingBy(it -> plain(it.getName()))),
+          Stream.<Executable>concat(
+                  Stream.of(owner.getDeclaredConstructors()),
+                  methods.stream().filter(it -> it.isAnnotationPresent(JsonCreator.class)))
+              .flatMap(creator -> Stream.of(creator.getParameters()))
+              .collect(groupingBy(it -> nameIn(it.getAnnotation(JsonProperty.class), ""))));
+    }
+
+    List<Method> namedAfter(Field field, Class<?> owner) {
+      List<Method> named = new ArrayList<>();
+      for (String prefix : owner.isRecord() ? List.of("") : List.of("get", "is", "set", "")) {
+        for (Method method : methods.getOrDefault(prefix + plain(field.getName()), List.of())) {
+          int count = method.getParameterCount();
+          if (prefix.isEmpty() ? count <= 1 : count == (prefix.equals("set") ? 1 : 0)) {
+            named.add(method);
+          }
+        }
+      }
+      return named;
+    }
+
+    private static String plain(String name) {
+      return name.replace("_", "").toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private static final ClassValue<Members> MEMBERS =
+      new ClassValue<>() {
+        @Override
+        protected Members computeValue(Class<?> type) {
+          return Members.of(type);
+        }
+      };
+
   final Field field;
 
   /** Its name in JSON. */
@@ -45,13 +91,10 @@ final class Property {
   private final @Nullable Method getter;
 
   Property(Class<?> owner, Field field) {
-    List<Method> methods =
-        ApplicationTypes.of(owner).stream()
-            .flatMap(type -> Stream.of(type.getDeclaredMethods()))
-            .toList();
+    Members members = MEMBERS.get(owner);
     this.field = field;
-    List<Method> named = methods.stream().filter(it -> isAccessor(it, field, owner)).toList();
-    List<Method> accessors = named.stream().filter(it -> !isIgnoredRival(it, named)).toList();
+    List<Method> named = members.namedAfter(field, owner);
+    List<Method> accessors = named.stream().filter(it -> !isIgnoredHelper(it, named)).toList();
     getter =
         accessors.stream()
             .filter(it -> it.getParameterCount() == 0 && it.trySetAccessible())
@@ -60,15 +103,7 @@ final class Property {
     accessors.forEach(this::addAnnotationsOf);
     addAnnotationsOf(field);
     name = nameIn(find(JsonProperty.class), field.getName());
-    List<Executable> creators = new ArrayList<>(List.of(owner.getDeclaredConstructors()));
-    methods.stream().filter(it -> it.isAnnotationPresent(JsonCreator.class)).forEach(creators::add);
-    for (Executable creator : creators) {
-      for (Parameter parameter : creator.getParameters()) {
-        if (nameIn(parameter.getAnnotation(JsonProperty.class), "").equals(name)) {
-          addAnnotationsOf(parameter);
-        }
-      }
-    }
+    members.parameters.getOrDefault(name, List.of()).forEach(this::addAnnotationsOf);
   }
 
   static String nameIn(@Nullable JsonProperty named, String otherwise) {
@@ -105,9 +140,7 @@ final class Property {
   /** Whether it says to read a null as an empty value, or as the field's default. */
   boolean replacesNulls() {
     JsonSetter setter = find(JsonSetter.class);
-    return setter != null
-        && Stream.of(setter.nulls(), setter.contentNulls())
-            .anyMatch(it -> it == Nulls.AS_EMPTY || it == Nulls.SKIP);
+    return setter != null && (setter.nulls() == Nulls.AS_EMPTY || setter.nulls() == Nulls.SKIP);
   }
 
   /** How far its value may lead: to no other object, to its own parts, or to any object. */
@@ -139,36 +172,32 @@ final class Property {
    * A helper such as {@code isPaid()} for a time {@code paid} does not speak for the field,
    * although Jackson drops the field if that helper is ignored.
    */
-  private static boolean isAccessor(Method method, Field field, Class<?> owner) {
-    String name = method.getName().replace("_", "");
-    String own = field.getName().replace("_", "");
-    boolean isGetter = method.getParameterCount() == 0;
-    List<String> prefixes =
-        owner.isRecord() ? List.of("") : isGetter ? List.of("", "get", "is") : List.of("", "set");
-    if (prefixes.stream().noneMatch(prefix -> name.equalsIgnoreCase(prefix + own))) {
-      return false;
-    }
-    if (Modifier.isPublic(field.getModifiers())) {
-      // It needs no accessor, so a method of another type is a helper.
-      return field.getType() == (isGetter ? method.getReturnType() : method.getParameterTypes()[0]);
-    }
-    Class<?> type = boxed(field.getType());
-    if (isGetter) {
-      return boxed(method.getReturnType()) != Boolean.class
-          || type == Boolean.class
-          || type == AtomicBoolean.class;
-    }
-    Class<?> taken = boxed(method.getParameterTypes()[0]);
-    return method.getParameterCount() == 1
-        && (type.isAssignableFrom(taken) || taken.isAssignableFrom(type));
+  private boolean isIgnoredHelper(Method method, List<Method> named) {
+    return isIgnored(method, named) && (!hasTheFieldsType(method) || hasARival(method, named));
   }
 
-  /** Of two getters, or two setters, one that is ignored while the other is not is a helper too. */
-  private static boolean isIgnoredRival(Method method, List<Method> all) {
-    return isIgnored(method, all)
-        && all.stream()
-            .filter(it -> it.getParameterCount() == method.getParameterCount() && !it.isBridge())
-            .anyMatch(it -> it.getName().matches("(get|is|set)\\p{Lu}.*") && !isIgnored(it, all));
+  /** A private field's getter may convert it, unless to a boolean. */
+  private boolean hasTheFieldsType(Method method) {
+    boolean isPublic = Modifier.isPublic(field.getModifiers());
+    Class<?> type = boxed(field.getType());
+    if (method.getParameterCount() == 1) {
+      Class<?> taken = boxed(method.getParameterTypes()[0]);
+      return isPublic
+          ? taken == type
+          : type.isAssignableFrom(taken) || taken.isAssignableFrom(type);
+    } else if (isPublic) {
+      return method.getReturnType().isAssignableFrom(field.getType());
+    }
+    return boxed(method.getReturnType()) != Boolean.class
+        || type == Boolean.class
+        || type == AtomicBoolean.class;
+  }
+
+  /** Whether the field has another getter, or another setter, that is not ignored. */
+  private static boolean hasARival(Method method, List<Method> all) {
+    return all.stream()
+        .filter(it -> it.getParameterCount() == method.getParameterCount() && !it.isBridge())
+        .anyMatch(it -> it.getName().matches("(get|is|set)\\p{Lu}.*") && !isIgnored(it, all));
   }
 
   /** A method shares its annotations with those that it overrides. */
@@ -176,7 +205,11 @@ final class Property {
     return all.stream()
         .filter(it -> it.getName().equals(method.getName()))
         .filter(it -> Arrays.equals(it.getParameterTypes(), method.getParameterTypes()))
-        .anyMatch(it -> it.isAnnotationPresent(JsonIgnore.class));
+        .flatMap(it -> Stream.of(it.getDeclaredAnnotations()))
+        .anyMatch(
+            it ->
+                it instanceof JsonIgnore
+                    || it.annotationType().isAnnotationPresent(JsonIgnore.class));
   }
 
   private static Class<?> boxed(Class<?> type) {

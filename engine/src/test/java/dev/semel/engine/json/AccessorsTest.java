@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.util.List;
@@ -114,6 +117,49 @@ class AccessorsTest {
     Card card = new Card();
     card.pin = "1";
     assertThat(ValueJson.writeRecord(card)).asString(UTF_8).isEqualTo("{\"id\":0}");
+  }
+
+  static class Defaults {
+    public Integer quantity;
+    private String active;
+
+    public int getQuantity() {
+      return quantity == null ? 0 : quantity;
+    }
+
+    public boolean isActive() {
+      return "Y".equals(active);
+    }
+
+    public void setActive(boolean on) {
+      active = on ? "Y" : "N";
+    }
+  }
+
+  @Test
+  void aGetterOfAnotherTypeMayGiveADefault() {
+    assertThat(ValueJson.writeRecord(new Defaults())).asString(UTF_8).contains("\"quantity\":0");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static class Account {
+    @JsonSetter(contentNulls = Nulls.SKIP)
+    public List<String> roles = List.of("member");
+
+    @JsonFormat(shape = JsonFormat.Shape.STRING)
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public LocalTime opens = LocalTime.NOON;
+  }
+
+  @Test
+  void anAnnotationExcusesNoChangeThatItDoesNotAskFor() {
+    List<Consumer<Account>> changes =
+        List.of(it -> it.roles = null, it -> it.opens = LocalTime.MIN);
+    for (Consumer<Account> change : changes) {
+      Account account = new Account();
+      change.accept(account);
+      assertThatThrownBy(() -> ValueJson.writeRecord(account)).hasMessageContaining("as another");
+    }
   }
 
   static class Exam {
