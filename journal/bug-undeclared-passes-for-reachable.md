@@ -1,14 +1,15 @@
-# A node that does not declare a destination passes for one that reaches it
-
-Open.
+# A node that did not declare a destination passed for one that reached it
 
 **Found by** a model, testing from outside.
 
-**How it shows.** A service is down, and its destination is added to or removed from the cluster file in a rolling restart. The nodes that declare it give every group to those that do not,
-and are not ready until all have the same file. No data is at risk.
+**How it showed.** A service was down, and its destination was added to or removed from the cluster file in a rolling restart. The nodes that declared it gave every group to those that did not,
+and were not ready until all had the same file. A further URL that was down did the same.
 
-**Cause.** A heartbeat names only what its node cannot reach, and `HealthMonitor` takes a peer to reach all else.
+**Cause.** A heartbeat named only what its node could not reach, and `HealthMonitor` took a peer to reach all else.
 
-**Not tried.** Heartbeats would have to name what a node declares, with a rule for releases that do not. It was found too late to test such a change.
+**Fix.** A node also lists what fails for a peer and what it does not declare itself, marked as undeclared, and `Reach` compares two nodes without those. A marked name is never repeated, so it ends with the last node that declares it.
+The layout of a heartbeat is unchanged. An earlier release finds a name that it does not know, and makes no comparison with that node.
 
-**Test.** `ReachScriptsTest.norDoesANodeThatNoLongerDeclaresItDrawEveryGroup`, which is expected to fail.
+**Cost.** None measured. A node that still runs an earlier release marks nothing, so finish an upgrade before you add a destination that is down.
+
+**Test.** `ReachScriptsTest.norDoesANodeThatNoLongerDeclaresItDrawEveryGroup` and `theFirstNodeToDeclareAnAddressThatIsDownTakesItsGroupsBack`.

@@ -115,8 +115,8 @@ final class StatusReporter {
     if (now.nodeHealth().shortOfRoom()) {
       warnings.add("it is short of memory or disk space");
     }
-    if (!now.nodeHealth().unreachable().isEmpty()) {
-      warnings.add("it cannot reach " + String.join(", ", now.nodeHealth().unreachable()));
+    if (!now.nodeHealth().failedProbes().isEmpty()) {
+      warnings.add("it cannot reach " + String.join(", ", now.nodeHealth().failedProbes()));
     }
     if (Instant.now().plus(EXPIRY_NOTICE).isAfter(certificateExpiry)) {
       warnings.add("its certificate is valid only until " + certificateExpiry);

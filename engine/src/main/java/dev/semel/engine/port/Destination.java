@@ -82,6 +82,11 @@ public record Destination(
     return Duration.ofSeconds(served && kind != Kind.FENCED ? 5 : 1);
   }
 
+  /** What health reports call the address with this index. */
+  public String addressName(int index) {
+    return addresses.size() == 1 ? name : name + " (URL " + (index + 1) + ")";
+  }
+
   public Destination withConcurrency(int calls) {
     return with(calls, callsPerSecond, backlogQuota, timeout, addresses, replies);
   }

@@ -182,7 +182,9 @@ public final class HealthMonitor {
             .mapToLong(it -> it.probeGap(true).plus(Destination.PROBE_TIMEOUT).toNanos())
             .max()
             .orElse(0);
-    if (!reachesLessThanOneOf(up.values(), unreachable)) {
+    Reach reach =
+        new Reach(unreachable, up.values().stream().map(ClusterHealth.Node::nodeHealth).toList());
+    if (!reach.isLessThanAPeers()) {
       reachedAsWellNanos = now;
     }
     // A founder counts as caught up at first. All founders start out recovering, and otherwise the
@@ -213,7 +215,7 @@ public final class HealthMonitor {
             settings.featureLevel(),
             now < noCapacityUntilNanos ? load.withCapacityAtMost(0) : load,
             transferTargets,
-            unreachable,
+            reach.report(engine.destinations()),
             exchangeQuotaGrants(up),
             disk);
     up.put(cluster.self.node(), new ClusterHealth.Node(cluster.self, own));
@@ -312,13 +314,6 @@ public final class HealthMonitor {
     return cores < Health.LEAST_CORES
         && lag.isSteady()
         && (farSlower || lag.standsOutFrom(peers, NodeHealth::lagNanos));
-  }
-
-  private static boolean reachesLessThanOneOf(
-      Collection<ClusterHealth.Node> others, List<String> own) {
-    return others.stream()
-        .map(other -> other.nodeHealth().unreachable())
-        .anyMatch(theirs -> theirs.size() < own.size() && own.containsAll(theirs));
   }
 
   /** This also ends the host promptly if the store's background work has failed. */

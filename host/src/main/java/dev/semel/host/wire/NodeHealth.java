@@ -21,7 +21,8 @@ import java.util.List;
  * @param shortOfRoom whether it would have new commands refused, for want of memory or disk
  * @param featureLevel the highest that its release supports
  * @param transferTargets the hand-overs that it is about to make, or has just made
- * @param unreachable the destinations, or single addresses of them, whose probes fail
+ * @param unreachable the destinations, or single addresses of them, whose probes fail. Those that
+ *     fail for a peer and that this node does not declare follow, each with {@link #UNDECLARED}.
  * @param rates one for each destination that has a rate limit
  */
 public record NodeHealth(
@@ -38,6 +39,8 @@ public record NodeHealth(
     List<String> unreachable,
     List<QuotaGrant> rates,
     DiskRoom disk) {
+  public static final String UNDECLARED = " (undeclared)";
+
   public static final NodeHealth UNKNOWN =
       new NodeHealth(
           0,
@@ -56,6 +59,11 @@ public record NodeHealth(
 
   public boolean hasSlowDisk() {
     return syncNanos > Health.SLOW_SYNC_NANOS;
+  }
+
+  /** What the node itself has probed and found unreachable. */
+  public List<String> failedProbes() {
+    return unreachable.stream().filter(name -> !name.endsWith(UNDECLARED)).toList();
   }
 
   /** Whether peers must act on the difference at once, and not with their next heartbeat. */

@@ -16,7 +16,6 @@ import dev.semel.simulator.service.ServiceTrouble;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which failures to reach a third party move groups. Each node probes at its own times. */
 class ReachScriptsTest {
@@ -53,16 +52,38 @@ class ReachScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: undeclared-passes-for-reachable")
   void norDoesANodeThatNoLongerDeclaresItDrawEveryGroup() {
     start("cards");
     cutOff(ServiceTrouble.ANY_NODE);
-    first.kill();
     declared.clear();
-    first.start();
-    semel.run(60 * SECOND);
+    for (Machine machine : List.of(first, semel.cluster.machine(2))) {
+      restart(machine);
+      assertThat(leads(machine)).isEqualTo(2);
+      assertThat(status(machine).nodeHealth().failedProbes()).isEmpty();
+    }
 
+    for (int node = 3; node <= 5; node++) {
+      restart(semel.cluster.machine(node));
+    }
+    assertThat(status(first).nodeHealth().unreachable()).isEmpty();
+  }
+
+  @Test
+  void theFirstNodeToDeclareAnAddressThatIsDownTakesItsGroupsBack() {
+    start("cards");
+    declared.set(0, declared.getFirst().withAddresses(List.of("cards", "down")));
+    restart(first);
+
+    assertThat(status(first).nodeHealth().unreachable()).containsExactly("cards (URL 2)");
     assertThat(leads(first)).isEqualTo(2);
+  }
+
+  @Test
+  void aNodeThatAloneIsCutOffHandsOverToPeersThatDeclareLess() {
+    start("cards");
+    declared.add(FakeServices.declare(Provider.SMS).withAddresses(List.of("down")));
+    restart(first);
+    cutOffTheFirstNodeUntilItHasHandedOver();
   }
 
   @Test
@@ -87,6 +108,12 @@ class ReachScriptsTest {
     semel.run(30 * SECOND);
     assertThat(leads(first)).isZero();
     assertThat(status(first).handOvers()).isEqualTo(handOvers + 2);
+  }
+
+  private void restart(Machine machine) {
+    machine.kill();
+    machine.start();
+    semel.run(60 * SECOND);
   }
 
   private ServiceTrouble cutOff(int node) {

@@ -79,12 +79,11 @@ public final class RateLimiter {
    * down for all nodes does not hide another that only this node cannot reach.
    */
   public synchronized List<String> unreachableAddresses() {
-    String name = destination.name();
     return addresses.entrySet().stream()
         .filter(address -> address.getValue().hasFailedProbe())
-        .map(address -> address.getKey() + 1)
+        .map(Map.Entry::getKey)
         .sorted()
-        .map(number -> destination.addresses().size() == 1 ? name : name + " (URL " + number + ")")
+        .map(destination::addressName)
         .toList();
   }
 
