@@ -10,6 +10,6 @@
 
 **Cost.** One map's bytes for each change. With under 32 MiB free it is still refused.
 
-**What is left.** With under 256 MiB free, an older copy takes no snapshot, so its restore waits for room. The command does not name that reason.
+**What is left.** With under 256 MiB free, an older copy takes no snapshot, so [its restore waits for room](bug-full-disks-stall-a-restore-of-mixed-ages.md).
 
 **Test.** `FullDiskScriptsTest.theMapCanChangeWhileClientsAreRefused`.

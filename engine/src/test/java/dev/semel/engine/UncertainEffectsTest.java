@@ -39,6 +39,13 @@ class UncertainEffectsTest {
     return EffectId.parse("000000c0ffee-0-1-1");
   }
 
+  private void copyWithAnOpenOrder() {
+    pay.down = true;
+    group.order("o");
+    copy = List.copyOf(group.log);
+    common = copy.size();
+  }
+
   private void restoreTheCopy() {
     group.log.clear();
     group.log.addAll(copy);
@@ -307,10 +314,7 @@ class UncertainEffectsTest {
     group.featureLevel = 2;
     group.newView();
     int earlier = group.commit;
-    pay.down = true;
-    group.order("o");
-    copy = List.copyOf(group.log);
-    common = copy.size();
+    copyWithAnOpenOrder();
     pay.down = false;
     group.featureLevel = Engine.FEATURE_LEVEL;
     group.restore(earlier);
@@ -327,6 +331,32 @@ class UncertainEffectsTest {
     group.runSeconds(3);
     assertThat(pay.actions).containsExactly("o");
     assertThat(group.report("pay").unknown()).isEqualTo(1);
+  }
+
+  /** The history that sends first issues nothing, so its receiver sees no jump. */
+  @Test
+  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
+  void norIfTheOtherHistorySentOnlyItsBacklog() {
+    group.startWithPay(Kind.FENCED);
+    int earlier = group.commit;
+    copyWithAnOpenOrder();
+    group.restore(earlier);
+    pay.down = false;
+    group.runSeconds(3);
+    pay.down = true;
+    group.order("o");
+    List<Entry> retried = List.copyOf(group.log);
+    pay.down = false;
+    restoreTheCopy();
+    group.runSeconds(20);
+    assertThat(pay.actions).containsExactly("o");
+
+    copy = retried;
+    common = copy.size();
+    restoreTheCopy();
+    group.runSeconds(20);
+
+    assertThat(pay.actions).containsExactly("o");
   }
 
   /** Each run loses the entries after another of those that the restored primary has logged. */

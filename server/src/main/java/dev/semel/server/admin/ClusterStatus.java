@@ -246,7 +246,7 @@ public record ClusterStatus(
     int half = members.size() / 2;
     List<Integer> absent = members.stream().filter(node -> !isServing(node)).toList();
     StalledGroup stall = null;
-    String trouble = "it is choosing a primary";
+    String trouble = "it is choosing a primary" + lackOfRoom(up);
     if (lost != null) {
       stall = StalledGroup.LOST_COMMIT;
       trouble =
@@ -266,6 +266,16 @@ public record ClusterStatus(
           "its members have restarted or were cut off, and wait for nodes %s".formatted(absent);
     }
     return new Group(group, null, null, members, sound, moves, copies, stall, trouble);
+  }
+
+  private String lackOfRoom(List<Integer> nodes) {
+    List<Integer> full =
+        nodes.stream()
+            .filter(node -> Objects.requireNonNull(answers.get(node)).condition().shortOfRoom())
+            .toList();
+    return full.isEmpty()
+        ? ""
+        : ", and nodes %s may lack the room to catch up; check their disks".formatted(full);
   }
 
   /** The most members that any one replica finds up with their data. */

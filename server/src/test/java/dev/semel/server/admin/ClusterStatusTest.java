@@ -76,6 +76,17 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aGroupWithoutAPrimaryNamesItsMembersThatLackRoom() {
+    MEMBERS.forEach(node -> answer(node, null, MEMBERS));
+    assertThat(clusterStatus.groups().getFirst().trouble()).isEqualTo("it is choosing a primary");
+
+    NodeHealth full = StatusJson.read("{\"shortOfRoom\": true}".getBytes(UTF_8), NodeHealth.class);
+    List.of(2, 3, 8).forEach(node -> answer(node, null, MEMBERS, full));
+    assertThat(clusterStatus.groups().getFirst().trouble())
+        .contains("nodes [2, 3] may lack the room");
+  }
+
+  @Test
   void aHalfDoneUpgradeFromTheFirstReleaseIsNamed() {
     byte[] old = "{\"syncs\": \"QUICK\", \"fit\": true, \"heirs\": []}".getBytes(UTF_8);
     MEMBERS.forEach(node -> answer(node, null, MEMBERS, StatusJson.read(old, NodeHealth.class)));

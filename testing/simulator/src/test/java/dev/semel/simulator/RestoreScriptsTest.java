@@ -13,6 +13,7 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.FakeServices;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole hosts that are restored across a change of members, or more than once. */
 class RestoreScriptsTest extends RestoreScript {
@@ -34,6 +35,32 @@ class RestoreScriptsTest extends RestoreScript {
 
     assertThat(semel.count(0)).isEqualTo(11);
     semel.await("the group is whole", () -> semel.isWhole(0));
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: full-disks-stall-a-restore-of-mixed-ages")
+  void olderCopiesCatchUpOnNearlyFullDisks() {
+    restoreMixedAgesOnNearlyFullDisks();
+
+    semel.await("the group is whole", () -> semel.isWhole(0));
+  }
+
+  @Test
+  void theyDoOnceThereIsRoom() {
+    restoreMixedAgesOnNearlyFullDisks();
+    all.forEach(it -> it.drive().makeRoom());
+
+    semel.await("the group is whole", () -> semel.isWhole(0));
+    assertThat(semel.count(0)).isEqualTo(11);
+  }
+
+  private void restoreMixedAgesOnNearlyFullDisks() {
+    List<FakeDataFolder> before = copies();
+    count(10);
+    List<FakeDataFolder> after = copies();
+    Machine newest = semel.primary(0);
+    all.forEach(it -> it.drive().fill(LossScriptsTest.SETTINGS.reserveBytes() / 3));
+    restore(all.stream().map(it -> (it == newest ? after : before).get(it.node() - 1)).toList());
   }
 
   @Test
