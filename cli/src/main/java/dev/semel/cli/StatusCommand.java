@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
     description = {
       "Shows the nodes, the backlog of each destination, and every group that is not whole.",
       "Exits with 0 if all is whole, 3 if every group serves but something is down, moving,"
-          + " not ready, barred on every key or crowded into one zone, and 1 if a group does not serve."
+          + " not ready, barred on every key, crowded into one zone or not at the map's address,"
+          + " and 1 if a group does not serve."
     })
 final class StatusCommand implements Callable<Integer> {
   private static final int DEGRADED = 3;
@@ -84,8 +85,9 @@ final class StatusCommand implements Callable<Integer> {
                   clusterStatus.summary()));
       boolean barred =
           result.nodes().values().stream().anyMatch(it -> it.handlersBarredOnEveryKey() > 0);
-      // A crowded group outlives the stop of any one node, which is all that a wait asks.
-      return result.ready() && !barred && (waits || crowded.isEmpty())
+      // A wait asks only whether one node may stop, which neither of these prevents.
+      boolean mapIsRight = crowded.isEmpty() && clusterStatus.movedNodes().isEmpty();
+      return result.ready() && !barred && (waits || mapIsRight)
           ? 0
           : result.serving() ? DEGRADED : 1;
     }
@@ -99,6 +101,14 @@ final class StatusCommand implements Callable<Integer> {
           Groups %s have so many members in one zone that its loss would stop them.
           To spread them, run `semel nodes add %d`."""
               .formatted(crowded, clusterStatus.map().placement().getFirst().getFirst()));
+    }
+    List<Integer> moved = clusterStatus.movedNodes();
+    if (clusterStatus.serving() && !moved.isEmpty()) {
+      advice.add(
+          """
+          Nodes %s are not at the map's addresses, so requests that others forward to them may fail.
+          Once every node that moves has restarted, run `semel nodes add %s`."""
+              .formatted(moved, moved.stream().map(String::valueOf).collect(joining(" "))));
     }
     return advice;
   }

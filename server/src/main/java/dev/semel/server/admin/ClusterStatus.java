@@ -141,6 +141,16 @@ public record ClusterStatus(
     return reasons;
   }
 
+  /** The nodes that listen at other addresses than the map has, to which others may still send. */
+  public List<Integer> movedNodes() {
+    return map.nodes().stream().filter(this::listensElsewhere).map(NodeEntry::id).toList();
+  }
+
+  private boolean listensElsewhere(NodeEntry node) {
+    NodeStatus answer = answers.get(node.id());
+    return answer != null && answer.listens() != null && !answer.listens().hasAddressesOf(node);
+  }
+
   /** Whether every group has a primary. */
   public boolean serving() {
     return groups().stream().allMatch(group -> group.primary() != null);
@@ -204,7 +214,7 @@ public record ClusterStatus(
     if (known == null ? answer == null : known.hasAddressesOf(wanted)) {
       return;
     }
-    if (answer == null || (answer.listens() != null && !answer.listens().hasAddressesOf(wanted))) {
+    if (answer == null || listensElsewhere(wanted)) {
       throw new IllegalArgumentException(
           "node %d does not listen at %s and %s; first start it with this cluster file"
               .formatted(wanted.id(), wanted.http(), wanted.peer()));
@@ -272,6 +282,7 @@ public record ClusterStatus(
     List<Integer> full =
         nodes.stream()
             .filter(node -> Objects.requireNonNull(answers.get(node)).condition().shortOfRoom())
+            .sorted()
             .toList();
     return full.isEmpty()
         ? ""
