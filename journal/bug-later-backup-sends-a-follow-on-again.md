@@ -1,6 +1,6 @@
 # A later backup, restored after an earlier one, sends a follow-on again
 
-Fixed for most fenced receivers. Open for keyed providers.
+Open for keyed providers, and in three cases for fenced receivers.
 
 **Found by** a model, testing from outside.
 
@@ -16,14 +16,17 @@ as [uncertain](bug-restored-tail-charges-twice.md), with no new step in the log.
 already, since the lost log had closed them. An ordinary first restore is as before.
 
 **What is left.** A keyed provider shows nothing of the other history, so B's restore sees the same whether or not one has served. It can only send in both cases or in neither.
-A receiver can hide it too, if the backups themselves follow a restore of the last 70 minutes or a clock was set back: jumps are then random, and the other history's may be the lower.
+A receiver can hide it too while jumps are random, since the other history's may then be the lower. They are random for 70 minutes after a restore, and if a clock was set back.
+Each random jump puts the sequences up to 13 days further ahead of the clock, and jumps stay random until the clock is 70 minutes past them. This follows from the code, and was not run.
 It also hides it if the destination was declared after A, and A's history gave it another number, as the order of the cluster file can cause. B then asks about another source. On real nodes two parcels shipped.
 Asking the receiver about every other number was not tried.
+And it hides it if the other history sent only its own backup's backlog, whose IDs are below its jump. That takes three restores: A, where a retry leaves the shipment open in backup C; B, which ships; and C, which ships again. On real nodes two parcels shipped.
 
 **Tried and failed.**
 
 - Making every open effect with a drawn key unknown at each restore. That is one line, and on real nodes one parcel then shipped. But after folders were only moved during a provider's outage,
   none of 500 open charges was made, against all 500 without it. Every ordinary restore would hand its whole backlog to an operator, whose repeats in bulk act twice in this case all the same.
 - On paper, deriving a follow-on's key from its parent's, so that both histories send the same. Keys would no longer start with the effect's ID, by which providers' records are searched, and a handler need not emit the same twice.
+- On paper, doubting the open effects if the receiver's highest lies in one of the copy's gaps and has risen since the copy. It shows nothing if the other history's backlog is below a sequence that the receiver already had, so the case would stay open.
 
-**Test.** `UncertainEffectsTest.aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent`, and `norDoesItToAKeyedProvider`, and `norIfTheEarlierOneGaveTheDestinationAnotherNumber`, which are expected to fail.
+**Test.** `UncertainEffectsTest.aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent`, and `norDoesItToAKeyedProvider`, `norIfTheEarlierOneGaveTheDestinationAnotherNumber` and `norIfTheOtherHistorySentOnlyItsBacklog`, which are expected to fail.
