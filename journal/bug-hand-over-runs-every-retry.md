@@ -6,8 +6,10 @@
 
 **Cause.** The last step before a hand-over had no limit on its time for outcomes.
 
-**Fix.** It has 100 ms. At-most-once answers that are left are logged, as before.
+**Fix.** It has 100 ms. Third parties' answers that are left are logged.
 
-**Cost.** The next primary asks a fenced receiver for the other answers that are left, and repeats keyed calls under their keys, as after a crash.
+**Cost.** The next primary asks a fenced receiver for the answers that are left.
 
-**Test.** `ManyStuckTest.aHandOverDoesNotRunThemAll`.
+**Tried and failed.** Logging only at-most-once answers, as before, dropped keyed refusals, which then became unknown. A model found that from outside.
+
+**Test.** `ManyStuckTest.aHandOverDoesNotRunThemAll` and `aHandOverLogsTheKeyedRefusalsThatItHasNoTimeFor`.

@@ -184,6 +184,30 @@ class ManyStuckTest {
     assertThat(group.runningMillis() - beganMillis).isLessThan(200);
   }
 
+  @Test
+  void aHandOverLogsTheKeyedRefusalsThatItHasNoTimeFor() {
+    Scripted app = new Scripted(group);
+    app.onOutcome = (_, _) -> group.freeze(Duration.ofMillis(50));
+    pay.instead = _ -> FakeServices.response(402, "{\"error\":\"declined\"}");
+    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.submit(
+        app.command(
+            tx -> {
+              for (int i = 0; i < 50; i++) {
+                tx.emit(Effect.call("pay", "", "charge").then(Scripted.OUTCOME, ""));
+              }
+              return 0;
+            }));
+    runTurns(8);
+    assertThat(pay.calls).hasSize(50);
+    group.primary.quiesce();
+    group.newView(group.log.size());
+    group.runSeconds(10);
+
+    assertThat(pay.calls).hasSize(50);
+    assertThat(group.report("pay").open()).isZero();
+  }
+
   private Scripted gatherOutcomesThatFailSlowly(Kind kind) {
     Scripted app = new Scripted(group);
     app.onOutcome = (_, _) -> failAfter(Duration.ZERO);

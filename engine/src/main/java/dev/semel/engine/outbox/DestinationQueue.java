@@ -161,11 +161,11 @@ public final class DestinationQueue extends QueueParts {
   }
 
   /**
-   * Logs the at-most-once answers that still wait for their handlers or for room, which a new
-   * primary could not ask for again. There are no more of them than the destination's concurrency.
+   * Logs a third party's answers that still wait for their handlers or for room. A new primary
+   * could not ask for an at-most-once answer again, and would not believe a repeated keyed refusal.
    */
   void logAnswers() {
-    if (declared.kind() != Kind.AT_MOST_ONCE) {
+    if (declared.kind() == Kind.FENCED) {
       return;
     }
     for (OpenEffect effect :
