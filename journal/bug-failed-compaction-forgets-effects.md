@@ -8,11 +8,10 @@ After the next restart about 100 of 1,200 couriers were booked twice, with no al
 **Cause.** A source left the compaction's queue before it had been restated. All of it went into one batch, whose buffer doubled as it grew.
 An append that threw at any other time left a change in memory that a later answer reported as durable.
 
-**Fix.** `Compaction` restates 1 MiB for each sync, and keeps a source until its last effect is written. Whatever is thrown while a change is stored fails the journal, through the new `Journal.fail`.
+**Fix.** `Compaction` restates 1 MiB for each sync, and keeps a source until its last effect is written. Whatever is thrown while a change is stored makes the receiver refuse every later call, and is passed to the new `Journal.fail`.
 
-**Cost.** A compaction takes a sync for each MiB. A service that runs out of memory while it stores a change answers 503 until it is restarted. A journal of the service's own must implement `fail` for that.
+**Cost.** A compaction takes a sync for each MiB. A service that runs out of memory while it stores a change answers 503 until it is restarted.
 
-**Tried and failed.** The first fix restated a source up to its newest effect. With over 1 MiB of new outcomes for each sync it never caught up, and the journal grew without end, as a model found from outside.
-It now stops at the highest sequence that the source had when its turn began (`ReceiverTest.aCompactionEndsThoughEachSyncBringsMoreThanItRestates`).
+**Tried and failed.** The first fix restated a source up to its newest effect. It then [never ended under load](bug-busy-receivers-compaction-never-ends.md).
 
-**Test.** `FileJournalTest.aSourceThatTakesHalfOfTheHeapIsCompacted` and `norAfterTheReceiverHasFailedTheJournal`; `ReceiverTest.aCompactionThatThrewForgetsNothing` and `anEffectThatCannotBeAppendedFailsTheJournal`.
+**Test.** `FileJournalTest.aSourceThatTakesHalfOfTheHeapIsCompacted` and `norAfterTheReceiverHasFailedTheJournal`; `ReceiverTest.aCompactionThatThrewForgetsNothing`, `anEffectThatCannotBeAppendedFailsTheJournal` and the next.

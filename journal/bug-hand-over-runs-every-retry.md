@@ -10,6 +10,6 @@
 
 **Cost.** The next primary asks a fenced receiver for the answers that are left.
 
-**Tried and failed.** Logging only at-most-once answers, as before, dropped keyed refusals, which then became unknown. A model found that from outside.
+**Tried and failed.** Logging only at-most-once answers, as before, [dropped keyed refusals](bug-planned-stop-drops-keyed-declines.md).
 
-**Test.** `ManyStuckTest.aHandOverDoesNotRunThemAll` and `aHandOverLogsTheKeyedRefusalsThatItHasNoTimeFor`.
+**Test.** `ManyStuckTest.aHandOverDoesNotRunThemAll`.

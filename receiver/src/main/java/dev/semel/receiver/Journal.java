@@ -18,8 +18,8 @@ public interface Journal {
   void whenDurable(Runnable task);
 
   /**
-   * Says that a change could not be appended, as when memory has run out. The journal must then
-   * fail as after a failed write, and run no task that it is given from now on.
+   * Says that a change could not be appended, as when memory has run out. The receiver turns every
+   * later call away, and the journal may stop as after a failed write.
    */
   default void fail(Throwable cause) {}
 

@@ -25,9 +25,20 @@ final class JournalRecords {
   private final byte[] bytes = new byte[MAX_HEAD_BYTES + Outcome.MAX_BODY_BYTES];
   private final ByteBuffer record = ByteBuffer.wrap(bytes);
   private int length;
+  private boolean failed;
 
   JournalRecords(Journal journal) {
     this.journal = journal;
+  }
+
+  /** Says that a change is in memory only, so that a later answer could report it as durable. */
+  void fail(Throwable cause) {
+    failed = true;
+    journal.fail(cause);
+  }
+
+  boolean hasFailed() {
+    return failed;
   }
 
   void identity(String identity) {
@@ -143,7 +154,7 @@ final class JournalRecords {
     try {
       journal.append(record.limit(length));
     } catch (RuntimeException | Error e) {
-      journal.fail(e); // The change is in memory, and a later answer would report it as durable.
+      fail(e);
       throw e;
     }
   }

@@ -165,7 +165,7 @@ public final class Receiver {
 
   /** Null means that the call may take its effect. */
   private @Nullable Answer decideWithoutService(Call call) {
-    if (journal.isCongested()) {
+    if (records.hasFailed() || journal.isCongested()) {
       return Refusal.UNAVAILABLE;
     }
     compaction.advance();
@@ -240,7 +240,7 @@ public final class Receiver {
       records.taken(id.source(), id.sequence(), effect);
       return effect;
     } catch (RuntimeException | Error e) {
-      journal.fail(e);
+      records.fail(e);
       throw e;
     }
   }

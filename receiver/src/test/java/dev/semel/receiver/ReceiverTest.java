@@ -183,13 +183,26 @@ class ReceiverTest extends ReceiverContract {
   }
 
   @Test
+  void itsRepeatIsNotReportedAsTakenThoughTheJournalIgnoresTheFailure() throws Exception {
+    Call.Effect effect = effect(1, 1);
+    answer(new Call.Fence(SOURCE, 1));
+    journal.appendsToError = 1;
+    assertThatThrownBy(() -> answer(effect, () -> DONE)).isIn(journal.failures);
+
+    assertThat(receiver.transact(effect, () -> DONE)).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
   void aCompactionThatThrewForgetsNothing() throws Exception {
     for (int sequence = 1; sequence <= 40; sequence++) {
       answer(effect(sequence, 1), () -> DONE);
     }
     journal.appendsToError = 30;
     assertThatThrownBy(() -> raiseFence(2, 30)).isIn(journal.failures);
-    raiseFence(30, 40);
+    for (int view = 30; view < 40; view++) {
+      receiver.transact(new Call.Fence(SOURCE, view), () -> DONE, replies::add);
+      journal.sync();
+    }
     restart();
 
     assertThat(receiver.openSequences(SOURCE)).hasSize(40);
