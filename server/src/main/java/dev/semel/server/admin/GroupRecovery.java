@@ -1,6 +1,7 @@
 package dev.semel.server.admin;
 
 import dev.semel.server.admin.RecoveryRoutes.Decision;
+import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.MapChanges;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
@@ -101,7 +102,7 @@ public final class GroupRecovery {
       Map<Integer, NodeStatus.Group> replicas = status.replicasOf(stopped.group());
       GroupLogs logs = logsOf(replicas).orElseThrow();
       try {
-        int keeper = keeper(node, replicas, logs);
+        int keeper = keeper(node, replicas, logs, status.map());
         RestorePoint end = logs.endOf(keeper);
         byKeeper.computeIfAbsent(keeper, _ -> new TreeMap<>()).put(stopped.group(), end);
         groups.add(stopped.group());
@@ -316,7 +317,8 @@ public final class GroupRecovery {
   }
 
   /** The node whose log a group goes on from, if it is to keep the history of {@code named}. */
-  private static int keeper(int named, Map<Integer, NodeStatus.Group> replicas, GroupLogs logs) {
+  static int keeper(
+      int named, Map<Integer, NodeStatus.Group> replicas, GroupLogs logs, ClusterMap map) {
     if (!logs.byNode().containsKey(named)) {
       throw new IllegalArgumentException(
           "node %d holds no replica of it; nodes %s do".formatted(named, logs.byNode().keySet()));
@@ -327,6 +329,12 @@ public final class GroupRecovery {
             .findFirst()
             .orElseThrow();
     int keeper = logs.longestWithHistoryOf(named, proof);
+    if (map.node(keeper).isEmpty()) {
+      throw new IllegalArgumentException(
+          ("node %d has the newest log of that history, but is not in the map; to give up what only"
+                  + " it holds, stop it and run this again")
+              .formatted(keeper));
+    }
     NodeStatus.Group kept = Objects.requireNonNull(replicas.get(keeper));
     if (!hasMajority(kept, replicas)) {
       throw new IllegalArgumentException(cannotGoOn(kept, keeper));

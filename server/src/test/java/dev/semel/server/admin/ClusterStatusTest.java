@@ -185,7 +185,7 @@ class ClusterStatusTest {
     return MAP.next(MAP.nodes(), List.of(List.of(nodes)));
   }
 
-  private static NodeEntry node(int id) {
+  static NodeEntry node(int id) {
     return new NodeEntry(
         id, new Address("n" + id, 1), new Address("n" + id, 2), "", NodeEntry.State.ACTIVE);
   }
