@@ -8,8 +8,8 @@ Open.
 had begun to succeed waited its turn among 600. A primary that is frozen for 2.5 s does the same. Nothing is lost, but a keyed effect whose key runs out meanwhile becomes unknown.
 
 **Cause.** A node that has seen no success since it started, or last made no call for 2 s, [takes 30 failed retries in 5 s for an outage](bug-restart-in-an-outage-ends-the-slow-down.md).
-Its calls cannot tell the two cases apart, since every one fails in both, and a service that is down is promised two calls a second. Any success ends it, and
-[new effects and their first retries](bug-first-retry-waits-behind-stuck-effects.md) do not wait.
+Its calls cannot tell the two cases apart, since every one fails in both, and a service that is down is promised two calls a second. Any success ends it, and new effects do not wait.
+Their first retries [pass effects that have failed four times](bug-first-retry-waits-behind-stuck-effects.md), but [not those that have failed less often](bug-first-retry-waits-behind-a-bad-batch.md).
 
 **Tried and failed.** Without that rule a restart in an outage [sent up to 25 times the promised rate](bug-restart-in-an-outage-ends-the-slow-down.md). What is left is to log that an effect failed while others
 succeeded. That changes a format, and would not see an outage that began later, so it was not tried.

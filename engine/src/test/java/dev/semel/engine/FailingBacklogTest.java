@@ -161,6 +161,19 @@ class FailingBacklogTest {
     gatherBadOnes("bad");
     group.newView();
     runWithCheckpoints(20);
+    retriesANewEffectSoon();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: first-retry-waits-behind-a-bad-batch")
+  void itAlsoPassesABatchThatHasOnlyBegunToFail() {
+    start(Kind.IDEMPOTENCY_KEY, 500, 0);
+    emit(400, "bad");
+    runWithCheckpoints(15);
+    retriesANewEffectSoon();
+  }
+
+  private void retriesANewEffectSoon() {
     emit(1, "bad for now");
     runWithCheckpoints(2);
     assertThat(pay.calls.stream().filter(body -> body.contains("for now"))).isNotEmpty();
