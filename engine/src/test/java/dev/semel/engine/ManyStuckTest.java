@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More effects are stuck than a queue keeps in memory. */
 class ManyStuckTest {
@@ -157,7 +156,6 @@ class ManyStuckTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: large-pending-outcomes-stop-calls")
   void norDoLargeOnes() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, 4 << 20, 0);
     pay.answer = new ServiceAnswer(true, 200, new byte[30_000]);
@@ -173,6 +171,11 @@ class ManyStuckTest {
     runTurns(100);
 
     assertThat(pay.actions).filteredOn(body -> body.contains("new")).hasSize(50);
+
+    app.onOutcome = (_, _) -> {};
+    group.runSeconds(60);
+    assertThat(group.report("pay").open()).isZero();
+    assertThat(group.primary.report().pendingOutcomes()).isZero();
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.semel.engine.entry.AppliedDestination;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.Sequences;
 import dev.semel.engine.entry.StoredEffect;
+import dev.semel.engine.outbox.close.Acknowledgements;
 import dev.semel.engine.outbox.close.KeptRefusals;
 import dev.semel.engine.outbox.effect.DestinationState;
 import dev.semel.engine.outbox.effect.EffectTable;
@@ -63,6 +64,7 @@ final class EffectLoader {
   private final BacklogTrials trials;
   private final ProgressLog progress;
   private final KeptRefusals refusals;
+  private final Acknowledgements acknowledgements;
   private final Scheduler scheduler;
   private final TakeOver takeOver;
   private final InheritedMarks marks;
@@ -94,6 +96,7 @@ final class EffectLoader {
     trials = parts.trials;
     progress = parts.progress;
     refusals = parts.refusals;
+    acknowledgements = parts.acknowledgements;
     scheduler = parts.scheduler;
     takeOver = parts.takeOver;
     marks = new InheritedMarks(parts);
@@ -146,6 +149,7 @@ final class EffectLoader {
       resumeDue(scheduler.stuck(), nowNanos);
     } else if (scheduler.outcomes().anyDue(nowNanos)
         && nowNanos - outcomesDueNanos >= 0
+        && acknowledgements.hasRoomForRetry()
         && memory.hasRoomForCall()) {
       outcomesDueNanos = nowNanos + STEP_NANOS;
       resumeDue(scheduler.outcomes(), nowNanos);

@@ -56,6 +56,9 @@ public final class Acknowledgements {
   /** How many new answers have been neither closed nor postponed, whether taken or not. */
   private int handling;
 
+  /** The memory of the pending outcomes in the handling stage, which cannot be spilled. */
+  private long retryBytes;
+
   public Acknowledgements(
       Limits limits,
       DecisionLog log,
@@ -77,6 +80,11 @@ public final class Acknowledgements {
   /** Whether few enough answers wait for their handlers that more calls may start. */
   public boolean hasRoom() {
     return handling < mostHandling;
+  }
+
+  /** Whether another pending outcome may be queued, and still leave memory for calls. */
+  public boolean hasRoomForRetry() {
+    return retryBytes <= table.memory().readBytes() / 2;
   }
 
   /** Whether so few wait that a drain may speed up. */
@@ -170,8 +178,13 @@ public final class Acknowledgements {
 
   /** Counts an effect and its answer in, with 1, or out, with -1. */
   private void countHandling(OpenEffect effect, int sign) {
-    handling += effect.retriesHandler ? 0 : sign;
-    table.memory().addAnswer((long) sign * requireNonNull(effect.answer).body().length);
+    long answerBytes = requireNonNull(effect.answer).body().length;
+    if (effect.retriesHandler) {
+      retryBytes += sign * (answerBytes + effect.bytes);
+    } else {
+      handling += sign;
+    }
+    table.memory().addAnswer(sign * answerBytes);
     table.memory().addActive((long) sign * effect.bytes);
   }
 }

@@ -205,7 +205,7 @@ public final class Scheduler {
         schedule(effect, PARKED_NANOS);
       } else if (!waitsBehindStored(effect, nowNanos)) {
         resume(effect);
-      } else if (!spill(effect, stuck, nowNanos)) {
+      } else if (!spill(effect, effect.isAnswered() ? outcomes : stuck, nowNanos)) {
         schedule(effect, TRIM_PERIOD_NANOS); // A checkpoint has yet to store its row.
       }
     }
@@ -222,7 +222,8 @@ public final class Scheduler {
    */
   private boolean waitsBehindStored(OpenEffect effect, long nowNanos) {
     if (effect.isAnswered()) {
-      return false;
+      return !acknowledgements.hasRoomForRetry()
+          || (outcomes.anyOverdue(nowNanos) && isCheckpointed(effect.op));
     }
     return stuck.anyOverdue(nowNanos)
         ? effect.keepsFailing() || ready.retryCount() > limits.window() / 4
