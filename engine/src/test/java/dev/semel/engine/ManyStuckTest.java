@@ -6,6 +6,7 @@ import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.engine.port.Destination;
 import dev.semel.engine.port.Destination.Kind;
+import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.Counters.Event;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More effects are stuck than a queue keeps in memory. */
 class ManyStuckTest {
@@ -176,6 +178,17 @@ class ManyStuckTest {
     group.runSeconds(60);
     assertThat(group.report("pay").open()).isZero();
     assertThat(group.primary.report().pendingOutcomes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: due-outcome-cannot-be-discarded")
+  void thoseThatAreDueCanBeDiscarded() {
+    gatherOutcomesThatFailSlowly(Kind.FENCED);
+    EffectId id = EffectId.parse("000000c0ffee-0-1-500");
+    var reply = group.submit(new GroupRequest.DiscardEffect(id, State.OUTCOME_PENDING));
+    runTurns(10);
+
+    assertThat(reply.getNow(null)).isInstanceOf(GroupReply.Effects.class);
   }
 
   @Test
