@@ -204,10 +204,13 @@ final class Likeness {
     } else if (TimePatterns.dropsZone(JsonFormat.Value.from(format), value, copy)) {
       return false;
     }
-    // With no pattern, a format drops at most a fraction of a second.
     JsonFormat.Value rounding = JsonFormat.Value.from(format);
-    return TimePatterns.onlyRounds(
-        rounding.hasPattern() ? rounding : rounding.withPattern("s"), value, copy);
+    if (rounding.hasPattern()) {
+      return TimePatterns.onlyRounds(rounding, value, copy);
+    }
+    // It drops at most a fraction of a second, or what the class's own text lacks, as in java.sql.
+    return TimePatterns.onlyRounds(rounding.withPattern("s"), value, copy)
+        || value.toString().equals(copy.toString());
   }
 
   private static boolean isTime(Object value) {

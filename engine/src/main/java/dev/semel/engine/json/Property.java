@@ -24,6 +24,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
+import java.lang.reflect.TypeVariable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +68,11 @@ final class Property {
           }
         }
       }
-      return named;
+      // Those of a field "id" are not those of a field "_id" that has its own.
+      boolean hasUnderscore = field.getName().contains("_");
+      List<Method> exact =
+          named.stream().filter(it -> it.getName().contains("_") == hasUnderscore).toList();
+      return exact.isEmpty() ? named : exact;
     }
 
     private static String plain(String name) {
@@ -100,8 +106,10 @@ final class Property {
             .filter(it -> it.getParameterCount() == 0 && it.trySetAccessible())
             .findFirst()
             .orElse(null);
-    accessors.forEach(this::addAnnotationsOf);
+    // The first of a kind holds, in the order in which Jackson takes them for writing.
+    accessors.stream().filter(it -> it.getParameterCount() == 0).forEach(this::addAnnotationsOf);
     addAnnotationsOf(field);
+    accessors.stream().filter(it -> it.getParameterCount() == 1).forEach(this::addAnnotationsOf);
     name = nameIn(find(JsonProperty.class), field.getName());
     members.parameters.getOrDefault(name, List.of()).forEach(this::addAnnotationsOf);
   }
@@ -190,14 +198,22 @@ final class Property {
     }
     return boxed(method.getReturnType()) != Boolean.class
         || type == Boolean.class
-        || type == AtomicBoolean.class;
+        || type == AtomicBoolean.class
+        || type == AtomicReference.class;
   }
 
   /** Whether the field has another getter, or another setter, that is not ignored. */
   private static boolean hasARival(Method method, List<Method> all) {
     return all.stream()
         .filter(it -> it.getParameterCount() == method.getParameterCount() && !it.isBridge())
+        .filter(it -> !mayOverride(it, method))
         .anyMatch(it -> it.getName().matches("(get|is|set)\\p{Lu}.*") && !isIgnored(it, all));
+  }
+
+  /** An override of a generic setter has another parameter type, and is no rival for that. */
+  private static boolean mayOverride(Method method, Method inherited) {
+    return method.getDeclaringClass() != inherited.getDeclaringClass()
+        && Stream.of(inherited.getGenericParameterTypes()).anyMatch(TypeVariable.class::isInstance);
   }
 
   /** A method shares its annotations with those that it overrides. */

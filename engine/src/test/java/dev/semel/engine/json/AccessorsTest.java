@@ -11,11 +11,15 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.sql.Time;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Which methods' annotations speak for a field, when a record is read back. */
 @SuppressWarnings("unused") // Jackson calls the methods.
@@ -192,5 +196,91 @@ class AccessorsTest {
     assertThat(ValueJson.writeRecord(Exam.of(LocalTime.of(9, 0, 30))))
         .asString(UTF_8)
         .isEqualTo("{\"from\":\"09:00\",\"endsAt\":\"10:00\"}");
+  }
+
+  static class Visit {
+    @JsonFormat(pattern = "HH:mm")
+    private LocalTime from = LocalTime.of(9, 0, 30);
+
+    public LocalTime getFrom() {
+      return from;
+    }
+
+    @JsonFormat(pattern = "HH:mm[:ss]")
+    public void setFrom(LocalTime from) {
+      this.from = from;
+    }
+  }
+
+  @Test
+  void aFieldsPatternComesBeforeItsSetters() {
+    assertThat(ValueJson.writeRecord(new Visit())).asString(UTF_8).contains("\"09:00\"");
+  }
+
+  record Opening(@JsonFormat(shape = JsonFormat.Shape.STRING) Time at) {}
+
+  @Test
+  void aFormatWithNoPatternLetsATimeOfDayLoseItsDate() {
+    Time at = new Time(1_800_000_000_000L);
+    assertThat(ValueJson.writeRecord(new Opening(at))).asString(UTF_8).contains(at.toString());
+  }
+
+  static class Lazy {
+    public int id;
+    private final AtomicReference<Object> large = new AtomicReference<>(true);
+
+    @JsonIgnore
+    public boolean isLarge() {
+      return (Boolean) large.get();
+    }
+  }
+
+  static class TwoIds {
+    private int id;
+    private int _id = 1;
+
+    public int getId() {
+      return id;
+    }
+
+    @JsonIgnore
+    public int get_id() {
+      return _id;
+    }
+  }
+
+  interface Child<P> {
+    @JsonIgnore
+    void setParent(P parent);
+  }
+
+  static class Line implements Child<String> {
+    public int id;
+    private String parent = "order";
+
+    public String getParent() {
+      return parent;
+    }
+
+    @Override
+    public void setParent(String parent) {
+      this.parent = parent;
+    }
+  }
+
+  static List<Object> withIgnoredAccessors() {
+    Line line = new Line();
+    line.setParent("another");
+    Lazy lazy = new Lazy();
+    lazy.large.set(false);
+    TwoIds ids = new TwoIds();
+    ids._id = 2;
+    return List.of(line, lazy, ids);
+  }
+
+  @ParameterizedTest
+  @MethodSource("withIgnoredAccessors")
+  void aFieldsOwnAccessorIsNotTakenForAHelper(Object value) {
+    assertThat(ValueJson.writeRecord(value)).asString(UTF_8).isEqualTo("{\"id\":0}");
   }
 }
