@@ -16,6 +16,7 @@ import dev.semel.engine.request.GroupReply;
 import dev.semel.engine.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -202,9 +203,20 @@ class ManyStuckTest {
 
   @Test
   void aHandOverLogsTheKeyedRefusalsThatItHasNoTimeFor() {
+    handOverKeepsRefusals("declined");
+  }
+
+  @Test
+  @ExpectedToFail("Known issue: planned-stop-drops-large-declines")
+  void evenIfTheyAreMoreThanMayBeUncommitted() {
+    group.limits = Limits.DEFAULT.withMemory(256 << 10, 1 << 30, 0);
+    handOverKeepsRefusals("x".repeat(30_000));
+  }
+
+  private void handOverKeepsRefusals(String error) {
     Scripted app = new Scripted(group);
     app.onOutcome = (_, _) -> group.freeze(Duration.ofMillis(50));
-    pay.instead = _ -> FakeServices.response(402, "{\"error\":\"declined\"}");
+    pay.instead = _ -> FakeServices.response(402, "{\"error\":\"" + error + "\"}");
     group.startWithPay(Kind.IDEMPOTENCY_KEY);
     group.submit(
         app.command(
@@ -221,6 +233,46 @@ class ManyStuckTest {
     group.runSeconds(10);
 
     assertThat(pay.calls).hasSize(50);
+    assertThat(group.report("pay").open()).isZero();
+  }
+
+  @Test
+  void aHandOverWithLittleRoomFirstLogsTheAnswersThatCannotBeHadAgain() {
+    Scripted app = new Scripted(group);
+    app.onOutcome = (_, _) -> group.freeze(Duration.ofMillis(50));
+    app.destinations = Set.of("pay", "ship");
+    String large = "{\"page\":\"" + "x".repeat(30_000) + "\"}";
+    pay.instead =
+        body ->
+            body.contains("good")
+                ? FakeServices.response(200, large)
+                : FakeServices.response(402, "{\"error\":\"declined\"}");
+    group.limits = Limits.DEFAULT.withMemory(256 << 10, 1 << 30, 0);
+    group.destinations =
+        List.of(
+            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(64));
+    group.newView();
+    group.submit(
+        app.command(
+            tx -> {
+              for (int i = 0; i < 20; i++) {
+                tx.emit(Effect.call("pay", "", "good").then(Scripted.OUTCOME, ""));
+                tx.emit(Effect.call("pay", "", "bad").then(Scripted.OUTCOME, ""));
+                tx.emit(Effect.call("ship", "", "box").then(Scripted.OUTCOME, ""));
+              }
+              return 0;
+            }));
+    runTurns(12);
+    assertThat(pay.calls).hasSize(40);
+    assertThat(ship.calls).hasSize(20);
+    group.primary.quiesce();
+    app.onOutcome = (_, _) -> {};
+    group.newView(group.log.size());
+    group.runSeconds(10);
+
+    assertThat(group.report("ship").open()).isZero();
+    assertThat(pay.calls).filteredOn(body -> body.contains("bad")).hasSize(20);
     assertThat(group.report("pay").open()).isZero();
   }
 

@@ -22,6 +22,7 @@ final class Scripted implements Application {
   static final String OUTCOME = "outcome";
 
   OutcomeHandler onOutcome = (_, _) -> {};
+  Set<String> destinations = Set.of("pay");
 
   private final TestGroup group;
   private final List<Function<Transaction, Object>> commands = new ArrayList<>();
@@ -76,7 +77,7 @@ final class Scripted implements Application {
   @Override
   public void register(Registry registry, Settings settings) {
     registry.command(
-        "run", Integer.class, Set.of("pay"), (tx, index) -> commands.get(index).apply(tx));
+        "run", Integer.class, destinations, (tx, index) -> commands.get(index).apply(tx));
     // Taking the parameter out fails a second run, unless each run has its own map.
     registry.query(
         "run",

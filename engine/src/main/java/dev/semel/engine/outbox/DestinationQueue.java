@@ -1,5 +1,7 @@
 package dev.semel.engine.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.engine.entry.AppliedDestination;
 import dev.semel.engine.entry.EffectProgress;
 import dev.semel.engine.entry.EffectRow;
@@ -12,7 +14,9 @@ import dev.semel.engine.outbox.effect.RetryPolicy;
 import dev.semel.engine.outbox.limit.RateLimiter;
 import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.DestinationReport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,15 +165,19 @@ public final class DestinationQueue extends QueueParts {
   }
 
   /**
-   * Logs a third party's answers that still wait for their handlers or for room. A new primary
-   * could not ask for an at-most-once answer again, and would not believe a repeated keyed refusal.
+   * If the destination is of this kind, logs the chosen answers among those that still wait for
+   * their handlers or for room.
    */
-  void logAnswers() {
-    if (declared.kind() == Kind.FENCED) {
+  void logAnswers(Kind kind, Predicate<ServiceAnswer> chosen) {
+    if (declared.kind() != kind) {
       return;
     }
     for (OpenEffect effect :
-        table.effects().filter(each -> each.stage() == Stage.HANDLING).toList()) {
+        table
+            .effects()
+            .filter(each -> each.stage() == Stage.HANDLING)
+            .filter(each -> chosen.test(requireNonNull(each.answer)))
+            .toList()) {
       if (!log.hasRoomForFreeing()) {
         return;
       } else if (effect.hasHandler) {

@@ -11,10 +11,12 @@ import dev.semel.engine.outbox.effect.OpenEffect;
 import dev.semel.engine.outbox.limit.RateLimiter;
 import dev.semel.engine.outbox.send.EndedCalls;
 import dev.semel.engine.port.Destination;
+import dev.semel.engine.port.Destination.Kind;
 import dev.semel.engine.port.EffectId;
 import dev.semel.engine.port.GroupId;
 import dev.semel.engine.port.Limits;
 import dev.semel.engine.port.PrimaryPorts;
+import dev.semel.engine.port.ServiceAnswer;
 import dev.semel.engine.report.Counters;
 import dev.semel.engine.report.DestinationReport;
 import dev.semel.engine.state.DecisionLog;
@@ -365,7 +367,11 @@ public final class Outbox {
    */
   public void beforeHandOver() {
     List.of(drivers).forEach(QueueDriver::liftUnusedMarks);
-    queues().forEach(DestinationQueue::logAnswers);
+    // The log may lack room for all. A new primary could not ask for an at-most-once answer again,
+    // and would not believe a repeated keyed refusal, so those go first.
+    queues().forEach(queue -> queue.logAnswers(Kind.AT_MOST_ONCE, _ -> true));
+    queues().forEach(queue -> queue.logAnswers(Kind.IDEMPOTENCY_KEY, it -> !it.succeeded()));
+    queues().forEach(queue -> queue.logAnswers(Kind.IDEMPOTENCY_KEY, ServiceAnswer::succeeded));
   }
 
   public void stop() {

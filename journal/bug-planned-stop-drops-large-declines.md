@@ -1,0 +1,16 @@
+# A planned stop drops keyed refusals beyond 8 MiB
+
+Open.
+
+**Found by** a model, testing from outside.
+
+**How it showed.** A keyed provider declined 448 charges at once, with 60 KB each, and their handler took 5 ms. After a planned stop about 100 reached it. The others were called again, and began to turn unknown.
+With 8 KB each, all reached it. Nothing acts twice: it is what a crash would leave.
+
+**Cause.** A hand-over [runs outcomes for only 100 ms](bug-hand-over-runs-every-retry.md), and logs the rest. Nothing commits in that step, so it logs no more than may be uncommitted.
+9d972c9c ran them all, but then failed to hand over behind slow handlers, which left at-most-once effects unknown. So the limit stays.
+
+**Tried and failed.** [Logging refusals before successes](bug-keyed-answers-crowd-out-at-most-once.md) helps only while the refusals fit.
+Waiting for keyed answers, as for at-most-once calls, would delay every busy hand-over, and no time was left to test that.
+
+**Test.** `ManyStuckTest.evenIfTheyAreMoreThanMayBeUncommitted`, which is expected to fail.
