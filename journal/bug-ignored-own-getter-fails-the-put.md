@@ -6,7 +6,7 @@
 
 **Cause.** [The test for helpers](bug-ignored-helper-drops-its-field.md) went by types, and by names without their underscores.
 
-**Fix.** A field keeps to the accessors that match its underscores, if it has any such. An `AtomicReference` may have any getter, and an override is no rival.
+**Fix.** A field keeps to the accessors that match its underscores, if it has any such. An `AtomicReference<Object>` may have any getter, and an override is no rival.
 
 **Cost.** None.
 

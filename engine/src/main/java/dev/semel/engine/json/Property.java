@@ -93,7 +93,7 @@ final class Property {
   /** Its name in JSON. */
   final String name;
 
-  private final Map<Class<?>, Annotation> annotations = new HashMap<>();
+  private final Map<Class<?>, List<Annotation>> annotations = new HashMap<>();
   private final @Nullable Method getter;
 
   Property(Class<?> owner, Field field) {
@@ -106,7 +106,7 @@ final class Property {
             .filter(it -> it.getParameterCount() == 0 && it.trySetAccessible())
             .findFirst()
             .orElse(null);
-    // The first of a kind holds, in the order in which Jackson takes them for writing.
+    // Jackson takes them in this order for writing, and in the reverse one for reading.
     accessors.stream().filter(it -> it.getParameterCount() == 0).forEach(this::addAnnotationsOf);
     addAnnotationsOf(field);
     accessors.stream().filter(it -> it.getParameterCount() == 1).forEach(this::addAnnotationsOf);
@@ -119,7 +119,12 @@ final class Property {
   }
 
   @Nullable JsonFormat format() {
-    return find(JsonFormat.class);
+    return annotations.containsKey(JsonFormat.class)
+        ? all(JsonFormat.class)
+            .filter(it -> !it.pattern().isEmpty())
+            .findFirst()
+            .orElse(find(JsonFormat.class))
+        : null;
   }
 
   /** Whether it says that it is not to be stored. */
@@ -131,10 +136,10 @@ final class Property {
 
   /** Whether it says to store its value, or its value's elements, without that field. */
   boolean leavesOut(Property part) {
-    JsonIgnoreProperties ignored = find(JsonIgnoreProperties.class);
-    JsonIncludeProperties included = find(JsonIncludeProperties.class);
-    return (ignored != null && List.of(ignored.value()).contains(part.name))
-        || (included != null && !List.of(included.value()).contains(part.name));
+    return !annotations.isEmpty()
+        && (all(JsonIgnoreProperties.class).anyMatch(it -> List.of(it.value()).contains(part.name))
+            || all(JsonIncludeProperties.class)
+                .anyMatch(it -> !List.of(it.value()).contains(part.name)));
   }
 
   boolean sortsMaps() {
@@ -147,8 +152,8 @@ final class Property {
 
   /** Whether it says to read a null as an empty value, or as the field's default. */
   boolean replacesNulls() {
-    JsonSetter setter = find(JsonSetter.class);
-    return setter != null && (setter.nulls() == Nulls.AS_EMPTY || setter.nulls() == Nulls.SKIP);
+    return all(JsonSetter.class)
+        .anyMatch(it -> it.nulls() == Nulls.AS_EMPTY || it.nulls() == Nulls.SKIP);
   }
 
   /** How far its value may lead: to no other object, to its own parts, or to any object. */
@@ -199,21 +204,34 @@ final class Property {
     return boxed(method.getReturnType()) != Boolean.class
         || type == Boolean.class
         || type == AtomicBoolean.class
-        || type == AtomicReference.class;
+        || isLazy();
+  }
+
+  /** Lombok keeps the result of a lazy getter in such a field. */
+  private boolean isLazy() {
+    return field
+        .getGenericType()
+        .getTypeName()
+        .equals(AtomicReference.class.getName() + "<java.lang.Object>");
   }
 
   /** Whether the field has another getter, or another setter, that is not ignored. */
   private static boolean hasARival(Method method, List<Method> all) {
     return all.stream()
         .filter(it -> it.getParameterCount() == method.getParameterCount() && !it.isBridge())
-        .filter(it -> !mayOverride(it, method))
+        .filter(it -> !overrides(it, method, all))
         .anyMatch(it -> it.getName().matches("(get|is|set)\\p{Lu}.*") && !isIgnored(it, all));
   }
 
   /** An override of a generic setter has another parameter type, and is no rival for that. */
-  private static boolean mayOverride(Method method, Method inherited) {
+  private static boolean overrides(Method method, Method inherited, List<Method> all) {
     return method.getDeclaringClass() != inherited.getDeclaringClass()
-        && Stream.of(inherited.getGenericParameterTypes()).anyMatch(TypeVariable.class::isInstance);
+        && Stream.of(inherited.getGenericParameterTypes()).anyMatch(TypeVariable.class::isInstance)
+        && all.stream()
+            .filter(it -> it.getDeclaringClass() == method.getDeclaringClass())
+            .filter(it -> it.getName().equals(inherited.getName()) && !it.isBridge())
+            .toList()
+            .equals(List.of(method));
   }
 
   /** A method shares its annotations with those that it overrides. */
@@ -236,8 +254,9 @@ final class Property {
     List<Class<?>> bundles = new ArrayList<>();
     for (Annotation annotation : place.getDeclaredAnnotations()) {
       Class<?> kind = annotation.annotationType();
-      if (annotations.putIfAbsent(kind, annotation) == null
-          && kind.isAnnotationPresent(JacksonAnnotationsInside.class)) {
+      List<Annotation> ofItsKind = annotations.computeIfAbsent(kind, _ -> new ArrayList<>());
+      ofItsKind.add(annotation);
+      if (ofItsKind.size() == 1 && kind.isAnnotationPresent(JacksonAnnotationsInside.class)) {
         bundles.add(kind);
       }
     }
@@ -245,6 +264,11 @@ final class Property {
   }
 
   private <A extends Annotation> @Nullable A find(Class<A> kind) {
-    return kind.cast(annotations.get(kind));
+    List<Annotation> found = annotations.get(kind);
+    return found == null ? null : kind.cast(found.getFirst());
+  }
+
+  private <A extends Annotation> Stream<A> all(Class<A> kind) {
+    return annotations.getOrDefault(kind, List.of()).stream().map(kind::cast);
   }
 }

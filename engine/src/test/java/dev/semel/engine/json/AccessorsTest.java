@@ -283,4 +283,62 @@ class AccessorsTest {
   void aFieldsOwnAccessorIsNotTakenForAHelper(Object value) {
     assertThat(ValueJson.writeRecord(value)).asString(UTF_8).isEqualTo("{\"id\":0}");
   }
+
+  static class Converting implements Child<Long> {
+    public int id;
+    private String parent;
+
+    public String getParent() {
+      return parent;
+    }
+
+    public void setParent(String parent) {
+      this.parent = parent;
+    }
+
+    @Override
+    public void setParent(Long number) {
+      parent = number.toString();
+    }
+  }
+
+  static class Receipt {
+    public int id;
+    private final AtomicReference<String> paid = new AtomicReference<>();
+
+    @JsonIgnore
+    public boolean isPaid() {
+      return paid.get() != null;
+    }
+  }
+
+  @Test
+  void butHelpersThatResembleThoseStillHideNoLoss() {
+    Converting line = new Converting();
+    line.setParent("order");
+    Receipt receipt = new Receipt();
+    receipt.paid.set("today");
+    for (Object value : List.of(line, receipt)) {
+      assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining("as another");
+    }
+  }
+
+  static class Memo {
+    @JsonSetter("note")
+    private String note;
+
+    public String getNote() {
+      return note;
+    }
+
+    @JsonSetter(nulls = Nulls.AS_EMPTY)
+    public void setNote(String note) {
+      this.note = note;
+    }
+  }
+
+  @Test
+  void aSettersAnnotationCountsBesideTheFields() {
+    assertThat(ValueJson.writeRecord(new Memo())).asString(UTF_8).contains("null");
+  }
 }

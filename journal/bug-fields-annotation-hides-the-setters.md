@@ -1,0 +1,13 @@
+# A field's annotation hid its setter's
+
+**Found by** a model, testing the read-back's fixes from outside.
+
+**How it showed.** A field had `@JsonSetter("note")`, and its setter `@JsonSetter(nulls = AS_EMPTY)`. A `put` of a null got 500. No release has this.
+
+**Cause.** [Only the first annotation of a kind counted](bug-setters-format-overrides-the-fields.md), in the order for writing. Jackson reads by the setter's.
+
+**Fix.** Each of them may excuse a change, and the first format that has a pattern holds.
+
+**Cost.** None.
+
+**Test.** `AccessorsTest.aSettersAnnotationCountsBesideTheFields`.
