@@ -6,8 +6,8 @@
 
 **Cause.** [The exceptions for a field's own accessors](bug-ignored-own-getter-fails-the-put.md) were too wide.
 
-**Fix.** A setter counts as an override only if its class declares no other, and only an `AtomicReference<Object>` may have any getter.
+**Fix.** The exception for overrides is gone, and only an `AtomicReference<Object>` may have any getter.
 
-**Cost.** None.
+**Cost.** A true override of an ignored generic setter is refused again.
 
 **Test.** `AccessorsTest.butHelpersThatResembleThoseStillHideNoLoss`.

@@ -107,7 +107,8 @@ final class StatusCommand implements Callable<Integer> {
       advice.add(
           """
           Nodes %s are not at the map's addresses, so requests that others forward to them may fail.
-          Once every node that moves has restarted, run `semel nodes add %s`."""
+          Once every node that moves has restarted, run `semel nodes add %s`
+          with the cluster file that those nodes run with."""
               .formatted(moved, moved.stream().map(String::valueOf).collect(joining(" "))));
     }
     return advice;

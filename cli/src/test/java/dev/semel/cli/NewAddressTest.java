@@ -29,7 +29,7 @@ class NewAddressTest extends ProcessTest {
   void statusShowsItUntilTheMapHasTheAddress() throws Exception {
     Run.on(cluster, "status", "--wait").succeeded();
     assertThat(Run.on(cluster, "status").exitedWith(3).out())
-        .contains("Nodes [1] are not at the map's addresses");
+        .contains("Nodes [1] are not at the map's addresses", "file that those nodes run with");
 
     Run.on(cluster, "nodes", "add", "1").succeeded();
 

@@ -24,7 +24,6 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
-import java.lang.reflect.TypeVariable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -119,12 +118,7 @@ final class Property {
   }
 
   @Nullable JsonFormat format() {
-    return annotations.containsKey(JsonFormat.class)
-        ? all(JsonFormat.class)
-            .filter(it -> !it.pattern().isEmpty())
-            .findFirst()
-            .orElse(find(JsonFormat.class))
-        : null;
+    return find(JsonFormat.class);
   }
 
   /** Whether it says that it is not to be stored. */
@@ -219,19 +213,7 @@ final class Property {
   private static boolean hasARival(Method method, List<Method> all) {
     return all.stream()
         .filter(it -> it.getParameterCount() == method.getParameterCount() && !it.isBridge())
-        .filter(it -> !overrides(it, method, all))
         .anyMatch(it -> it.getName().matches("(get|is|set)\\p{Lu}.*") && !isIgnored(it, all));
-  }
-
-  /** An override of a generic setter has another parameter type, and is no rival for that. */
-  private static boolean overrides(Method method, Method inherited, List<Method> all) {
-    return method.getDeclaringClass() != inherited.getDeclaringClass()
-        && Stream.of(inherited.getGenericParameterTypes()).anyMatch(TypeVariable.class::isInstance)
-        && all.stream()
-            .filter(it -> it.getDeclaringClass() == method.getDeclaringClass())
-            .filter(it -> it.getName().equals(inherited.getName()) && !it.isBridge())
-            .toList()
-            .equals(List.of(method));
   }
 
   /** A method shares its annotations with those that it overrides. */
