@@ -8,6 +8,10 @@ import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
+import dev.semel.vsr.log.Checkpoint;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** A node checkpoints only entries that its own log would keep through a power cut. */
 public final class LogBeforeStore implements Checker {
@@ -17,6 +21,9 @@ public final class LogBeforeStore implements Checker {
   private final World world;
   private final Cluster cluster;
 
+  /** What each store last held, by node and group. */
+  private final Map<List<Integer>, Checkpoint> held = new HashMap<>();
+
   public LogBeforeStore(World world, Cluster cluster) {
     this.world = world;
     this.cluster = cluster;
@@ -24,10 +31,15 @@ public final class LogBeforeStore implements Checker {
 
   @Override
   public void observe(Event event) {
-    if (!(event instanceof Event.Stored stored)
-        || stored.snapshot()
+    if (!(event instanceof Event.Stored stored)) {
+      return;
+    }
+    Checkpoint before = held.put(List.of(stored.node(), stored.group()), stored.checkpoint());
+    // A write that only splits pages stays at its checkpoint, which a snapshot may have brought.
+    if (stored.snapshot()
         || stored.checkpoint().op() == 0
-        || !world.prng().chance(SAMPLE)) {
+        || !world.prng().chance(SAMPLE)
+        || stored.checkpoint().equals(before)) {
       return;
     }
     Machine machine = cluster.machine(stored.node());
