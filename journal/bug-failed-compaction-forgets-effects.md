@@ -14,4 +14,4 @@ An append that threw at any other time left a change in memory that a later answ
 
 **Tried and failed.** The first fix restated a source up to its newest effect. It then [never ended under load](bug-busy-receivers-compaction-never-ends.md).
 
-**Test.** `FileJournalTest.aSourceThatTakesHalfOfTheHeapIsCompacted` and `norAfterTheReceiverHasFailedTheJournal`; `ReceiverTest.aCompactionThatThrewForgetsNothing`, `anEffectThatCannotBeAppendedFailsTheJournal` and the next.
+**Test.** `CompactionTest`; `FileJournalTest.aSourceThatTakesHalfOfTheHeapIsCompacted` and `norAfterTheReceiverHasFailedTheJournal`; `ReceiverTest.aCompactionThatThrewForgetsNothing`, `anEffectThatCannotBeAppendedFailsTheJournal` and the next.

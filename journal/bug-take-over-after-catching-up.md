@@ -9,6 +9,6 @@
 **Fix.** `RecoveredState` reserves what it unpacks in the node's budget. A log may always take a 64th of that, and an eighth if so much is free. Otherwise the
 new primary waits for a checkpoint. The permanent rows that it inherits stay counted until it drops them.
 
-**Cost.** With a small heap or spent memory, such a take-over waits for the next checkpoint, which is due within 4 s.
+**Cost.** With a small heap or spent memory, such a take-over waits for the next checkpoint, which is due within 4 s, and [may take long](bug-take-over-waits-for-a-long-checkpoint.md).
 
 **Test.** `LargeRowsTest.aTakeOverWhoseLogUnpacksToMoreThanIsFreeWaitsForACheckpoint`.
