@@ -21,6 +21,10 @@
     <module>client</module>
     <module>receiver</module>
     <module>vsr</module>
+    <module>format</module>
+    <module>app</module>
+    <module>primary</module>
+    <module>outbox</module>
     <module>engine</module>
     <module>testkit</module>
     <module>storage</module>

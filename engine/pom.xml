@@ -7,43 +7,13 @@
     <version>2.0.0-SNAPSHOT</version>
   </parent>
   <artifactId>semel-engine</artifactId>
-  <description>Commands, idempotency and the outbox</description>
+  <description>A primary's turn: commands, idempotency, outcomes and operators' requests</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.semel</groupId>
-      <artifactId>semel-api</artifactId>
+      <artifactId>semel-outbox</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.semel</groupId>
-      <artifactId>semel-vsr</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.semel</groupId>
-      <artifactId>semel-rows</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.datatype</groupId>
-      <artifactId>jackson-datatype-jsr310</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.roaringbitmap</groupId>
-      <artifactId>RoaringBitmap</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.semel</groupId>
-      <artifactId>semel-engine</artifactId>
+      <artifactId>semel-app</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -124,7 +124,7 @@ final class CallCost implements CallListener {
         sequence++;
         sender.send(
             channel,
-            channel.destination().kind() == Destination.Kind.FENCED
+            channel.destination().kind() == DestinationKind.FENCED
                 ? new EffectCall.Fenced(sequence, "/charges", bodies.remove(), LEASE, sequence - 9)
                 : new EffectCall.ThirdParty(
                     sequence, "/charges", bodies.remove(), "key-" + sequence, () -> false),

@@ -4,8 +4,8 @@ import com.sun.management.ThreadMXBean;
 import dev.semel.engine.Engine;
 import dev.semel.engine.GroupEngine;
 import dev.semel.engine.port.*;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;
 import dev.semel.rows.Rows;
@@ -78,7 +78,7 @@ final class PrimaryCost {
 
   private static Destination destination(String name) {
     return Boolean.getBoolean("thirdParty") && (name.equals("payment") || name.equals("courier"))
-        ? Destination.of(name, Destination.Kind.IDEMPOTENCY_KEY, Duration.ofMinutes(10))
+        ? Destination.of(name, DestinationKind.IDEMPOTENCY_KEY, Duration.ofMinutes(10))
             .withConcurrency(65_536)
         : Destination.fenced(name);
   }

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.semel.cli.terminal.Columns;
-import dev.semel.engine.report.DestinationReport;
+import dev.semel.primary.report.DestinationReport;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import java.util.ArrayList;

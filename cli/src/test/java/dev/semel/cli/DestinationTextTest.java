@@ -3,8 +3,8 @@ package dev.semel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.cli.DestinationText.InGroup;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.report.DestinationReport;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.report.DestinationReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +22,7 @@ class DestinationTextTest {
         new DestinationReport(
             "shop",
             1,
-            Kind.FENCED,
+            DestinationKind.FENCED,
             0,
             0,
             0,

@@ -1,9 +1,9 @@
 package dev.semel.engine;
 
-import dev.semel.engine.entry.Applier;
-import dev.semel.engine.port.PrimaryPorts;
-import dev.semel.engine.state.MemoryAccount;
-import dev.semel.engine.state.MemoryBudget;
+import dev.semel.format.Applier;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.state.MemoryAccount;
+import dev.semel.primary.state.MemoryBudget;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Entry;
 import java.util.ArrayList;

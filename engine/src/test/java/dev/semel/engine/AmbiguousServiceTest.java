@@ -4,8 +4,8 @@ import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.Result;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Result;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,7 +27,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: gateway-passes-for-the-provider")
   void aGatewaysOwnJsonIsNoVerdict() {
-    group.startWithPay(Kind.AT_MOST_ONCE);
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(400, "{\"gateway\":\"maintenance\"}");
     group.order("o");
     group.runSeconds(1);
@@ -37,7 +37,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: turned-away-after-forwarding")
   void aCallThatIsTurnedAwayAfterItActedIsNotRepeated() {
-    group.startWithPay(Kind.AT_MOST_ONCE);
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
     actAndGive(response(429, "{}"));
     group.order("o");
     group.runSeconds(6);
@@ -47,7 +47,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: restore-hides-an-unreported-action")
   void aReceiverThatActedAndWasRestoredBeforeAnyReplyIsNotCalledAgain() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     actAndGive(FakeServices.TIMED_OUT);
     group.order("o");
     group.runSeconds(6);
@@ -58,7 +58,7 @@ class AmbiguousServiceTest {
   @ExpectedToFail("Known issue: receiver-without-leases")
   void aReceiverWithoutLeasesIsFencedBeforeANewViewShows() {
     pay.outdated = true;
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     group.order("o");
     long oldFence = pay.fence;
     pay.down = true;
@@ -69,7 +69,7 @@ class AmbiguousServiceTest {
   @Test
   @ExpectedToFail("Known issue: trials-become-unknown")
   void anOutageBehindAGatewayLeavesNoMoreUnknownOnceTheBreakerIsOpen() {
-    group.startWithPay(Kind.AT_MOST_ONCE);
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(503, "<html>");
     for (int order = 0; order < 40; order++) {
       group.order("o" + order);

@@ -3,15 +3,15 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,7 +68,8 @@ class AnswerMemoryTest {
     pay.instead = _ -> new Result.Response(200, _ -> null, LARGE.body(), false, 0);
     pay.delayMillis = _ -> 100;
     startWithABacklog(
-        Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)).withConcurrency(EFFECTS));
+        Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+            .withConcurrency(EFFECTS));
     group.runSeconds(10);
 
     assertThat(pay.calls.size()).isBetween(1, MOST_HELD);
@@ -82,7 +83,7 @@ class AnswerMemoryTest {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
                 .withConcurrency(EFFECTS),
             Destination.fenced("ship"));
     group.newView();

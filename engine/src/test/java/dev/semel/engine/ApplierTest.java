@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.base.ByteReader;
-import dev.semel.engine.entry.EffectPage;
-import dev.semel.engine.entry.EntryWriter;
-import dev.semel.engine.entry.FeatureLevel;
-import dev.semel.engine.entry.GroupMetadata;
-import dev.semel.engine.entry.PageCursor;
-import dev.semel.engine.entry.RecentEffects;
-import dev.semel.engine.entry.RowKey;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectPage;
+import dev.semel.format.EntryWriter;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupMetadata;
+import dev.semel.format.PageCursor;
+import dev.semel.format.RecentEffects;
+import dev.semel.format.RowKey;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;
@@ -37,7 +37,7 @@ class ApplierTest {
     TestGroup group = new TestGroup(1);
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(1)),
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(1)),
             Destination.fenced("ship"));
     group.services.get("pay").losesReply = body -> body.endsWith("3");
     group.newView();

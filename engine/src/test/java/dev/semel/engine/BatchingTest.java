@@ -2,8 +2,8 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.Urgency;
-import dev.semel.engine.request.GroupReply;
+import dev.semel.primary.port.Urgency;
+import dev.semel.primary.request.GroupReply;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

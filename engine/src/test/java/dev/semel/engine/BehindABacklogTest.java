@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +51,7 @@ class BehindABacklogTest {
   }
 
   /** Fails over while one call hangs, whose effect lies behind ten minutes of backlog. */
-  private void failOverDuringAnUrgentCall(Kind kind, Duration keyLifetime) {
+  private void failOverDuringAnUrgentCall(DestinationKind kind, Duration keyLifetime) {
     start(
         Destination.of("pay", kind, keyLifetime)
             .withCallsPerSecond(1)
@@ -71,7 +71,7 @@ class BehindABacklogTest {
 
   @Test
   void anAtMostOnceCallThatWasInFlightIsListedAsUnknown() {
-    failOverDuringAnUrgentCall(Kind.AT_MOST_ONCE, Duration.ZERO);
+    failOverDuringAnUrgentCall(DestinationKind.AT_MOST_ONCE, Duration.ZERO);
 
     assertThat(group.report("pay").unknown()).isOne();
     assertThat(stuck())
@@ -81,7 +81,7 @@ class BehindABacklogTest {
 
   @Test
   void aKeyedEffectInDoubtIsRepeatedBeforeItsKeyRunsOut() {
-    failOverDuringAnUrgentCall(Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(100));
+    failOverDuringAnUrgentCall(DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(100));
 
     assertThat(ship.actions).contains("urgent");
   }

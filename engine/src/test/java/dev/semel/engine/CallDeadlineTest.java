@@ -3,10 +3,10 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Deadline;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectCall;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Deadline;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.EffectCall;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class CallDeadlineTest {
   private final TestGroup group = new TestGroup(1);
 
-  private Deadline call(Kind kind, Duration keyLifetime) {
+  private Deadline call(DestinationKind kind, Duration keyLifetime) {
     Destination pay = Destination.of("pay", kind, keyLifetime).withTimeout(Duration.ofSeconds(30));
     group.destinations = List.of(pay, Destination.fenced("ship"));
     group.newView();
@@ -27,7 +27,7 @@ class CallDeadlineTest {
 
   @Test
   void aCallMayWaitForAsLongAsAMajorityGoesOnConfirmingTheView() {
-    Deadline deadline = call(Kind.AT_MOST_ONCE, Duration.ZERO);
+    Deadline deadline = call(DestinationKind.AT_MOST_ONCE, Duration.ZERO);
     group.runSeconds(10);
     assertThat(deadline.hasPassed()).isFalse();
 
@@ -38,7 +38,7 @@ class CallDeadlineTest {
 
   @Test
   void aCallMayNotWaitUntilItsKeyCouldBeForgotten() {
-    Deadline deadline = call(Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(10));
+    Deadline deadline = call(DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(10));
     group.runSeconds(8);
     assertThat(deadline.hasPassed()).isFalse();
 

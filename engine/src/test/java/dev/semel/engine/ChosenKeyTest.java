@@ -5,19 +5,19 @@ import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.entry.FeatureLevel;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.ReplyRules;
-import dev.semel.engine.port.ReplyRules.Match;
-import dev.semel.engine.port.ReplyRules.Meaning;
-import dev.semel.engine.port.ReplyRules.Rule;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.FeatureLevel;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.ReplyRules.Match;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Rule;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +38,7 @@ class ChosenKeyTest {
   private final Service pay = group.services.get("pay");
 
   private void start() {
-    Destination cards = Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1));
+    Destination cards = Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1));
     group.destinations = List.of(cards.withReplies(RULES), Destination.fenced("ship"));
     group.newView();
   }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -6,22 +6,22 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.ReplyRules;
-import dev.semel.engine.port.ReplyRules.Match;
-import dev.semel.engine.port.ReplyRules.Meaning;
-import dev.semel.engine.port.ReplyRules.Rule;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.ReplyRules.Match;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Rule;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,14 +36,14 @@ class EffectFateTest {
   private static final EffectId CHARGE = EffectId.parse("000000c0ffee-0-1-1");
   private static final ServiceAnswer NO = new ServiceAnswer(false, 400, new byte[0]);
   private static final Destination KEYED =
-      Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+      Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
           .withTimeout(Duration.ofSeconds(1))
           .withReplies(
               new ReplyRules(
                   List.of(new Rule(Match.status(409), Meaning.DUPLICATE)),
                   ReplyRules.DEFAULT.replays()));
   private static final Destination AT_MOST_ONCE =
-      Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO);
+      Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO);
 
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
@@ -156,11 +156,14 @@ class EffectFateTest {
     assertThat(group.report("pay").unknown()).isOne();
   }
 
-  private void orderAndBeAskedToWaitAMinute(Kind kind, int status) {
-    start(kind == Kind.IDEMPOTENCY_KEY ? KEYED : Destination.of("pay", kind, Duration.ZERO));
+  private void orderAndBeAskedToWaitAMinute(DestinationKind kind, int status) {
+    start(
+        kind == DestinationKind.IDEMPOTENCY_KEY
+            ? KEYED
+            : Destination.of("pay", kind, Duration.ZERO));
     pay.instead =
         _ ->
-            kind == Kind.FENCED
+            kind == DestinationKind.FENCED
                 ? new Result.Failed("HTTP 429", true, 60_000)
                 : new Result.Response(status, _ -> null, new byte[0], false, 60_000);
     group.order("o");
@@ -169,7 +172,7 @@ class EffectFateTest {
 
   @ParameterizedTest
   @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 429", "IDEMPOTENCY_KEY, 503", "AT_MOST_ONCE, 429"})
-  void aWaitThatAnOperatorHasEndedDoesNotComeBackWithANewPrimary(Kind kind, int status) {
+  void aWaitThatAnOperatorHasEndedDoesNotComeBackWithANewPrimary(DestinationKind kind, int status) {
     orderAndBeAskedToWaitAMinute(kind, status);
     pause(true);
     group.ask(new GroupRequest.RetryEffect(CHARGE));
@@ -182,7 +185,7 @@ class EffectFateTest {
 
   @ParameterizedTest
   @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 429", "IDEMPOTENCY_KEY, 503", "AT_MOST_ONCE, 429"})
-  void aNewPrimaryWaitsAsLongAsTheServiceAsked(Kind kind, int status) {
+  void aNewPrimaryWaitsAsLongAsTheServiceAsked(DestinationKind kind, int status) {
     orderAndBeAskedToWaitAMinute(kind, status);
     group.checkpoint();
     group.newView().runSeconds(59);
@@ -245,7 +248,7 @@ class EffectFateTest {
 
   @Test
   void eachKeyHasTheLifetimeThatWasSetWhenItWasFirstUsed() {
-    start(Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(10)));
+    start(Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(10)));
     pay.instead = _ -> response(503, "{}");
     group.order("old");
     start(KEYED);
@@ -263,7 +266,7 @@ class EffectFateTest {
     start(KEYED);
     pay.instead = _ -> response(503, "{}");
     group.order("o");
-    start(Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofSeconds(10)));
+    start(Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofSeconds(10)));
     start(KEYED);
     group.runSeconds(20);
 

@@ -10,14 +10,14 @@ import dev.semel.api.Effect;
 import dev.semel.api.Records;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.app.HandlerLimits;
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.Applier;
-import dev.semel.engine.entry.EntryWriter;
-import dev.semel.engine.entry.GroupMetadata;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.format.AppKey;
+import dev.semel.format.Applier;
+import dev.semel.format.EntryWriter;
+import dev.semel.format.GroupMetadata;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;
@@ -98,7 +98,7 @@ class EntrySizeTest {
         group.ask(
             app.command(
                 tx -> {
-                  for (int i = 0; i < (Limits.DECISION_BYTES - 1) / each; i++) {
+                  for (int i = 0; i < (HandlerLimits.DECISION_BYTES - 1) / each; i++) {
                     String name = "" + (char) (i & 127) + (char) (i >> 7 & 127) + (char) (i >> 14);
                     tx.put(name, new byte[0], Duration.ofDays(1L << 30));
                   }

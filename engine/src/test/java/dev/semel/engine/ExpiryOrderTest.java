@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
-import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.FeatureLevel;
-import dev.semel.engine.entry.RowKey;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.Limits;
+import dev.semel.format.AppKey;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.RowKey;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.Limits;
 import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.api.Effect;
 import dev.semel.base.TokenBucket;
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -30,16 +30,17 @@ class FailingBacklogTest {
   private final Scripted app = new Scripted(group);
   private final Service pay = group.services.get("pay");
 
-  private static Result.OfSend failure(Kind kind, int status, long retryAfterMillis) {
-    return kind == Kind.FENCED
+  private static Result.OfSend failure(DestinationKind kind, int status, long retryAfterMillis) {
+    return kind == DestinationKind.FENCED
         ? new Result.Failed("HTTP " + status, true, retryAfterMillis)
         : new Result.Response(status, _ -> null, new byte[0], false, retryAfterMillis);
   }
 
-  private void start(Kind kind, int status, long retryAfterMillis) {
+  private void start(DestinationKind kind, int status, long retryAfterMillis) {
     Result.OfSend failure = failure(kind, status, retryAfterMillis);
     pay.instead = body -> body.startsWith("\"bad") ? failure : null;
-    Duration keyLifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
+    Duration keyLifetime =
+        kind == DestinationKind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
     group.destinations = List.of(Destination.of("pay", kind, keyLifetime));
     group.newView();
   }
@@ -92,7 +93,7 @@ class FailingBacklogTest {
     "AT_MOST_ONCE, 429, 0"
   })
   void aNewPrimaryDoesNotTakeEffectsThatKeptFailingForAnOutage(
-      Kind kind, int status, long retryAfterMillis) {
+      DestinationKind kind, int status, long retryAfterMillis) {
     start(kind, status, retryAfterMillis);
     gatherBadOnes("bad");
     failOverWithGoodOnesBehind();
@@ -106,7 +107,7 @@ class FailingBacklogTest {
 
   @ParameterizedTest
   @CsvSource({"FENCED, 0", "IDEMPOTENCY_KEY, 0", "IDEMPOTENCY_KEY, 1000"})
-  void itSlowsAllTheSameIfNoCallSucceeds(Kind kind, long retryAfterMillis) {
+  void itSlowsAllTheSameIfNoCallSucceeds(DestinationKind kind, long retryAfterMillis) {
     start(kind, 503, retryAfterMillis);
     gatherBadOnes("bad");
     group.newView();
@@ -138,7 +139,7 @@ class FailingBacklogTest {
   }
 
   private void findsTheOneThatNoLongerFailsAfter(Runnable fault) {
-    start(Kind.IDEMPOTENCY_KEY, 429, 0);
+    start(DestinationKind.IDEMPOTENCY_KEY, 429, 0);
     gatherBadOnes("bad");
     emit(1, "bad for now");
     runWithCheckpoints(10);
@@ -156,7 +157,7 @@ class FailingBacklogTest {
 
   @ParameterizedTest
   @CsvSource({"FENCED, 503", "IDEMPOTENCY_KEY, 500", "AT_MOST_ONCE, 429"})
-  void aNewEffectsRetryPassesInheritedOnesThatKeepFailing(Kind kind, int status) {
+  void aNewEffectsRetryPassesInheritedOnesThatKeepFailing(DestinationKind kind, int status) {
     start(kind, status, 0);
     gatherBadOnes("bad");
     group.newView();
@@ -167,7 +168,7 @@ class FailingBacklogTest {
   @Test
   @ExpectedToFail("Known issue: first-retry-waits-behind-a-bad-batch")
   void itAlsoPassesABatchThatHasOnlyBegunToFail() {
-    start(Kind.IDEMPOTENCY_KEY, 500, 0);
+    start(DestinationKind.IDEMPOTENCY_KEY, 500, 0);
     emit(400, "bad");
     runWithCheckpoints(15);
     retriesANewEffectSoon();
@@ -185,7 +186,7 @@ class FailingBacklogTest {
 
   @Test
   void theRepeatsOfKeyedEffectsInDoubtAreNoFirstAttempts() {
-    start(Kind.IDEMPOTENCY_KEY, 500, 0);
+    start(DestinationKind.IDEMPOTENCY_KEY, 500, 0);
     for (int i = 0; i < BAD; i++) {
       emit(1, "bad"); // No time passes, so each has a single attempt.
       emit(6, "early");
@@ -200,7 +201,7 @@ class FailingBacklogTest {
   @Test
   void largeOnesThatKeptFailingPassThroughANewPrimarysMemory() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, 2 << 20, 0);
-    start(Kind.FENCED, 503, 0);
+    start(DestinationKind.FENCED, 503, 0);
     gatherBadOnes("bad" + "x".repeat(10_000));
     failOverWithGoodOnesBehind();
     assertThat(group.engine.counters().get(Event.EFFECT_SPILLED)).isGreaterThan(BAD * 2 / 3);
@@ -211,7 +212,7 @@ class FailingBacklogTest {
 
   @Test
   void aFencedEffectThatKeepsFailingIsLoggedOnceAndOnlyWithRoom() {
-    start(Kind.FENCED, 503, 0);
+    start(DestinationKind.FENCED, 503, 0);
     String body = "bad" + group.random.longs(2_000).boxed().toList();
     emit(1, body);
     long emittedBytes = loggedBytes();
@@ -230,7 +231,7 @@ class FailingBacklogTest {
 
   @Test
   void goodEffectsPassARunOfBadOnesThatHaveHadNoCall() {
-    start(Kind.FENCED, 503, 0);
+    start(DestinationKind.FENCED, 503, 0);
     pause(true);
     emit(BAD, "bad");
     failOverWithGoodOnesBehind();
@@ -255,7 +256,8 @@ class FailingBacklogTest {
     "IDEMPOTENCY_KEY, 429, false",
     "AT_MOST_ONCE, 429, true"
   })
-  void goodEffectsAreFoundBetweenTwoRunsOfBadOnes(Kind kind, int status, boolean failOver) {
+  void goodEffectsAreFoundBetweenTwoRunsOfBadOnes(
+      DestinationKind kind, int status, boolean failOver) {
     group.limits = Limits.DEFAULT.withLittleMemory(64);
     start(kind, status, 0);
     pause(true);
@@ -273,7 +275,7 @@ class FailingBacklogTest {
   }
 
   private void gatherAMixedBacklog(int good, int badForEach) {
-    start(Kind.FENCED, 503, 0);
+    start(DestinationKind.FENCED, 503, 0);
     pause(true);
     for (int i = 0; i < good; i++) {
       emit(badForEach, "bad");
@@ -319,7 +321,8 @@ class FailingBacklogTest {
     "AT_MOST_ONCE, 1, 401, 503, 0",
     "AT_MOST_ONCE, 20, 401, 503, 0"
   })
-  void badEffectsDoNotHideALimit(Kind kind, int bad, int badStatus, int status, long afterMillis) {
+  void badEffectsDoNotHideALimit(
+      DestinationKind kind, int bad, int badStatus, int status, long afterMillis) {
     start(kind, badStatus, 0);
     for (int i = 0; i < bad; i++) {
       emit(1, "bad");
@@ -353,13 +356,13 @@ class FailingBacklogTest {
   @Test
   @ExpectedToFail("Known issue: slow-429-is-flooded")
   void slowRepliesDoNotHideALimit() {
-    start(Kind.FENCED, 429, 0);
+    start(DestinationKind.FENCED, 429, 0);
     TokenBucket limit = new TokenBucket(7, 7, 0);
     pay.delayMillis = _ -> 1_000;
     pay.instead =
         _ -> {
           limit.refill(MILLISECONDS.toNanos(group.runningMillis()));
-          return limit.tryTake() ? null : failure(Kind.FENCED, 429, 0);
+          return limit.tryTake() ? null : failure(DestinationKind.FENCED, 429, 0);
         };
     emit(700, "good");
     runWithCheckpoints(20);
@@ -372,7 +375,7 @@ class FailingBacklogTest {
   @Test
   void trialsAddNoCallsInAnOutage() {
     group.limits = Limits.DEFAULT.withLittleMemory(64);
-    start(Kind.FENCED, 503, 0);
+    start(DestinationKind.FENCED, 503, 0);
     pause(true);
     emit(3 * BAD, "bad");
     pause(false);

@@ -2,15 +2,15 @@ package dev.semel.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.port.CallListener;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.Range;
-import dev.semel.engine.port.ReceiverTime;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.Sender;
-import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.Range;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -154,7 +154,7 @@ final class FakeServices implements Sender {
       }
     }
     boolean duplicate =
-        channel.destination().kind() != Kind.AT_MOST_ONCE
+        channel.destination().kind() != DestinationKind.AT_MOST_ONCE
             && service.taken.putIfAbsent(sequence, service.answer) != null;
     if (!duplicate) {
       service.actions.add(body);
@@ -267,7 +267,7 @@ final class FakeServices implements Sender {
       Service service, DestinationChannel channel, boolean namesStore) {
     if (service.down) {
       return service.whileDown;
-    } else if (channel.destination().kind() != Kind.FENCED) {
+    } else if (channel.destination().kind() != DestinationKind.FENCED) {
       return null;
     } else if (namesStore && !channel.store().equals(service.store)) {
       return new Result.Alarm("wrong store");

@@ -4,18 +4,18 @@ import static dev.semel.engine.TestGroup.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.entry.DestinationRecord;
-import dev.semel.engine.entry.EntryWriter;
-import dev.semel.engine.entry.GroupMetadata;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.report.Counters;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.DestinationRecord;
+import dev.semel.format.EffectId;
+import dev.semel.format.EntryWriter;
+import dev.semel.format.GroupMetadata;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
@@ -254,7 +254,8 @@ class FencedOutboxTest {
     group.newView().order("a");
     group.destinations =
         List.of(
-            Destination.fenced("pay"), Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
+            Destination.fenced("pay"),
+            Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO));
     ship.down = false;
     group.newView().runSeconds(2);
     assertThat(group.report("ship").undeclared()).isTrue();
@@ -272,7 +273,8 @@ class FencedOutboxTest {
   void aPauseHoldsWhileADestinationChangesKindAndChangesBack() {
     List<Destination> fenced = List.of(Destination.fenced("pay"), Destination.fenced("ship"));
     List<Destination> changed =
-        List.of(fenced.getFirst(), Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
+        List.of(
+            fenced.getFirst(), Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO));
     group.newView().ask(new GroupRequest.SetPaused("ship", true));
     for (List<Destination> declared : List.of(changed, fenced, changed)) {
       group.destinations = declared;
@@ -297,8 +299,10 @@ class FencedOutboxTest {
     group.newView().checkpoint();
     GroupMetadata metadata = GroupMetadata.read(group.rows);
     EntryWriter writer = new EntryWriter(metadata, metadata.rowHash());
-    Destination unused = Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO);
-    writer.destination(3, DestinationRecord.of(unused).withPaused(true));
+    Destination unused = Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO);
+    writer.destination(
+        3,
+        DestinationRecord.of(unused.name(), unused.kind(), unused.keyLifetime()).withPaused(true));
     byte[] body = writer.seal(metadata.clockMillis(), metadata.watermarkSeconds());
     group.log.add(new Entry(metadata.op() + 1, group.view, group.view, Entry.Kind.DECISIONS, body));
     group.commit++;
@@ -314,7 +318,8 @@ class FencedOutboxTest {
     group.newView().order("a");
     group.destinations =
         List.of(
-            Destination.fenced("pay"), Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
+            Destination.fenced("pay"),
+            Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO));
     GroupReply.Done reply = (GroupReply.Done) group.newView().ask(group.command("flood", "1"));
     assertThat(reply.effects()).containsExactly(EffectId.parse("000000c0ffee-0-3-1"));
   }

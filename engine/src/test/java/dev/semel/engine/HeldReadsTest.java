@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.semel.api.Transaction;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.request.GroupReply.Problem;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;

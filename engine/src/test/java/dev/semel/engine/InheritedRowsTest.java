@@ -2,11 +2,11 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.Applier;
-import dev.semel.engine.entry.EntryWriter;
-import dev.semel.engine.entry.GroupMetadata;
-import dev.semel.engine.entry.InheritedRows;
+import dev.semel.format.AppKey;
+import dev.semel.format.Applier;
+import dev.semel.format.EntryWriter;
+import dev.semel.format.GroupMetadata;
+import dev.semel.format.InheritedRows;
 import dev.semel.rows.Change;
 import dev.semel.rows.Row;
 import dev.semel.rows.RowHash;

@@ -3,12 +3,12 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,7 +72,7 @@ class LargeEffectsTest {
 
   @ParameterizedTest
   @CsvSource({"IDEMPOTENCY_KEY, PT1H", "AT_MOST_ONCE, PT0S"})
-  void aRestoredBacklogIsMarkedWithinTheBudget(Kind kind, Duration keyLifetime) {
+  void aRestoredBacklogIsMarkedWithinTheBudget(DestinationKind kind, Duration keyLifetime) {
     start(Destination.of("pay", kind, keyLifetime));
     group.ask(new GroupRequest.SetPaused("pay", true));
     orderAll();
@@ -92,7 +92,7 @@ class LargeEffectsTest {
 
   @Test
   void retriesLeaveMemoryAndAllComeBack() {
-    start(Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)));
+    start(Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)));
     pay.instead = _ -> FakeServices.REFUSED;
     orderAll();
     group.checkpoint();

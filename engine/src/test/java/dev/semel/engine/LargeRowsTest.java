@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.Row;
 import java.time.Duration;
 import java.util.ArrayList;

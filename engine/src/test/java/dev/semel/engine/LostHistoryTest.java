@@ -3,16 +3,16 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.request.GroupRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every copy of a log has gone back, and only a third party knows what followed. */
 class LostHistoryTest {
-  private final TestGroup group = new TestGroup(1).startWithPay(Kind.AT_MOST_ONCE);
+  private final TestGroup group = new TestGroup(1).startWithPay(DestinationKind.AT_MOST_ONCE);
   private final Service pay = group.services.get("pay");
 
   @Test
@@ -34,7 +34,7 @@ class LostHistoryTest {
   @Test
   @ExpectedToFail("Known issue: restore-with-an-earlier-url")
   void anEffectIsNotSentToTheBackupsAddressAfterItWentToALaterOne() {
-    TestGroup keyed = new TestGroup(1).startWithPay(Kind.IDEMPOTENCY_KEY);
+    TestGroup keyed = new TestGroup(1).startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     Service cards = keyed.services.get("pay");
     List<Destination> backedUp = keyed.destinations;
     keyed.ask(new GroupRequest.SetPaused("pay", true));

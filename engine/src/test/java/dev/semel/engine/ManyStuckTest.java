@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -70,7 +70,7 @@ class ManyStuckTest {
     group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(128),
+            Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(128),
             Destination.fenced("ship"));
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.newView();
@@ -138,8 +138,8 @@ class ManyStuckTest {
 
   /** The handler is so slow to fail that some of its retries are always waiting. */
   @ParameterizedTest
-  @EnumSource(Kind.class)
-  void pendingOutcomesThatFailSlowlyHoldUpNoCall(Kind kind) {
+  @EnumSource(DestinationKind.class)
+  void pendingOutcomesThatFailSlowlyHoldUpNoCall(DestinationKind kind) {
     group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
     Scripted app = gatherOutcomesThatFailSlowly(kind);
 
@@ -162,7 +162,7 @@ class ManyStuckTest {
   void norDoLargeOnes() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, 4 << 20, 0);
     pay.answer = new ServiceAnswer(true, 200, new byte[30_000]);
-    Scripted app = gatherOutcomesThatFailSlowly(Kind.FENCED);
+    Scripted app = gatherOutcomesThatFailSlowly(DestinationKind.FENCED);
     for (int i = 0; i < 50; i++) {
       group.submit(
           app.command(
@@ -184,7 +184,7 @@ class ManyStuckTest {
   @Test
   @ExpectedToFail("Known issue: due-outcome-cannot-be-discarded")
   void thoseThatAreDueCanBeDiscarded() {
-    gatherOutcomesThatFailSlowly(Kind.FENCED);
+    gatherOutcomesThatFailSlowly(DestinationKind.FENCED);
     EffectId id = EffectId.parse("000000c0ffee-0-1-500");
     var reply = group.submit(new GroupRequest.DiscardEffect(id, State.OUTCOME_PENDING));
     runTurns(10);
@@ -194,7 +194,7 @@ class ManyStuckTest {
 
   @Test
   void aHandOverDoesNotRunThemAll() {
-    gatherOutcomesThatFailSlowly(Kind.AT_MOST_ONCE);
+    gatherOutcomesThatFailSlowly(DestinationKind.AT_MOST_ONCE);
     long beganMillis = group.runningMillis();
     group.primary.quiesce();
 
@@ -217,7 +217,7 @@ class ManyStuckTest {
     Scripted app = new Scripted(group);
     app.onOutcome = (_, _) -> group.freeze(Duration.ofMillis(50));
     pay.instead = _ -> FakeServices.response(402, "{\"error\":\"" + error + "\"}");
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     group.submit(
         app.command(
             tx -> {
@@ -250,8 +250,9 @@ class ManyStuckTest {
     group.limits = Limits.DEFAULT.withMemory(256 << 10, 1 << 30, 0);
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
-            Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(64));
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO)
+                .withConcurrency(64));
     group.newView();
     group.submit(
         app.command(
@@ -276,7 +277,7 @@ class ManyStuckTest {
     assertThat(group.report("pay").open()).isZero();
   }
 
-  private Scripted gatherOutcomesThatFailSlowly(Kind kind) {
+  private Scripted gatherOutcomesThatFailSlowly(DestinationKind kind) {
     Scripted app = new Scripted(group);
     app.onOutcome = (_, _) -> failAfter(Duration.ZERO);
     group.startWithPay(kind);

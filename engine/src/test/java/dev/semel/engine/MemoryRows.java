@@ -2,8 +2,8 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.entry.RowKey;
-import dev.semel.engine.port.Limits;
+import dev.semel.format.RowKey;
+import dev.semel.primary.port.Limits;
 import dev.semel.rows.Block;
 import dev.semel.rows.BlockReader;
 import dev.semel.rows.Change;

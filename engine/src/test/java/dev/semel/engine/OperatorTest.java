@@ -6,17 +6,17 @@ import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,8 +34,9 @@ class OperatorTest {
   private final Service pay = group.services.get("pay");
   private final Service ship = group.services.get("ship");
 
-  private void start(Kind kind) {
-    Duration lifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
+  private void start(DestinationKind kind) {
+    Duration lifetime =
+        kind == DestinationKind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
     group.destinations = List.of(Destination.of("pay", kind, lifetime), Destination.fenced("ship"));
     group.newView();
   }
@@ -50,7 +51,7 @@ class OperatorTest {
 
   @Test
   void neitherARetryNorASecondCopyOfARepeatSendsAnUnknownEffect() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.losesReply = _ -> true;
     group.order("o");
     assertConflict(new GroupRequest.RetryEffect(CHARGE));
@@ -73,7 +74,7 @@ class OperatorTest {
 
   @Test
   void anInheritedCallIsLeftAloneUntilItsDeadlineAndTimeoutHavePassed() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.withholdsAnswers = true;
     group.order("o");
     group.newView().runSeconds(32);
@@ -87,7 +88,7 @@ class OperatorTest {
 
   @Test
   void anUnknownEffectSaysWhileTheServicesRecordsOfItMayStillChange() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.withholdsAnswers = true;
     group.order("o");
     group.newView().runSeconds(32);
@@ -100,7 +101,7 @@ class OperatorTest {
 
   @Test
   void givingUpAnEffectDuringAnOutageDoesNotHideThatTheReceiverWasRestored() {
-    start(Kind.FENCED);
+    start(DestinationKind.FENCED);
     group.order("booked");
     pay.down = true;
     group.order("stuck");
@@ -121,7 +122,7 @@ class OperatorTest {
 
   @Test
   void givingUpAnEffectDoesNotHideTheLossOfEarlierOnesThatWereAcceptedAfterwards() {
-    start(Kind.FENCED);
+    start(DestinationKind.FENCED);
     pay.down = true;
     group.order("booked");
     group.order("stuck");
@@ -142,12 +143,12 @@ class OperatorTest {
     "IDEMPOTENCY_KEY, 504", "IDEMPOTENCY_KEY, 408", "IDEMPOTENCY_KEY, 409", "IDEMPOTENCY_KEY, 499",
     "IDEMPOTENCY_KEY, 200", "AT_MOST_ONCE, 504", "AT_MOST_ONCE, 408", "AT_MOST_ONCE, 302"
   })
-  void nothingIsDecidedWhileTheServiceBehindAGatewayMayStillWork(Kind kind, int status) {
+  void nothingIsDecidedWhileTheServiceBehindAGatewayMayStillWork(DestinationKind kind, int status) {
     start(kind);
     pay.instead = _ -> response(status, "<html>Please wait</html>");
     group.order("o");
     group.ask(new GroupRequest.SetPaused("pay", true));
-    State state = kind == Kind.AT_MOST_ONCE ? State.UNKNOWN : State.IN_DOUBT;
+    State state = kind == DestinationKind.AT_MOST_ONCE ? State.UNKNOWN : State.IN_DOUBT;
     group.runSeconds(29);
     assertConflict(new GroupRequest.RepeatEffect(CHARGE, 0));
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, state, 0));
@@ -158,7 +159,8 @@ class OperatorTest {
 
   @ParameterizedTest
   @CsvSource({"FENCED, false", "FENCED, true", "IDEMPOTENCY_KEY, false", "IDEMPOTENCY_KEY, true"})
-  void anEffectThatIsStillTriedIsNotGivenUpWhileItsLastCallMayRun(Kind kind, boolean failOver) {
+  void anEffectThatIsStillTriedIsNotGivenUpWhileItsLastCallMayRun(
+      DestinationKind kind, boolean failOver) {
     start(kind);
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.order("o");
@@ -167,15 +169,15 @@ class OperatorTest {
       group.newView();
     }
     GroupRequest giveUp = new GroupRequest.ResolveEffect(CHARGE, NO, State.IN_DOUBT, 0);
-    group.runSeconds(kind == Kind.FENCED ? 4 : 29);
+    group.runSeconds(kind == DestinationKind.FENCED ? 4 : 29);
     assertConflict(giveUp);
-    group.runSeconds(kind == Kind.FENCED ? 2 : 7);
+    group.runSeconds(kind == DestinationKind.FENCED ? 2 : 7);
     assertThat(ask(giveUp)).extracting(EffectReport::state).containsExactly(State.CLOSED);
   }
 
   @Test
   void anEffectThatIsAlwaysTurnedAwayCanBeGivenUp() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(403, "{}");
     group.order("o");
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, OK, null, 0));
@@ -186,7 +188,7 @@ class OperatorTest {
 
   @Test
   void anEffectWithALostAnswerIsGivenUpOnlyByNamingItsState() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.losesReply = _ -> true;
     group.order("o");
     group.ask(new GroupRequest.SetPaused("pay", true));
@@ -201,7 +203,7 @@ class OperatorTest {
 
   @ParameterizedTest
   @CsvSource({"FENCED", "IDEMPOTENCY_KEY"})
-  void anEffectThatFellIntoDoubtAfterItWasShownIsNotGivenUp(Kind kind) {
+  void anEffectThatFellIntoDoubtAfterItWasShownIsNotGivenUp(DestinationKind kind) {
     start(kind);
     pay.instead = _ -> FakeServices.REFUSED;
     group.order("o");
@@ -220,7 +222,7 @@ class OperatorTest {
 
   @Test
   void anEffectThatBecameUnknownAfterItWasTurnedAwayIsGivenUpOnlyByNamingThatState() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(429, "{}");
     group.order("o");
     assertThat(ask(new GroupRequest.ShowEffect(CHARGE)).getFirst().mayHaveActed()).isFalse();
@@ -236,7 +238,7 @@ class OperatorTest {
 
   @Test
   void soIsOneThatGotARejectionAfterTheOperatorLooked() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(429, "{}");
     group.order("o");
     ask(new GroupRequest.ShowEffect(CHARGE));
@@ -250,7 +252,7 @@ class OperatorTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soIsAKeyedOneWhoseFirstCallWasRejectedAfterTheLook(boolean failsOver) {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(403, "{}");
     group.ask(new GroupRequest.SetPaused("pay", true));
     group.order("o");
@@ -269,7 +271,7 @@ class OperatorTest {
 
   @Test
   void oneThatARejectionMadeUnknownIsGivenUpWithoutNamingItsState() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(403, "{}");
     group.order("o");
     assertThat(group.report("pay").unknown()).isEqualTo(1);
@@ -281,7 +283,7 @@ class OperatorTest {
   @Test
   void effectsInQueuesAndOnDiskCanBeGivenUpAndTheRestAreStillSent() {
     group.limits = Limits.DEFAULT.withLittleMemory(3);
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     group.ask(new GroupRequest.SetPaused("pay", true));
     IntStream.rangeClosed(1, 20).forEach(i -> group.order("o" + i));
     group.checkpoint();
@@ -300,7 +302,7 @@ class OperatorTest {
 
   @Test
   void givingUpAnInheritedFencedEffectRaisesNoAlarm() {
-    start(Kind.FENCED);
+    start(DestinationKind.FENCED);
     pay.down = true;
     group.order("o");
     group.newView().runSeconds(6);
@@ -319,7 +321,7 @@ class OperatorTest {
   @Test
   void aPendingOutcomeCanBeDiscardedButNotOverruled() {
     group.shop.outcomeHandlerIsBroken = true;
-    start(Kind.FENCED);
+    start(DestinationKind.FENCED);
     group.order("o");
     assertConflict(new GroupRequest.ResolveEffect(CHARGE, NO, State.OUTCOME_PENDING, 0));
     assertConflict(new GroupRequest.DiscardEffect(CHARGE, State.REFUSED));
@@ -334,7 +336,8 @@ class OperatorTest {
     group.destinations =
         List.of(
             Destination.fenced("pay"),
-            Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO).withBacklogQuota(100));
+            Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO)
+                .withBacklogQuota(100));
     ship.instead = _ -> response(402, "{}");
     group.newView();
     IntStream.range(0, 21).forEach(_ -> group.ask(group.command("flood", "50")));

@@ -2,15 +2,15 @@ package dev.semel.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.EffectPage;
-import dev.semel.engine.entry.EffectProgress;
-import dev.semel.engine.entry.EffectRow;
-import dev.semel.engine.entry.EntryWriter;
-import dev.semel.engine.entry.GroupMetadata;
-import dev.semel.engine.entry.Intent;
-import dev.semel.engine.entry.RecentEffects;
-import dev.semel.engine.port.Limits;
+import dev.semel.format.AppKey;
+import dev.semel.format.EffectPage;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import dev.semel.format.EntryWriter;
+import dev.semel.format.GroupMetadata;
+import dev.semel.format.Intent;
+import dev.semel.format.RecentEffects;
+import dev.semel.primary.port.Limits;
 import dev.semel.rows.Row;
 import dev.semel.vsr.log.Entry;
 import java.util.Arrays;

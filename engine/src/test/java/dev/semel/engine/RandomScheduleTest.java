@@ -5,13 +5,13 @@ import static dev.semel.engine.TestGroup.command;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +37,9 @@ class RandomScheduleTest {
   void everyOrderIsChargedOnceAndShippedOnce(long seed) {
     TestGroup group = new TestGroup(seed);
     Random random = group.random;
-    Kind kind = Kind.values()[(int) (seed % 3)];
-    Duration lifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
+    DestinationKind kind = DestinationKind.values()[(int) (seed % 3)];
+    Duration lifetime =
+        kind == DestinationKind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
     group.destinations = List.of(Destination.of("pay", kind, lifetime), Destination.fenced("ship"));
     group.limits = Limits.DEFAULT.withLittleMemory(1 + random.nextInt(8));
     group.rows.cold = random::nextBoolean;
@@ -64,7 +65,8 @@ class RandomScheduleTest {
         .doesNotHaveDuplicates()
         .hasSizeBetween(ORDERS - unknown.size(), ORDERS);
     assertThat(unknown)
-        .allMatch(effect -> kind == Kind.AT_MOST_ONCE && effect.state() == State.UNKNOWN);
+        .allMatch(
+            effect -> kind == DestinationKind.AT_MOST_ONCE && effect.state() == State.UNKNOWN);
     unknown.forEach(
         effect -> group.ask(new GroupRequest.ResolveEffect(effect.id(), FakeServices.OK, null, 0)));
     group.runSeconds(30);

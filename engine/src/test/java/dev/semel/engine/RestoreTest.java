@@ -4,15 +4,15 @@ import static dev.semel.engine.CommandsTest.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.entry.FeatureLevel;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ class RestoreTest {
 
   @Test
   void anEffectThatGetsALostEffectsIdDoesNotGetItsKey() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     int copy = group.commit;
     group.order("lost");
     group.commit = copy; // Nothing tells the group that it has gone back.
@@ -57,7 +57,7 @@ class RestoreTest {
 
   @Test
   void anOpenAtMostOnceEffectBecomesUnknown() {
-    group.startWithPay(Kind.AT_MOST_ONCE);
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
     sendAfterACopyAndRestore(Duration.ZERO);
     group.checkpoint();
     group.newView().runSeconds(5);
@@ -67,7 +67,7 @@ class RestoreTest {
 
   @Test
   void anOpenKeyedEffectIsRepeatedWithItsKeyWhileThatIsRemembered() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     sendAfterACopyAndRestore(Duration.ofSeconds(10));
     assertThat(keys()).hasSizeGreaterThan(2).containsOnly(keys().getFirst());
     assertThat(group.read("o")).isEqualTo("\"paid\"");
@@ -78,8 +78,8 @@ class RestoreTest {
     Service ship = group.services.get("ship");
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
-            Destination.of("ship", Kind.AT_MOST_ONCE, Duration.ZERO));
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO));
     group.newView();
     sendAfterACopyAndRestore(Duration.ZERO);
     group.checkpoint();
@@ -90,7 +90,7 @@ class RestoreTest {
 
   @Test
   void anOpenKeyedEffectBecomesUnknownOnceItsKeyMayBeForgotten() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     sendAfterACopyAndRestore(Duration.ofSeconds(95));
     assertThat(pay.calls).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(1);
@@ -98,7 +98,7 @@ class RestoreTest {
 
   /** Copies the log while "open" is open. The receiver takes only the three orders after it. */
   private void restoreBehindTheReceiver() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead = body -> body.equals("open") ? FakeServices.REFUSED : null;
     group.order("open");
     int copy = group.commit;
@@ -168,7 +168,8 @@ class RestoreTest {
     "AT_MOST_ONCE, 60, 3",
     "IDEMPOTENCY_KEY, -60, 3"
   })
-  void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(Kind kind, int clockStepSeconds, int level) {
+  void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(
+      DestinationKind kind, int clockStepSeconds, int level) {
     group.featureLevel = level;
     group.startWithPay(kind);
     group.ask(new GroupRequest.SetPaused("pay", true));
@@ -189,7 +190,7 @@ class RestoreTest {
   @ValueSource(ints = {FeatureLevel.THIRD, FeatureLevel.FOURTH})
   void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce(int level) {
     group.featureLevel = level;
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     int copy = group.commit;
     pay.down = true;
     EffectId waiting = idOfOrder("waiting");
@@ -213,7 +214,7 @@ class RestoreTest {
 
   @Test
   void aSecondRestoreSendsTheCopysEffectsIfTheReceiverSawNothingOfTheFirst() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     group.ask(new GroupRequest.SetPaused("pay", true));
     group.order("waiting");
     int copy = group.commit;
@@ -242,7 +243,7 @@ class RestoreTest {
 
   /** Returns the commit point from before the effect. */
   private int giveUpAnEffect() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     int before = group.commit;
     pay.instead = _ -> FakeServices.REFUSED;
     ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
@@ -269,7 +270,7 @@ class RestoreTest {
     group.featureLevel = level;
     group.destinations = List.of();
     int copy = group.newView().commit;
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     group.order("lost");
 
     group.restore(copy);
@@ -282,7 +283,7 @@ class RestoreTest {
 
   @Test
   void aKeyedEffectOfTheCopyDoesNotGoToAnotherAddress() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     Destination moved = group.destinations.getFirst().withAddresses(List.of("elsewhere"));
     group.destinations = List.of(moved, Destination.fenced("ship"));
     sendAfterACopyAndRestore(Duration.ZERO);
@@ -296,7 +297,7 @@ class RestoreTest {
   @ValueSource(booleans = {false, true})
   void aKeyedEffectOfACopyThatNamesNoAddressIsUnknown(boolean upgraded) {
     group.featureLevel = FeatureLevel.THIRD;
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     pay.down = true;
     group.order("o");
     int copy = group.commit;
@@ -317,7 +318,7 @@ class RestoreTest {
 
   @Test
   void aRepeatAfterARestoreOutlastsAFailOver() {
-    group.startWithPay(Kind.AT_MOST_ONCE);
+    group.startWithPay(DestinationKind.AT_MOST_ONCE);
     group.ask(new GroupRequest.SetPaused("pay", true));
     EffectId id = idOfOrder("o");
     group.restore(group.commit);
@@ -342,7 +343,7 @@ class RestoreTest {
 
   @Test
   void anOpenEffectThatTheLostLogClosedBecomesUnknownAndHoldsUpNoOther() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead = _ -> FakeServices.REFUSED;
     group.order("o");
     int copy = group.commit;

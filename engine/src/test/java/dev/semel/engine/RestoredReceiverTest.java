@@ -3,12 +3,12 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,7 @@ class RestoredReceiverTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void givingUpAnEffectExcusesNoOther(boolean loses, boolean stored) {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead = body -> body.equals("poison") ? FakeServices.REFUSED : null;
     List.of("a", "poison", "c").forEach(group::order);
     pay.down = true;
@@ -46,7 +46,7 @@ class RestoredReceiverTest {
 
   @Test
   void clearingAnAlarmDoesNotHideASecondLoss() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead = body -> body.equals("late") ? FakeServices.REFUSED : null;
     List.of("late", "b", "c").forEach(group::order);
     pay.taken.remove(2L);
@@ -64,7 +64,7 @@ class RestoredReceiverTest {
 
   /** The receiver reserves the first effect after it has accepted the second, and says so. */
   private void reserveBelowTheHighest() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead = body -> body.equals("slow") ? FakeServices.REFUSED : null;
     List.of("slow", "b").forEach(group::order);
     pay.reservations = 1;
@@ -85,7 +85,7 @@ class RestoredReceiverTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatOnlyARenewalHasShownIsMissedInALaterViewToo(boolean countsReservations) {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.withholdsAnswers = true;
     group.order("slow");
     pay.highest = countsReservations ? 0 : 1;
@@ -111,7 +111,7 @@ class RestoredReceiverTest {
 
   @Test
   void aReceiverThatCountsNoReservationsIsHeldToItsHighestSequence() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead =
         _ -> {
           pay.highest = 1;
@@ -128,7 +128,7 @@ class RestoredReceiverTest {
 
   @Test
   void aTransactionThatWasInProgressMayRollBack() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead = _ -> new Result.InProgress();
     group.order("slow");
     group.runSeconds(1);
@@ -140,7 +140,7 @@ class RestoredReceiverTest {
 
   @Test
   void aRestoredReceiverTakesNothingMore() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     group.order("a");
     pay.taken.clear();
     pay.highest = 0;
@@ -151,7 +151,7 @@ class RestoredReceiverTest {
 
   @Test
   void anEffectThatALaterViewClosedDuringItsCallRaisesNoAlarm() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead =
         _ -> {
           pay.fence = Long.MAX_VALUE;
@@ -165,7 +165,7 @@ class RestoredReceiverTest {
 
   @Test
   void aLossBelowTheHighestSequenceIsFoundToo() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     group.order("a");
     group.order("b");
     pay.taken.remove(1L);
@@ -176,7 +176,7 @@ class RestoredReceiverTest {
   @Test
   void anOutdatedReceiverIsCheckedAfterAnyFailureBeforeItIsSentMore() {
     pay.outdated = true;
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     group.order("a");
     assertThat(group.report("pay").outdatedReceiver()).isTrue();
     pay.down = true;

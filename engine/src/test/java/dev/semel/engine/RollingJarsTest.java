@@ -5,9 +5,9 @@ import static dev.semel.engine.TestGroup.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Application;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

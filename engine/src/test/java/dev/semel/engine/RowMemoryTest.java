@@ -4,9 +4,9 @@ import static dev.semel.engine.TestGroup.body;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,7 +40,7 @@ class SchedulerTest {
     group.limits = Limits.DEFAULT.withLittleMemory(WINDOW);
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(200),
+            Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO).withConcurrency(200),
             Destination.fenced("ship"));
     pay.instead = body -> body.startsWith("lost") ? FakeServices.TIMED_OUT : FakeServices.REFUSED;
     pay.delayMillis = _ -> 100;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

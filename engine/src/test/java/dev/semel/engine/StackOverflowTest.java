@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
-import dev.semel.engine.command.HandlerStack;
-import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.app.HandlerStack;
+import dev.semel.primary.request.GroupReply.Problem;
 import org.junit.jupiter.api.Test;
 
 /** A handler that runs out of stack does so in its own code, never within the engine's. */

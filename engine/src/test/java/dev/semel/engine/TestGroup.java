@@ -3,17 +3,18 @@ package dev.semel.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
-import dev.semel.engine.entry.Applier;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.GroupId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.PrimaryPorts;
-import dev.semel.engine.port.Sender;
-import dev.semel.engine.port.Urgency;
-import dev.semel.engine.report.DestinationReport;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.Applier;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.Urgency;
+import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.port.PrimaryLog;
 import java.time.Duration;
@@ -92,8 +93,8 @@ final class TestGroup {
   }
 
   /** Starts a view in which "pay" is of this kind, and "ship" is fenced. */
-  TestGroup startWithPay(Destination.Kind kind) {
-    Duration keyLifetime = Duration.ofSeconds(kind == Destination.Kind.IDEMPOTENCY_KEY ? 100 : 0);
+  TestGroup startWithPay(DestinationKind kind) {
+    Duration keyLifetime = Duration.ofSeconds(kind == DestinationKind.IDEMPOTENCY_KEY ? 100 : 0);
     destinations = List.of(Destination.of("pay", kind, keyLifetime), Destination.fenced("ship"));
     return newView();
   }

@@ -3,17 +3,17 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +29,9 @@ class ThirdPartyTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
 
-  private void start(Kind kind) {
-    Duration lifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofSeconds(100) : Duration.ZERO;
+  private void start(DestinationKind kind) {
+    Duration lifetime =
+        kind == DestinationKind.IDEMPOTENCY_KEY ? Duration.ofSeconds(100) : Duration.ZERO;
     group.destinations = List.of(Destination.of("pay", kind, lifetime), Destination.fenced("ship"));
     group.newView();
   }
@@ -52,7 +53,7 @@ class ThirdPartyTest {
 
   @Test
   void nothingIsSentBeforeItsMarkCommits() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     orderUpToTheMark();
     assertThat(pay.calls).isEmpty();
     group.newView();
@@ -61,7 +62,7 @@ class ThirdPartyTest {
 
   @Test
   void anInheritedMarkMakesAnAtMostOnceEffectUnknown() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     orderUpToTheMark();
     group.newView(1);
     group.runSeconds(30);
@@ -73,7 +74,7 @@ class ThirdPartyTest {
 
   @Test
   void aPlannedHandOverLiftsUnusedMarks() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     orderUpToTheMark();
     group.primary.quiesce();
     group.replicate(group.log.size());
@@ -83,7 +84,7 @@ class ThirdPartyTest {
 
   @Test
   void beforeAHandOverCallsInFlightEndAndNoOtherStarts() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     List<Boolean> finished = new ArrayList<>();
     pay.instead =
         _ -> {
@@ -105,7 +106,7 @@ class ThirdPartyTest {
 
   @Test
   void callsGoOnWhenAHandOverIsGivenUp() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     group.primary.finishCalls();
     group.order("o");
     group.runSeconds(1);
@@ -114,7 +115,7 @@ class ThirdPartyTest {
 
   @Test
   void atMostOnceIsRepeatedOnlyWhileNothingCanHaveHappened() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.down = true;
     group.order("o");
     group.newView().runSeconds(2);
@@ -127,7 +128,7 @@ class ThirdPartyTest {
 
   @Test
   void doubtOutlastsLaterRefusalsAndEndsAsUnknownBeforeTheKeyIsForgotten() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.losesReply = _ -> true;
     group.order("o");
     pay.down = true;
@@ -143,7 +144,7 @@ class ThirdPartyTest {
 
   @Test
   void timeWithNoPrimaryCountsAgainstTheKey() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.losesReply = _ -> true;
     group.order("o");
     group.wallMillis += 95_000;
@@ -154,7 +155,7 @@ class ThirdPartyTest {
 
   @Test
   void anOutageWithNoDoubtMayOutlastTheKey() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.down = true;
     group.order("o");
     group.runSeconds(300);
@@ -165,7 +166,7 @@ class ThirdPartyTest {
 
   @Test
   void retryAfterHoldsOnlyTheEffectsThatGotIt() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.instead = _ -> new Result.Response(429, _ -> null, new byte[0], false, 7000);
     group.order("a");
     group.order("b");
@@ -179,7 +180,7 @@ class ThirdPartyTest {
 
   @Test
   void anOperatorResolvesOnlyAnUnknownEffectAndItsHandlerRunsOnce() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     GroupRequest resolve =
         new GroupRequest.ResolveEffect(
             CHARGE, new ServiceAnswer(false, 402, new byte[0]), State.UNKNOWN, 0);
@@ -198,7 +199,7 @@ class ThirdPartyTest {
 
   @Test
   void anOperatorMayHaveAnUnknownEffectSentAgain() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> FakeServices.TIMED_OUT;
     group.order("o");
     group.checkpoint();
@@ -212,7 +213,7 @@ class ThirdPartyTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anUnknownEffectIsHeldWhileItsCallMayStillBeRunning(boolean gatewayAnswers) {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> gatewayAnswers ? FakeServices.response(504, "<p>") : FakeServices.TIMED_OUT;
     group.order("o");
     pay.instead = _ -> null;
@@ -236,7 +237,7 @@ class ThirdPartyTest {
 
   @Test
   void anUnknownEffectThatWasOnlyRejectedIsNotHeld() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> FakeServices.response(403, "{}");
     group.order("o");
     assertThat(state()).isEqualTo(State.UNKNOWN);
@@ -248,7 +249,7 @@ class ThirdPartyTest {
   @Test
   void aListPagesThroughMemoryAndDiskAndSaysWhyEffectsWait() {
     group.limits = Limits.DEFAULT.withLittleMemory(3);
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     group.ask(new GroupRequest.SetPaused("pay", true));
     IntStream.range(0, 20).forEach(i -> group.order("o" + i));
     group.checkpoint();

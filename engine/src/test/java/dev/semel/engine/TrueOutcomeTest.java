@@ -4,16 +4,16 @@ import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.port.Deadline;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.ReplyRules;
-import dev.semel.engine.port.ReplyRules.Match;
-import dev.semel.engine.port.ReplyRules.Meaning;
-import dev.semel.engine.port.ReplyRules.Rule;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.primary.port.Deadline;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.ReplyRules.Match;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Rule;
+import dev.semel.primary.request.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -33,14 +33,15 @@ class TrueOutcomeTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
 
-  private void start(Kind kind, UnaryOperator<Destination> settings) {
-    Duration lifetime = kind == Kind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
+  private void start(DestinationKind kind, UnaryOperator<Destination> settings) {
+    Duration lifetime =
+        kind == DestinationKind.IDEMPOTENCY_KEY ? Duration.ofHours(1) : Duration.ZERO;
     Destination declared = Destination.of("pay", kind, lifetime).withTimeout(Duration.ofSeconds(1));
     group.destinations = List.of(settings.apply(declared), Destination.fenced("ship"));
     group.newView();
   }
 
-  private void start(Kind kind, Rule... rules) {
+  private void start(DestinationKind kind, Rule... rules) {
     start(kind, it -> it.withReplies(new ReplyRules(List.of(rules), ReplyRules.DEFAULT.replays())));
   }
 
@@ -53,7 +54,7 @@ class TrueOutcomeTest {
   @ParameterizedTest
   @CsvSource({"400", "402", "404", "410", "422"})
   void aRefusalAfterALostAnswerIsNotBelieved(int status) {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     orderAndLoseTheAnswer();
     pay.instead = _ -> response(status, "{}");
     group.runSeconds(2);
@@ -67,7 +68,7 @@ class TrueOutcomeTest {
 
   @Test
   void doubtIsInheritedAndARefusalThatPersistsEndsAsUnknown() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.withholdsAnswers = true;
     group.order("o");
     pay.instead = _ -> response(422, "{}");
@@ -78,7 +79,7 @@ class TrueOutcomeTest {
 
   @Test
   void aRefusalThatReplaysTheFirstVerdictIsBelieved() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     orderAndLoseTheAnswer();
     pay.instead = _ -> response(402, "{}", "idempotent-replayed", "true");
     group.runSeconds(1);
@@ -107,7 +108,7 @@ class TrueOutcomeTest {
           """)
   void byDefaultOnlyProofEndsOrRepeatsAnAtMostOnceEffect(
       int status, String body, String state, int calls, int unknown) {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(status, body);
     group.order("o");
     group.run(Duration.ofMillis(60));
@@ -119,7 +120,7 @@ class TrueOutcomeTest {
   @Test
   void aFieldOrAHeaderOverridesTheStatusAndAnUnreadableBodyDecidesNothing() {
     start(
-        Kind.AT_MOST_ONCE,
+        DestinationKind.AT_MOST_ONCE,
         new Rule(new Match(Set.of(200), null, "/resultCode", Set.of("Refused")), Meaning.REFUSED),
         new Rule(Match.header("should-retry", "true"), Meaning.RETRY));
     pay.instead =
@@ -139,7 +140,7 @@ class TrueOutcomeTest {
 
   @Test
   void aDuplicateIsASuccessOnlyAfterAnAttemptThatMayHaveActed() {
-    start(Kind.IDEMPOTENCY_KEY, new Rule(Match.status(409), Meaning.DUPLICATE));
+    start(DestinationKind.IDEMPOTENCY_KEY, new Rule(Match.status(409), Meaning.DUPLICATE));
     orderAndLoseTheAnswer();
     pay.instead = _ -> response(409, "{}");
     group.order("clash");
@@ -153,7 +154,7 @@ class TrueOutcomeTest {
 
   @Test
   void aKnownClashIsNoSuccessThoughTheRepeatMeetsAnOutage() {
-    start(Kind.IDEMPOTENCY_KEY, new Rule(Match.status(409), Meaning.DUPLICATE));
+    start(DestinationKind.IDEMPOTENCY_KEY, new Rule(Match.status(409), Meaning.DUPLICATE));
     pay.instead = _ -> response(409, "{}");
     group.order("clash");
     group.runSeconds(1);
@@ -169,7 +170,7 @@ class TrueOutcomeTest {
 
   @Test
   void aGatewaysJsonErrorsRefuseNothingThoughEachDiffers() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(400, "{\"requestId\":" + pay.calls.size() + "}");
     IntStream.range(0, 50).forEach(i -> group.order("o" + i));
     group.runSeconds(10);
@@ -182,7 +183,7 @@ class TrueOutcomeTest {
 
   @Test
   void aRunOfDoubtsOpensTheBreakerAndSparesLaterEffects() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(404, "<html>");
     IntStream.range(0, 50).forEach(i -> group.order("o" + i));
     group.runSeconds(10);
@@ -200,7 +201,7 @@ class TrueOutcomeTest {
   @CsvSource({"false, 20, 50", "true, 10, 3"})
   void anOutageOfFiveMinutesLeavesFewAtMostOnceEffectsUnknownAndTheRestSoonFollow(
       boolean probesFail, int mostUnknown, int seconds) {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(503, "");
     group.engine.onProbe("pay", 0, !probesFail, 0);
     IntStream.range(0, 50).forEach(i -> group.order("o" + i));
@@ -216,7 +217,7 @@ class TrueOutcomeTest {
 
   @Test
   void aProbeThatAlwaysFailsHoldsEffectsForTenMinutesAndNoLonger() {
-    start(Kind.AT_MOST_ONCE);
+    start(DestinationKind.AT_MOST_ONCE);
     pay.instead = _ -> response(503, "");
     group.engine.onProbe("pay", 0, false, 0);
     IntStream.range(0, 50).forEach(i -> group.order("o" + i));
@@ -232,7 +233,7 @@ class TrueOutcomeTest {
 
   @Test
   void aRunOfIdenticalRefusalsOpensTheBreakerAndIsNoLongerBelieved() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(422, "{\"message\":\"unknown account\"}");
     IntStream.range(0, 30).forEach(i -> group.order("o" + i));
     group.runSeconds(2);
@@ -245,7 +246,7 @@ class TrueOutcomeTest {
 
   @Test
   void aRunOfDeclinedCardsIsBelieved() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.instead = _ -> response(402, "{}");
     IntStream.range(0, 30).forEach(i -> group.order("o" + i));
     assertThat(group.read("o29")).isEqualTo(DECLINED);
@@ -253,13 +254,13 @@ class TrueOutcomeTest {
 
   @Test
   void anEffectInDoubtNeverGoesToAnotherAddress() {
-    start(Kind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("https://first")));
+    start(DestinationKind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("https://first")));
     orderAndLoseTheAnswer();
     pay.down = true;
     group.order("unsent");
     pay.down = false;
     pay.calls.clear();
-    start(Kind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("https://second")));
+    start(DestinationKind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("https://second")));
     group.runSeconds(5);
     assertThat(pay.calls).containsExactly("unsent");
     assertThat(group.report("pay").unknown()).isEqualTo(1);
@@ -268,7 +269,7 @@ class TrueOutcomeTest {
   @ParameterizedTest
   @CsvSource({"true", "false"})
   void aCallThatWaitedThroughAFreezeOrASuspensionIsPastItsDeadline(boolean monotonicClockRan) {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     pay.withholdsAnswers = true;
     group.order("o");
     Deadline deadline = ((EffectCall.ThirdParty) pay.sent.getFirst()).deadline();
@@ -284,7 +285,7 @@ class TrueOutcomeTest {
 
   @Test
   void aWokenPrimaryStartsNoCallUntilAMajorityConfirmsItAgain() {
-    start(Kind.IDEMPOTENCY_KEY);
+    start(DestinationKind.IDEMPOTENCY_KEY);
     orderAndLoseTheAnswer();
     group.backupsAnswer = false;
     group.freeze(Duration.ofSeconds(5));

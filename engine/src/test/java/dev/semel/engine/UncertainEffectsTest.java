@@ -3,13 +3,13 @@ package dev.semel.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
-import dev.semel.engine.entry.UnprovedOutcomes;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.format.UnprovedOutcomes;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
@@ -54,8 +54,8 @@ class UncertainEffectsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Kind.class)
-  void anEffectWhoseCommandRanAgainIsNotSent(Kind kind) {
+  @EnumSource(DestinationKind.class)
+  void anEffectWhoseCommandRanAgainIsNotSent(DestinationKind kind) {
     group.startWithPay(kind);
     pay.instead = body -> body.equals("other") ? FakeServices.REFUSED : null;
     copyAndDrop("o");
@@ -84,7 +84,7 @@ class UncertainEffectsTest {
 
   @Test
   void theOutcomesAfterTheCommonEntryAreNamed() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     group.order("paid before");
     copyWithARefusal();
 
@@ -95,7 +95,7 @@ class UncertainEffectsTest {
 
   @Test
   void ofAFencedReceiversOnlyThoseThatAnOperatorGaveAre() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.instead = body -> body.equals("given up") ? FakeServices.REFUSED : null;
     group.order("paid");
     group.order("given up");
@@ -110,7 +110,7 @@ class UncertainEffectsTest {
   @Test
   @ExpectedToFail("Known issue: restored-tail-keeps-a-dropped-refusal")
   void aRefusalThatWasDroppedDoesNotCloseAnEffectThatActedLater() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     copyWithARefusal();
     pay.instead = _ -> null;
     group.newView().runSeconds(20);
@@ -124,7 +124,7 @@ class UncertainEffectsTest {
 
   @Test
   void aFencedEffectNeverGetsTheOutcomeOfAnotherWithItsId() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     EffectId id = copyAndDrop("alice");
     pay.withholdsAnswers = true;
     group.order("bob");
@@ -142,7 +142,7 @@ class UncertainEffectsTest {
 
   @Test
   void anIdThatAnotherActionHasClosedIsNotSaidToBeThisOnes() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     EffectId id = copyAndDrop("alice");
     group.order("bob");
     group.runSeconds(3);
@@ -159,8 +159,8 @@ class UncertainEffectsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Kind.class)
-  void aRepeatFromBeforeARestoreDoesNotCountAfterIt(Kind kind) {
+  @EnumSource(DestinationKind.class)
+  void aRepeatFromBeforeARestoreDoesNotCountAfterIt(DestinationKind kind) {
     group.startWithPay(kind);
     EffectId id = copyAndDrop("o");
     restoreTheCopy();
@@ -179,8 +179,8 @@ class UncertainEffectsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Kind.class)
-  void anOperatorCanHaveItSentEvenAcrossAFailOver(Kind kind) {
+  @EnumSource(DestinationKind.class)
+  void anOperatorCanHaveItSentEvenAcrossAFailOver(DestinationKind kind) {
     group.startWithPay(kind);
     EffectId id = copyAndDrop("o");
     restoreTheCopy();
@@ -198,7 +198,7 @@ class UncertainEffectsTest {
 
   @Test
   void aKeyThatTheHandlerChoseNeedsNoOperator() {
-    group.startWithPay(Kind.IDEMPOTENCY_KEY);
+    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     common = group.commit;
     group.backupsAnswer = false;
     group.ask(group.command("order-by-number", "\"7\""));
@@ -220,7 +220,7 @@ class UncertainEffectsTest {
   @CsvSource({"3, 0", "3, 1", "4, 0", "4, 1", "4, 2"})
   void onlyTheEffectsAfterTheCommonEntryAreUnknown(int level, int entriesStored) {
     group.featureLevel = level;
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     pay.down = true;
     group.order("common");
     copyAndDrop("uncertain");
@@ -244,11 +244,12 @@ class UncertainEffectsTest {
    * Copies the log with an open shipment. Then restores an earlier copy, in which an operator has
    * that shipment sent under another ID.
    */
-  private void shipInTheHistoryOfAnEarlierCopy(Kind kind) {
+  private void shipInTheHistoryOfAnEarlierCopy(DestinationKind kind) {
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
-            Destination.of("ship", kind, Duration.ofHours(kind == Kind.IDEMPOTENCY_KEY ? 1 : 0)));
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of(
+                "ship", kind, Duration.ofHours(kind == DestinationKind.IDEMPOTENCY_KEY ? 1 : 0)));
     pay.down = true;
     group.newView().order("o");
     int earlier = group.commit;
@@ -273,7 +274,7 @@ class UncertainEffectsTest {
 
   @ParameterizedTest
   @EnumSource(names = {"FENCED", "AT_MOST_ONCE"})
-  void aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent(Kind kind) {
+  void aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent(DestinationKind kind) {
     shipInTheHistoryOfAnEarlierCopy(kind);
 
     restoreTheCopy();
@@ -286,7 +287,7 @@ class UncertainEffectsTest {
   @Test
   @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
   void norDoesItToAKeyedProvider() {
-    shipInTheHistoryOfAnEarlierCopy(Kind.IDEMPOTENCY_KEY);
+    shipInTheHistoryOfAnEarlierCopy(DestinationKind.IDEMPOTENCY_KEY);
 
     restoreTheCopy();
     group.runSeconds(20);
@@ -297,7 +298,7 @@ class UncertainEffectsTest {
   @Test
   @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
   void norIfTheEarlierOneGaveTheDestinationAnotherNumber() {
-    shipInTheHistoryOfAnEarlierCopy(Kind.FENCED);
+    shipInTheHistoryOfAnEarlierCopy(DestinationKind.FENCED);
     // A receiver keeps each number's sequences apart, so it shows none under the later copy's.
     ship.highest = 0;
     ship.taken.clear();
@@ -337,7 +338,7 @@ class UncertainEffectsTest {
   @Test
   @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
   void norIfTheOtherHistorySentOnlyItsBacklog() {
-    group.startWithPay(Kind.FENCED);
+    group.startWithPay(DestinationKind.FENCED);
     int earlier = group.commit;
     copyWithAnOpenOrder();
     group.restore(earlier);
@@ -363,7 +364,7 @@ class UncertainEffectsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norDoesTheNextPrimaryWhereverTheFirstStopped(boolean stored) {
-    shipInTheHistoryOfAnEarlierCopy(Kind.FENCED);
+    shipInTheHistoryOfAnEarlierCopy(DestinationKind.FENCED);
     restoreTheCopy();
     List<Entry> restored = List.copyOf(group.log);
 
@@ -383,7 +384,7 @@ class UncertainEffectsTest {
 
   @Test
   void anOperatorCanStillHaveTheLaterBackupsEffectSentAcrossAFailOver() {
-    shipInTheHistoryOfAnEarlierCopy(Kind.FENCED);
+    shipInTheHistoryOfAnEarlierCopy(DestinationKind.FENCED);
     restoreTheCopy();
     group.ask(new GroupRequest.SetPaused("ship", true));
 
@@ -399,8 +400,8 @@ class UncertainEffectsTest {
   void whatBothHistoriesEmittedIsNotSentByTheOneThatIsKept() {
     group.destinations =
         List.of(
-            Destination.of("pay", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
-            Destination.of("ship", Kind.IDEMPOTENCY_KEY, Duration.ofHours(1)));
+            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
+            Destination.of("ship", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)));
     pay.down = true;
     group.newView().order("o");
     int fork = group.commit;

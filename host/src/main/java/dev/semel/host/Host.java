@@ -2,8 +2,6 @@ package dev.semel.host;
 
 import dev.semel.base.ByteReader;
 import dev.semel.engine.Engine;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.NodeLog;
@@ -24,6 +22,8 @@ import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.host.wire.SnapshotMessage;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Member;

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.QuotaGrant;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.disk.Replay;
@@ -15,6 +13,8 @@ import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.NodeLoad;
 import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.host.wire.TransferTarget;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.QuotaGrant;
 import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;

@@ -1,9 +1,9 @@
 package dev.semel.server;
 
-import dev.semel.engine.port.Limits;
 import dev.semel.host.port.HostSettings;
 import dev.semel.http.Transport;
 import dev.semel.http.server.ServerOptions;
+import dev.semel.primary.port.Limits;
 import dev.semel.storage.blocks.BlockStore;
 
 /**

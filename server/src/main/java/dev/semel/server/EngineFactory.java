@@ -2,7 +2,7 @@ package dev.semel.server;
 
 import dev.semel.api.Application;
 import dev.semel.engine.Engine;
-import dev.semel.engine.port.Sender;
+import dev.semel.primary.port.Sender;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.apps.Applications;
 import dev.semel.server.apps.bars.Bars;

@@ -3,13 +3,13 @@ package dev.semel.server;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.Host;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Bootstrap;
 import dev.semel.host.port.Loop;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.storage.DamagedDisk;

@@ -1,9 +1,9 @@
 package dev.semel.server;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.Host;
 import dev.semel.http.server.HttpServer;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.admin.MapKeeper;

@@ -1,7 +1,7 @@
 package dev.semel.server;
 
-import dev.semel.engine.port.Sender;
 import dev.semel.host.port.Network;
+import dev.semel.primary.port.Sender;
 import dev.semel.storage.Disk;
 import dev.semel.storage.StateStore;
 import java.util.concurrent.ScheduledExecutorService;

@@ -1,11 +1,11 @@
 package dev.semel.server;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.Host;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.wire.NodeHealth;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.map.ClusterMap;

@@ -2,8 +2,8 @@ package dev.semel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.Limits;
 import dev.semel.host.port.HostSettings;
+import dev.semel.primary.port.Limits;
 import dev.semel.storage.blocks.BlockStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,9 +2,9 @@ package dev.semel.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.command.WriteSet;
-import dev.semel.engine.json.ValueJson;
-import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.app.WriteSet;
+import dev.semel.app.json.ValueJson;
+import dev.semel.format.ServiceAnswer;
 import java.util.Optional;
 
 /**

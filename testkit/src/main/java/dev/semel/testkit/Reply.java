@@ -2,7 +2,7 @@ package dev.semel.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.json.ValueJson;
+import dev.semel.app.json.ValueJson;
 
 /** What a handler returned, as a client would receive it. */
 public final class Reply {

@@ -1,14 +1,16 @@
 package dev.semel.testkit;
 
-import dev.semel.engine.command.WriteSet;
-import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.port.Limits;
+import dev.semel.app.WriteSet;
+import dev.semel.format.AppKey;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a handler over the sandbox's records, which change only in {@link #commit}. */
 final class Run extends WriteSet<Store.Name> {
+  /** What a node with the default heap allows the records of one run. */
+  private static final long MOST_RUN_BYTES = 512 << 20;
+
   private final Store store;
   private final Set<String> destinations;
 
@@ -18,7 +20,7 @@ final class Run extends WriteSet<Store.Name> {
       AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
-    super(appKey, input, allowedDestinations, Limits.DEFAULT.memoryBytes() / 2);
+    super(appKey, input, allowedDestinations, MOST_RUN_BYTES);
     this.store = store;
     this.destinations = destinations;
     Thread own = Thread.currentThread();

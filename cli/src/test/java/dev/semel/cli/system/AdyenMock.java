@@ -3,7 +3,7 @@ package dev.semel.cli.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.semel.engine.json.ValueJson;
+import dev.semel.app.json.ValueJson;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.app.json.ValueJson;
 import dev.semel.cli.Semel;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
-import dev.semel.engine.json.ValueJson;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;

@@ -5,11 +5,11 @@ import static dev.semel.cli.system.Requests.result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.app.json.ValueJson;
 import dev.semel.cli.Semel;
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
-import dev.semel.engine.json.ValueJson;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;

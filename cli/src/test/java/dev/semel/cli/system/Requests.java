@@ -3,10 +3,10 @@ package dev.semel.cli.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.app.json.ValueJson;
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
-import dev.semel.engine.json.ValueJson;
 import dev.semel.processes.LocalCluster;
 import java.net.URI;
 import java.util.List;

@@ -7,11 +7,11 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.app.json.ValueJson;
 import dev.semel.cli.Semel;
 import dev.semel.client.Answer;
 import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
-import dev.semel.engine.json.ValueJson;
 import dev.semel.processes.JavaProcess;
 import dev.semel.processes.LocalCluster;
 import dev.semel.server.admin.ClusterStatus;

@@ -1,15 +1,15 @@
 package dev.semel.engine.command;
 
-import dev.semel.engine.entry.CommandId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.report.Counters;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.state.DecisionLog;
-import dev.semel.engine.state.MemoryAccount;
-import dev.semel.engine.state.MemoryBudget;
-import dev.semel.engine.state.Waiter;
+import dev.semel.format.CommandId;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.MemoryAccount;
+import dev.semel.primary.state.MemoryBudget;
+import dev.semel.primary.state.Waiter;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

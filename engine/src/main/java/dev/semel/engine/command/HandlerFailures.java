@@ -1,12 +1,13 @@
 package dev.semel.engine.command;
 
+import dev.semel.app.OverLimit;
 import dev.semel.base.LogLimiter;
-import dev.semel.engine.port.GroupId;
-import dev.semel.engine.port.PrimaryPorts;
-import dev.semel.engine.report.Counters;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
 import java.time.Duration;
 
 /** Counts and logs handlers that throw. The exception goes to the node's log, never to a client. */

@@ -2,18 +2,21 @@ package dev.semel.engine.command;
 
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
-import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.entry.EffectProgress;
-import dev.semel.engine.entry.EffectRow;
-import dev.semel.engine.json.MalformedInput;
-import dev.semel.engine.outbox.DestinationQueue;
-import dev.semel.engine.outbox.Outbox;
-import dev.semel.engine.outbox.effect.OpenEffect;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.state.DecisionLog;
-import dev.semel.engine.state.GroupClock;
-import dev.semel.engine.state.PendingState;
-import dev.semel.engine.state.RowRef;
+import dev.semel.app.HandlerStack;
+import dev.semel.app.OverLimit;
+import dev.semel.app.WriteSet;
+import dev.semel.app.json.MalformedInput;
+import dev.semel.format.AppKey;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import dev.semel.outbox.DestinationQueue;
+import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
 import dev.semel.rows.Row;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -262,7 +265,7 @@ final class HandlerRun extends WriteSet<RowRef> {
   @Override
   protected void admit(String destination, boolean choosesKey) {
     DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(destination));
-    if (choosesKey && queue.destinationState.record().kind() != Kind.IDEMPOTENCY_KEY) {
+    if (choosesKey && queue.destinationState.record().kind() != DestinationKind.IDEMPOTENCY_KEY) {
       throw new MalformedInput(
           "an effect for "
               + destination

@@ -1,29 +1,32 @@
 package dev.semel.engine.command;
 
 import dev.semel.api.Transaction;
-import dev.semel.engine.entry.AppKey;
-import dev.semel.engine.outbox.Outbox;
-import dev.semel.engine.outbox.effect.OpenEffect;
-import dev.semel.engine.port.GroupId;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.port.PrimaryPorts;
-import dev.semel.engine.report.Counters;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupReply.Problem;
-import dev.semel.engine.request.GroupRequest;
-import dev.semel.engine.state.DecisionLog;
-import dev.semel.engine.state.GroupClock;
-import dev.semel.engine.state.MemoryBudget;
-import dev.semel.engine.state.PendingState;
-import dev.semel.engine.state.RowRef;
-import dev.semel.engine.state.Waiter;
+import dev.semel.app.Handlers;
+import dev.semel.app.WriteSet;
+import dev.semel.format.AppKey;
+import dev.semel.outbox.Outbox;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.primary.state.MemoryBudget;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import dev.semel.primary.state.Waiter;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each command, query and outcome of one view to its application's handler. */
 public final class HandlerRunner {
@@ -80,7 +83,7 @@ public final class HandlerRunner {
   }
 
   public void command(GroupRequest.Command request, Consumer<GroupReply> then) {
-    GroupReply.Failure malformed = Handlers.check(request.key(), request.body().length);
+    GroupReply.Failure malformed = check(request.key(), request.body().length);
     if (malformed == null) {
       commands.submit(request, apps.get(request.app()), then);
     } else {
@@ -89,7 +92,7 @@ public final class HandlerRunner {
   }
 
   public void query(GroupRequest.Query request, Consumer<GroupReply> then) {
-    GroupReply.Failure malformed = Handlers.check(request.key(), 0);
+    GroupReply.Failure malformed = check(request.key(), 0);
     if (malformed != null) {
       then.accept(malformed);
       return;
@@ -151,5 +154,13 @@ public final class HandlerRunner {
           answers.toQuery(refusal.status(), reply, then);
       case HandlerRun.Returned(byte[] reply) -> answers.toQuery(200, reply, then);
     }
+  }
+
+  private static GroupReply.@Nullable Failure check(String key, int bodyBytes) {
+    Handlers.BadRequest bad = Handlers.check(key, bodyBytes);
+    return bad == null
+        ? null
+        : new GroupReply.Failure(
+            bad.tooLarge() ? Problem.TOO_LARGE : Problem.MALFORMED, bad.detail());
   }
 }

@@ -2,8 +2,8 @@ package dev.semel.engine.command;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.GroupId;
+import dev.semel.format.EffectId;
+import dev.semel.primary.port.GroupId;
 import java.util.List;
 import java.util.OptionalLong;
 

@@ -1,6 +1,6 @@
 package dev.semel.engine.command;
 
-import dev.semel.engine.state.RowRef;
+import dev.semel.primary.state.RowRef;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

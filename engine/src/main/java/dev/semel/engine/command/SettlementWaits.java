@@ -1,11 +1,11 @@
 package dev.semel.engine.command;
 
-import dev.semel.engine.outbox.Outbox;
-import dev.semel.engine.port.PrimaryPorts;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.state.DecisionLog;
-import dev.semel.engine.state.ViewFailures;
-import dev.semel.engine.state.Waiter;
+import dev.semel.outbox.Outbox;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.ViewFailures;
+import dev.semel.primary.state.Waiter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.semel.engine.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.GroupId;
+import dev.semel.primary.port.GroupId;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.zip.CRC32;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Refusal;
-import dev.semel.engine.json.ValueJson;
+import dev.semel.app.json.ValueJson;
 import dev.semel.testkit.Call;
 import dev.semel.testkit.Sandbox;
 import java.time.Duration;

@@ -4,8 +4,6 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
-import dev.semel.engine.report.DestinationReport;
-import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.policy.Policy.Balancing;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
@@ -13,6 +11,8 @@ import dev.semel.host.status.ClusterHealth.Exit;
 import dev.semel.host.status.ClusterHealth.Node;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.wire.NodeLoad;
+import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.vsr.log.Member;
 import java.util.ArrayList;
 import java.util.Comparator;

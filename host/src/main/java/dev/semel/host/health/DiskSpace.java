@@ -1,6 +1,6 @@
 package dev.semel.host.health;
 
-import dev.semel.engine.port.DiskRoom;
+import dev.semel.primary.port.DiskRoom;
 
 /**
  * One measurement of a node's disk, and what it allows.

@@ -2,8 +2,8 @@ package dev.semel.host.health;
 
 import static dev.semel.host.wire.NodeHealth.UNDECLARED;
 
-import dev.semel.engine.port.Destination;
 import dev.semel.host.wire.NodeHealth;
+import dev.semel.primary.port.Destination;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

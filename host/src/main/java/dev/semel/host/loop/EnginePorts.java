@@ -1,8 +1,8 @@
 package dev.semel.host.loop;
 
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.PrimaryPorts;
-import dev.semel.engine.port.Sender;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Sender;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

@@ -1,8 +1,6 @@
 package dev.semel.host.loop;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Left;
 import dev.semel.host.disk.LogRecord.Trust;
@@ -14,6 +12,8 @@ import dev.semel.host.snapshot.Snapshots;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.SnapshotMessage;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.commit.Primary;

@@ -1,12 +1,12 @@
 package dev.semel.host.loop;
 
-import dev.semel.engine.port.CallListener;
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.Range;
-import dev.semel.engine.port.ReceiverTime;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.Sender;
+import dev.semel.format.Range;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

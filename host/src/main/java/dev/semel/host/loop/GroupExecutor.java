@@ -1,9 +1,9 @@
 package dev.semel.host.loop;
 
-import dev.semel.engine.port.Sender;
-import dev.semel.engine.port.Urgency;
 import dev.semel.host.disk.LogRecord;
 import dev.semel.host.runtime.GroupTasks;
+import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.Urgency;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message;
 import java.util.ArrayDeque;

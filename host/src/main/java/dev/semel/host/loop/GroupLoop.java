@@ -2,13 +2,13 @@ package dev.semel.host.loop;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.semel.engine.port.Sender;
-import dev.semel.engine.port.Urgency;
 import dev.semel.host.port.Loop;
 import dev.semel.host.port.WorkerLoop;
 import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.Ticker;
 import dev.semel.host.wire.FrameSender;
+import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.Urgency;
 import dev.semel.storage.wal.SharedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

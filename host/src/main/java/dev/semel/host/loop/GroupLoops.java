@@ -1,10 +1,6 @@
 package dev.semel.host.loop;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.report.Counters;
-import dev.semel.engine.report.Counters.Event;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.Lifecycle;
@@ -14,6 +10,10 @@ import dev.semel.host.snapshot.Snapshots;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.FrameSender;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.storage.wal.SharedLog;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message;

@@ -1,7 +1,7 @@
 package dev.semel.host.loop;
 
-import dev.semel.engine.port.DiskRoom;
 import dev.semel.host.status.ClusterHealth;
+import dev.semel.primary.port.DiskRoom;
 import dev.semel.vsr.log.Members;
 import java.util.function.LongSupplier;
 

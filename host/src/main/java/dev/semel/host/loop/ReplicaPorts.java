@@ -1,9 +1,9 @@
 package dev.semel.host.loop;
 
-import dev.semel.engine.entry.Applier;
-import dev.semel.engine.entry.FeatureLevel;
-import dev.semel.engine.entry.UnprovedOutcomes;
-import dev.semel.engine.port.EffectId;
+import dev.semel.format.Applier;
+import dev.semel.format.EffectId;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.UnprovedOutcomes;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;

@@ -2,8 +2,8 @@ package dev.semel.host.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.semel.engine.port.Urgency;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.primary.port.Urgency;
 import org.jspecify.annotations.Nullable;
 
 /**

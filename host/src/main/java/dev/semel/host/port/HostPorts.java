@@ -1,6 +1,6 @@
 package dev.semel.host.port;
 
-import dev.semel.engine.port.Sender;
+import dev.semel.primary.port.Sender;
 import dev.semel.storage.StateStore;
 import dev.semel.storage.wal.SharedLog;
 import java.util.List;

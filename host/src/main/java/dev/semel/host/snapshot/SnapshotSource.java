@@ -3,7 +3,7 @@ package dev.semel.host.snapshot;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.base.ResendTimer;
-import dev.semel.engine.entry.FeatureLevel;
+import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.runtime.StoreQueue;

@@ -1,9 +1,9 @@
 package dev.semel.host.status;
 
-import dev.semel.engine.port.DiskRoom;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.NodeLoad;
 import dev.semel.host.wire.TransferTarget;
+import dev.semel.primary.port.DiskRoom;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;

@@ -2,7 +2,7 @@ package dev.semel.host.status;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.semel.engine.report.PrimaryReport;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.vsr.Replica;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Divergence;

@@ -2,9 +2,9 @@ package dev.semel.host.wire;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.port.QuotaGrant;
 import dev.semel.host.policy.Policy.Health;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.QuotaGrant;
 import java.util.List;
 
 /**

@@ -4,10 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.DiskRoom;
-import dev.semel.engine.report.DestinationReport;
-import dev.semel.engine.report.PrimaryReport;
+import dev.semel.format.DestinationKind;
 import dev.semel.host.balance.Balancer.Led;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.status.ClusterHealth;
@@ -16,6 +13,9 @@ import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.Room;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.NodeLoad;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.vsr.log.Member;
 import java.util.Collections;
 import java.util.List;
@@ -192,7 +192,7 @@ class BalancerTest {
         new DestinationReport(
             "pay",
             1,
-            Destination.Kind.FENCED,
+            DestinationKind.FENCED,
             effects,
             0,
             0,

@@ -3,12 +3,12 @@ package dev.semel.host.balance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.DiskRoom;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.Room;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.host.wire.NodeLoad;
 import dev.semel.host.wire.TransferTarget;
+import dev.semel.primary.port.DiskRoom;
 import dev.semel.vsr.log.Member;
 import java.util.ArrayList;
 import java.util.List;

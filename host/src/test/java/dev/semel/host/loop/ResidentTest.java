@@ -3,7 +3,7 @@ package dev.semel.host.loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.Urgency;
+import dev.semel.primary.port.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,9 +2,9 @@ package dev.semel.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.engine.request.GroupReply;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.server.api.Access;
 import dev.semel.server.api.Problem;
 import dev.semel.server.api.RouteRequest;

@@ -7,7 +7,7 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.client.Keys;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.semel.server.admin;
 
 import dev.semel.base.LogLimiter;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.Loop;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.MapChanges;
 import dev.semel.server.map.NodeEntry;

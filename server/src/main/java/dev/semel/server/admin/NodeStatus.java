@@ -3,8 +3,8 @@ package dev.semel.server.admin;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.wire.NodeHealth;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;

@@ -1,15 +1,15 @@
 package dev.semel.server.api;
 
+import dev.semel.app.HandlerLimits;
 import dev.semel.client.routing.ApiNames;
 import dev.semel.client.routing.ClientLoop;
 import dev.semel.client.routing.NettyLoop;
 import dev.semel.client.routing.RequestRouter;
-import dev.semel.engine.port.Limits;
-import dev.semel.engine.request.GroupReply;
 import dev.semel.http.Tls;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.server.Responder;
 import dev.semel.http.server.ServerOptions;
+import dev.semel.primary.request.GroupReply;
 import io.netty.channel.EventLoop;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,9 @@ public final class Api {
 
   /** The limits of a node's HTTP server. */
   public static ServerOptions serverOptions() {
-    return new ServerOptions().maxBodyBytes(Limits.BODY_BYTES).waitsLong(Api::waitsForEffects);
+    return new ServerOptions()
+        .maxBodyBytes(HandlerLimits.BODY_BYTES)
+        .waitsLong(Api::waitsForEffects);
   }
 
   /** A command takes parameters only in order to wait for its effects. */

@@ -1,7 +1,7 @@
 package dev.semel.server.api;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

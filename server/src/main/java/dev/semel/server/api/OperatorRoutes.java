@@ -1,10 +1,10 @@
 package dev.semel.server.api;
 
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
 import dev.semel.http.server.Responder;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

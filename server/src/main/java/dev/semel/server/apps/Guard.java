@@ -1,7 +1,7 @@
 package dev.semel.server.apps;
 
 import dev.semel.api.Records;
-import dev.semel.engine.command.WriteSet;
+import dev.semel.app.WriteSet;
 import dev.semel.server.apps.bars.Bar;
 import dev.semel.server.apps.bars.Bars;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package dev.semel.server.apps;
 
 import dev.semel.api.Refusal;
-import dev.semel.engine.command.OverLimit;
-import dev.semel.engine.json.MalformedInput;
+import dev.semel.app.OverLimit;
+import dev.semel.app.json.MalformedInput;
 import java.util.Arrays;
 
 /**

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import dev.semel.engine.port.Limits;
+import dev.semel.primary.port.Limits;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;

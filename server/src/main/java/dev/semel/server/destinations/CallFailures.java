@@ -1,8 +1,8 @@
 package dev.semel.server.destinations;
 
-import dev.semel.engine.port.Result;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpFailure;
+import dev.semel.primary.port.Result;
 import io.netty.handler.codec.DateFormatter;
 import java.util.Date;
 import java.util.concurrent.TimeUnit;

@@ -1,9 +1,9 @@
 package dev.semel.server.destinations;
 
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Destination.Kind;
-import dev.semel.engine.port.ReplyRules;
+import dev.semel.format.DestinationKind;
 import dev.semel.http.Tls;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.ReplyRules;
 import dev.semel.server.settings.SettingsTable;
 import io.netty.util.AsciiString;
 import java.net.URI;
@@ -60,7 +60,7 @@ public final class DestinationSettings {
   /** A setting that does not apply to the kind is not read, so the table refuses it. */
   private DestinationSettings(String name, SettingsTable table) {
     Destination declared = declare(name, table);
-    boolean fenced = declared.kind() == Kind.FENCED;
+    boolean fenced = declared.kind() == DestinationKind.FENCED;
     urls = urls(table);
     String http = table.has("http") ? table.scalar("http") : fenced ? "2" : "1.1";
     if (!http.equals("2") && !http.equals("1.1")) {
@@ -75,10 +75,10 @@ public final class DestinationSettings {
         table.has("content-type")
             ? table.parsed("content-type", HeaderSettings::value)
             : AsciiString.cached("application/json");
-    keyHeader = declared.kind() == Kind.IDEMPOTENCY_KEY ? keyHeader(table) : null;
+    keyHeader = declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table) : null;
     headers = headers(table.table("headers"), keyHeader);
     probePath =
-        declared.kind() == Kind.AT_MOST_ONCE && table.has("probe-path")
+        declared.kind() == DestinationKind.AT_MOST_ONCE && table.has("probe-path")
             ? table.text("probe-path")
             : null;
     if (probePath != null && !probePath.matches("/[!-~]*")) {
@@ -106,7 +106,7 @@ public final class DestinationSettings {
   }
 
   boolean fenced() {
-    return destination.kind() == Kind.FENCED;
+    return destination.kind() == DestinationKind.FENCED;
   }
 
   /** Why calls to this destination could be read or forged on their way, or null. */
@@ -132,17 +132,17 @@ public final class DestinationSettings {
   }
 
   private static Destination declare(String name, SettingsTable table) {
-    Kind kind =
+    DestinationKind kind =
         switch (table.text("kind", "")) {
-          case "fenced" -> Kind.FENCED;
-          case "idempotency-key" -> Kind.IDEMPOTENCY_KEY;
-          case "at-most-once" -> Kind.AT_MOST_ONCE;
+          case "fenced" -> DestinationKind.FENCED;
+          case "idempotency-key" -> DestinationKind.IDEMPOTENCY_KEY;
+          case "at-most-once" -> DestinationKind.AT_MOST_ONCE;
           default ->
               throw table.bad(
                   "kind", "must be \"fenced\", \"idempotency-key\" or \"at-most-once\"");
         };
     Duration keyLifetime = Duration.ZERO;
-    if (kind == Kind.IDEMPOTENCY_KEY) {
+    if (kind == DestinationKind.IDEMPOTENCY_KEY) {
       keyLifetime = table.duration("key-lifetime", Duration.ZERO);
       if (keyLifetime.toSeconds() < 1) {
         throw table.bad("key-lifetime", "must say how long the service keeps a key, as in \"24h\"");

@@ -1,9 +1,9 @@
 package dev.semel.server.destinations;
 
 import dev.semel.base.LogLimiter;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Sender;
 import dev.semel.http.client.HttpClient;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Sender;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package dev.semel.server.destinations;
 
-import dev.semel.engine.port.CallListener;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.Result;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.Exchange;
 import dev.semel.http.client.HttpFailure;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 

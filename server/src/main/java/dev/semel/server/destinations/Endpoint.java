@@ -1,6 +1,6 @@
 package dev.semel.server.destinations;
 
-import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.format.ServiceAnswer;
 import dev.semel.http.Headers;
 import dev.semel.http.client.ClientOptions;
 import dev.semel.http.client.HttpClient;

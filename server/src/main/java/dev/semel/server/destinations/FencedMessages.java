@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.semel.engine.port.Range;
-import dev.semel.engine.port.ReceiverTime;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.format.Range;
+import dev.semel.format.ServiceAnswer;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.util.List;

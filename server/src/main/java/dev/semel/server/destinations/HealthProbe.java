@@ -1,10 +1,10 @@
 package dev.semel.server.destinations;
 
-import dev.semel.engine.port.Destination;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.HttpClient;
+import dev.semel.primary.port.Destination;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,10 +1,10 @@
 package dev.semel.server.destinations;
 
-import dev.semel.engine.port.Result;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.client.ContentCoding;
 import dev.semel.http.client.HttpFailure;
 import dev.semel.http.client.ResponseHandler;
+import dev.semel.primary.port.Result;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

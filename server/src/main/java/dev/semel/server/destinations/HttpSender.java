@@ -1,13 +1,13 @@
 package dev.semel.server.destinations;
 
-import dev.semel.engine.port.CallListener;
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.Range;
-import dev.semel.engine.port.ReceiverTime;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.Sender;
+import dev.semel.format.Range;
 import dev.semel.http.client.HttpClient;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.Arrays;

@@ -2,10 +2,10 @@ package dev.semel.server.destinations;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.semel.engine.port.ReplyRules;
-import dev.semel.engine.port.ReplyRules.Match;
-import dev.semel.engine.port.ReplyRules.Meaning;
-import dev.semel.engine.port.ReplyRules.Rule;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.ReplyRules.Match;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.server.settings.SettingsTable;
 import java.util.ArrayList;
 import java.util.Arrays;

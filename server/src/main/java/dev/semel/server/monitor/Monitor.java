@@ -1,8 +1,8 @@
 package dev.semel.server.monitor;
 
-import dev.semel.engine.report.Counters;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.HttpHandler;
+import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.api.Access;
 import dev.semel.server.api.Router;

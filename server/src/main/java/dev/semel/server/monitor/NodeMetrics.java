@@ -1,9 +1,9 @@
 package dev.semel.server.monitor;
 
-import dev.semel.engine.report.Counters;
-import dev.semel.engine.report.DestinationReport;
-import dev.semel.engine.report.PrimaryReport;
 import dev.semel.host.wire.NodeHealth;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.NodeStatus;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;

@@ -3,7 +3,7 @@ package dev.semel.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.semel.engine.report.Counters;
+import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.RecoveryRoutes;
 import dev.semel.server.apps.bars.BarRoutes;

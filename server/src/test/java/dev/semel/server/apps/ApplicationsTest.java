@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.semel.api.Application;
 import dev.semel.api.Refusal;
 import dev.semel.api.Settings;
-import dev.semel.engine.command.Handlers;
+import dev.semel.app.Handlers;
 import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.apps.outbox.OutboxApplication;
 import dev.semel.server.fixtures.Backtracker;

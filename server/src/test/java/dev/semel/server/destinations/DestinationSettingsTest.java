@@ -3,7 +3,8 @@ package dev.semel.server.destinations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.engine.port.Destination;
+import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +29,7 @@ class DestinationSettingsTest {
 
     assertThat(destinations.declared())
         .containsExactly(
-            Destination.of("service", Destination.Kind.IDEMPOTENCY_KEY, Duration.ofHours(1))
+            Destination.of("service", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
                 .withConcurrency(3)
                 .withCallsPerSecond(25)
                 .withBacklogQuota(900)

@@ -3,14 +3,14 @@ package dev.semel.server.destinations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.ReplyRules.Meaning;
-import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.ServerOptions;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.Result;
 import dev.semel.server.config.FreePorts;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.NodeEntry;

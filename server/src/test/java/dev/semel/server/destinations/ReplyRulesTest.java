@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.engine.port.ReplyRules.Meaning;
-import dev.semel.engine.port.ReplyRules.Reading;
-import dev.semel.engine.port.Result;
 import dev.semel.http.Headers;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Reading;
+import dev.semel.primary.port.Result;
 import dev.semel.server.fixtures.Manual;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;

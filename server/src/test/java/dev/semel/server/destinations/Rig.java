@@ -3,16 +3,16 @@ package dev.semel.server.destinations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.Sender;
+import dev.semel.format.DestinationKind;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpHandler;
 import dev.semel.http.server.HttpServer;
 import dev.semel.http.server.ServerOptions;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
 import dev.semel.server.settings.SettingsTable;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -107,7 +107,7 @@ final class Rig implements AutoCloseable {
     byte[] bytes = body.getBytes(UTF_8);
     return send(
         channel,
-        channel.destination().kind() == Destination.Kind.FENCED
+        channel.destination().kind() == DestinationKind.FENCED
             ? new EffectCall.Fenced(sequence, path, bytes, null, 0)
             : new EffectCall.ThirdParty(sequence, path, bytes, "key-" + sequence, () -> false));
   }

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.ServiceAnswer;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.Result;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;

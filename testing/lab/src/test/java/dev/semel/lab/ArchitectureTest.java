@@ -78,10 +78,14 @@ class ArchitectureTest {
     "vsr, base",
     "client, base http",
     "storage, base rows vsr",
-    "engine, api base rows vsr",
-    "host, base rows vsr engine storage",
-    "server, api base rows http client vsr engine storage host",
-    "cli, api base http client vsr engine storage host server",
+    "format, base rows vsr",
+    "app, api base format",
+    "primary, base rows vsr format app",
+    "outbox, base rows vsr format primary",
+    "engine, api base rows vsr format app primary outbox",
+    "host, base rows vsr format primary engine storage",
+    "server, api base rows http client vsr format app primary engine storage host",
+    "cli, api base http client vsr format app primary engine storage host server",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     String[] allowed =
@@ -101,6 +105,10 @@ class ArchitectureTest {
   void whatTheSimulatorRunsOwnsNoThreadSocketFileClockOrChance() {
     pure(
             "dev.semel.vsr..",
+            "dev.semel.format..",
+            "dev.semel.app..",
+            "dev.semel.primary..",
+            "dev.semel.outbox..",
             "dev.semel.engine..",
             "dev.semel.host..",
             "dev.semel.storage.wal..",
@@ -126,6 +134,10 @@ class ArchitectureTest {
         .resideInAnyPackage(
             "dev.semel.receiver..",
             "dev.semel.larkfield..",
+            "dev.semel.format..",
+            "dev.semel.app..",
+            "dev.semel.primary..",
+            "dev.semel.outbox..",
             "dev.semel.engine..",
             "dev.semel.server..")
         .check(SEMEL);
@@ -196,8 +208,9 @@ class ArchitectureTest {
   private static boolean isUpward(JavaMethodCall call) {
     JavaClass port = call.getTargetOwner();
     return port.isInterface()
-        && port.getPackageName().matches("dev\\.semel\\.(vsr|engine)\\.port")
-        && moduleOf(port).equals(moduleOf(call.getOriginOwner()))
+        && port.getPackageName().matches("dev\\.semel\\.(vsr|primary)\\.port")
+        && moduleOf(port)
+            .equals(moduleOf(call.getOriginOwner()).replaceAll("engine|outbox", "primary"))
         && call.getName().matches("on[A-Z].*|requestFlush");
   }
 

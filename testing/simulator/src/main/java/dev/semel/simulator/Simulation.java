@@ -1,9 +1,9 @@
 package dev.semel.simulator;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.report.Counters;
-import dev.semel.engine.report.PrimaryReport;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.simulator.check.AcknowledgementsKept;
 import dev.semel.simulator.check.AnsweredOnce;

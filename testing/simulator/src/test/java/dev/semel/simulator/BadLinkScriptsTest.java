@@ -6,8 +6,8 @@ import static dev.semel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.HostSettings;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.world.Prng;

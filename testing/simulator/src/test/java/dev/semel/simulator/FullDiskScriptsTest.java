@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.HostSettings;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;

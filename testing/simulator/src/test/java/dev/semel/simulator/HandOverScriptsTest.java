@@ -7,11 +7,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.Host;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.wire.TransferTarget;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;

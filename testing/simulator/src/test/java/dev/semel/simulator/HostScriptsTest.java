@@ -8,10 +8,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.request.GroupReply;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Network;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.Machine;

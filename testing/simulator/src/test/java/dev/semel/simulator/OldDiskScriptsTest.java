@@ -8,10 +8,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.port.Network;
 import dev.semel.host.status.GroupStatus.State;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.ClusterShape;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;

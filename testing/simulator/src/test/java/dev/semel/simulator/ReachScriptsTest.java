@@ -5,9 +5,9 @@ import static dev.semel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.Destination;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.status.HostStatus;
+import dev.semel.primary.port.Destination;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.CallFault;

@@ -3,8 +3,8 @@ package dev.semel.simulator;
 import static dev.semel.simulator.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import dev.semel.engine.port.Destination;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.primary.port.Destination;
 import dev.semel.simulator.cluster.FakeDataFolder;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.RecoverCommands;

@@ -4,8 +4,8 @@ import static dev.semel.simulator.world.World.MILLI;
 import static dev.semel.simulator.world.World.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.cluster.Machine;
 import java.util.Arrays;
 import java.util.function.Consumer;

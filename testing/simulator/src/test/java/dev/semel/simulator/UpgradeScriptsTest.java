@@ -4,7 +4,7 @@ import static dev.semel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.semel.engine.entry.FeatureLevel;
+import dev.semel.format.FeatureLevel;
 import dev.semel.host.disk.Replay;
 import dev.semel.host.port.HostSettings;
 import dev.semel.simulator.cluster.Machine;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.semel.api.Effect;
-import dev.semel.engine.json.Verbatim;
+import dev.semel.app.json.Verbatim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.semel.server.apps.outbox;
 
-import dev.semel.engine.json.Unicode;
-import dev.semel.engine.json.Verbatim;
+import dev.semel.app.json.Unicode;
+import dev.semel.app.json.Verbatim;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

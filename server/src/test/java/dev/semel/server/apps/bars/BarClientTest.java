@@ -2,7 +2,7 @@ package dev.semel.server.apps.bars;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.port.Limits;
+import dev.semel.app.HandlerLimits;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpServer;
@@ -42,7 +42,7 @@ class BarClientTest {
         HttpServer.start(
             loops,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            new ServerOptions().maxBodyBytes(Limits.BODY_BYTES),
+            new ServerOptions().maxBodyBytes(HandlerLimits.BODY_BYTES),
             (request, out) -> {
               there.merge(StatusJson.read(request.body(), BarList.class));
               out.respond(HttpResponse.json(200, StatusJson.write(there.list())));

@@ -1,7 +1,7 @@
 package dev.semel.lab.chaos;
 
-import dev.semel.engine.report.DestinationReport;
 import dev.semel.lab.faults.FaultCounts;
+import dev.semel.primary.report.DestinationReport;
 import dev.semel.server.Halt;
 import java.io.IOException;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.semel.lab.chaos;
 
-import dev.semel.engine.report.DestinationReport;
 import dev.semel.lab.faults.FaultCounts;
 import dev.semel.lab.load.Workload;
 import dev.semel.lab.report.Report;
 import dev.semel.lab.services.RunningService;
 import dev.semel.lab.services.Service;
 import dev.semel.lab.testbed.Setup;
+import dev.semel.primary.report.DestinationReport;
 import dev.semel.server.admin.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package dev.semel.lab.chaos;
 
-import dev.semel.engine.report.DestinationReport;
 import dev.semel.lab.services.Conditions;
 import dev.semel.lab.services.Service;
+import dev.semel.primary.report.DestinationReport;
 import dev.semel.server.admin.ClusterStatus;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.semel.lab.chaos;
 
-import dev.semel.engine.report.DestinationReport;
 import dev.semel.lab.services.Service;
+import dev.semel.primary.report.DestinationReport;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
 import java.util.Collection;

@@ -2,8 +2,8 @@ package dev.semel.lab.faults;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.semel.engine.port.Sender;
 import dev.semel.host.port.Network;
+import dev.semel.primary.port.Sender;
 import dev.semel.server.Halt;
 import dev.semel.server.Ports;
 import dev.semel.storage.Disk;

@@ -2,10 +2,10 @@ package dev.semel.peers.aeron;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.peers.app.PeerStateMachine;
 import dev.semel.peers.app.Results;
 import dev.semel.peers.app.Work;
+import dev.semel.primary.request.GroupRequest;
 import java.util.function.Supplier;
 
 /** Aeron's usual way: the log holds the work, and every member runs the handlers. */

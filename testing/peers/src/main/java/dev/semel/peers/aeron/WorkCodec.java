@@ -2,9 +2,9 @@ package dev.semel.peers.aeron;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.ServiceAnswer;
 import dev.semel.peers.app.Work;
+import dev.semel.primary.request.GroupRequest;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,11 +1,11 @@
 package dev.semel.peers.app;
 
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Sender;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.http.Transport;
 import dev.semel.http.server.HttpServer;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Sender;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
 import dev.semel.server.api.Router;

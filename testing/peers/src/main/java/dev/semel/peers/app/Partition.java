@@ -1,9 +1,9 @@
 package dev.semel.peers.app;
 
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Sender;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Sender;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

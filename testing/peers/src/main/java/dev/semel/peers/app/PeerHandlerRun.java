@@ -2,7 +2,7 @@ package dev.semel.peers.app;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Transaction;
-import dev.semel.engine.json.ValueJson;
+import dev.semel.app.json.ValueJson;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

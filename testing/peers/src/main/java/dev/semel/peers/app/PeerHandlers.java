@@ -5,7 +5,7 @@ import dev.semel.api.OutcomeHandler;
 import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
-import dev.semel.engine.json.ValueJson;
+import dev.semel.app.json.ValueJson;
 import dev.semel.larkfield.Larkfield;
 import java.util.HashMap;
 import java.util.List;

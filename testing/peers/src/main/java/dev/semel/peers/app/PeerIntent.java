@@ -1,7 +1,7 @@
 package dev.semel.peers.app;
 
 import dev.semel.api.Effect;
-import dev.semel.engine.json.ValueJson;
+import dev.semel.app.json.ValueJson;
 import org.jspecify.annotations.Nullable;
 
 /** An open effect, and the key that emitted it. */

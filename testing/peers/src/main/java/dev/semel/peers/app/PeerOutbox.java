@@ -1,11 +1,11 @@
 package dev.semel.peers.app;
 
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.Range;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.Sender;
+import dev.semel.format.Range;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;

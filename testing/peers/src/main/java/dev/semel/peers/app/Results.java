@@ -1,6 +1,6 @@
 package dev.semel.peers.app;
 
-import dev.semel.engine.request.GroupReply;
+import dev.semel.primary.request.GroupReply;
 import java.util.ArrayList;
 import java.util.List;
 

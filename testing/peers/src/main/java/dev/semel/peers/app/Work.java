@@ -1,7 +1,7 @@
 package dev.semel.peers.app;
 
-import dev.semel.engine.port.ServiceAnswer;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.request.GroupRequest;
 
 /** One input to a group's state machine. */
 public sealed interface Work {

@@ -2,13 +2,13 @@ package dev.semel.peers.postgres;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.peers.app.Partition;
 import dev.semel.peers.app.PeerIntent;
 import dev.semel.peers.app.PeerStateMachine;
 import dev.semel.peers.app.RecordStore;
 import dev.semel.peers.app.Results;
 import dev.semel.peers.app.Work;
+import dev.semel.primary.request.GroupRequest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.loop.GroupLoops;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.ClientCommand;

@@ -3,7 +3,7 @@ package dev.semel.simulator.check;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.entry.GroupMetadata;
+import dev.semel.format.GroupMetadata;
 import dev.semel.rows.Change;
 import dev.semel.rows.GroupChanges;
 import dev.semel.simulator.history.Catalogues;

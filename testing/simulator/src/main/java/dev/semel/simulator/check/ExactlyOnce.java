@@ -1,6 +1,6 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.EmittedEffect;

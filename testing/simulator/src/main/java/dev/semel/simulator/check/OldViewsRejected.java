@@ -1,6 +1,6 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.request.GroupReply;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;

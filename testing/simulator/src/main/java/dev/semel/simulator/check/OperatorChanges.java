@@ -1,8 +1,8 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest.EffectChange;
+import dev.semel.format.EffectId;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest.EffectChange;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Event;
 import java.util.HashMap;

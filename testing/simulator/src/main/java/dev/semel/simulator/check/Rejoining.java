@@ -1,7 +1,7 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.request.GroupReply;
 import dev.semel.host.status.GroupStatus;
+import dev.semel.primary.request.GroupReply;
 import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.cluster.Cluster;
 import dev.semel.simulator.cluster.Machine;

@@ -1,8 +1,8 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.entry.FeatureLevel;
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.EffectId;
+import dev.semel.format.FeatureLevel;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.ObservedCall;

@@ -1,10 +1,10 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.entry.EffectPage;
-import dev.semel.engine.entry.FeatureLevel;
-import dev.semel.engine.entry.GroupMetadata;
-import dev.semel.engine.entry.RecentEffects;
-import dev.semel.engine.entry.RowKey;
+import dev.semel.format.EffectPage;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupMetadata;
+import dev.semel.format.RecentEffects;
+import dev.semel.format.RowKey;
 import dev.semel.rows.Row;
 import dev.semel.simulator.check.CommittedLogs.Point;
 import dev.semel.simulator.history.Checker;

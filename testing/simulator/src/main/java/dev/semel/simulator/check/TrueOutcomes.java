@@ -1,8 +1,8 @@
 package dev.semel.simulator.check;
 
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.EmittedEffect;

@@ -3,9 +3,9 @@ package dev.semel.simulator.cluster;
 import static dev.semel.simulator.world.World.MILLI;
 
 import dev.semel.engine.Engine;
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.Limits;
 import dev.semel.host.port.HostSettings;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.Limits;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.world.Prng;

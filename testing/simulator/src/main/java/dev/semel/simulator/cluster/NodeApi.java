@@ -1,13 +1,13 @@
 package dev.semel.simulator.cluster;
 
 import dev.semel.client.routing.ClientLoop;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
 import dev.semel.host.Host;
 import dev.semel.host.port.WorkerLoop;
 import dev.semel.http.HttpRequest;
 import dev.semel.http.HttpResponse;
 import dev.semel.http.server.Responder;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.HostSupervisor;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.admin.MapKeeper;

@@ -1,6 +1,6 @@
 package dev.semel.simulator.fault;
 
-import dev.semel.engine.entry.FeatureLevel;
+import dev.semel.format.FeatureLevel;
 import dev.semel.simulator.cluster.Machine;
 import java.util.function.BooleanSupplier;
 

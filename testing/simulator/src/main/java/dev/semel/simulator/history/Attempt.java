@@ -1,6 +1,6 @@
 package dev.semel.simulator.history;
 
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.semel.simulator.history;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.simulator.world.GroupImage;
 import dev.semel.vsr.log.Checkpoint;

@@ -1,23 +1,23 @@
 package dev.semel.simulator.history;
 
-import dev.semel.engine.port.Destination.Kind;
+import dev.semel.format.DestinationKind;
 import java.util.Locale;
 
 /** The outside services of every run. */
 public enum Provider {
   /** Acts in one transaction with its fence. */
-  PAYMENT(Kind.FENCED),
+  PAYMENT(DestinationKind.FENCED),
   /** Reserves the ID, acts some time later, and then stores the outcome. */
-  COURIER(Kind.FENCED),
-  CARDS(Kind.IDEMPOTENCY_KEY),
-  SMS(Kind.AT_MOST_ONCE);
+  COURIER(DestinationKind.FENCED),
+  CARDS(DestinationKind.IDEMPOTENCY_KEY),
+  SMS(DestinationKind.AT_MOST_ONCE);
 
   private static final String MISTAKE = "-renamed";
 
-  private final Kind kind;
+  private final DestinationKind kind;
   private final String destination = name().toLowerCase(Locale.ROOT);
 
-  Provider(Kind kind) {
+  Provider(DestinationKind kind) {
     this.kind = kind;
   }
 
@@ -25,7 +25,7 @@ public enum Provider {
     return valueOf(destination.replace(MISTAKE, "").toUpperCase(Locale.ROOT));
   }
 
-  public Kind kind() {
+  public DestinationKind kind() {
     return kind;
   }
 
@@ -39,6 +39,6 @@ public enum Provider {
   }
 
   public boolean isFenced() {
-    return kind == Kind.FENCED;
+    return kind == DestinationKind.FENCED;
   }
 }

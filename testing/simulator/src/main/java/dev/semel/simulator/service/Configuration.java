@@ -1,6 +1,6 @@
 package dev.semel.simulator.service;
 
-import dev.semel.engine.port.Destination;
+import dev.semel.primary.port.Destination;
 import dev.semel.simulator.history.Provider;
 import java.util.EnumMap;
 import java.util.List;

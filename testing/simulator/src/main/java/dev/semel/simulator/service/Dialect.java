@@ -1,9 +1,9 @@
 package dev.semel.simulator.service;
 
-import dev.semel.engine.port.ReplyRules;
-import dev.semel.engine.port.ReplyRules.Match;
-import dev.semel.engine.port.ReplyRules.Meaning;
-import dev.semel.engine.port.ReplyRules.Rule;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.ReplyRules.Match;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.simulator.world.Prng;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.semel.simulator.service;
 
-import dev.semel.engine.port.CallListener;
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.EffectCall;
-import dev.semel.engine.port.Range;
-import dev.semel.engine.port.ReceiverTime;
-import dev.semel.engine.port.Result;
-import dev.semel.engine.port.Sender;
+import dev.semel.format.Range;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Provider;

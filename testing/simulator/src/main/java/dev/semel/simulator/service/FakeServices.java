@@ -1,8 +1,8 @@
 package dev.semel.simulator.service;
 
-import dev.semel.engine.port.Destination;
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.Sender;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.Sender;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;
@@ -118,7 +118,7 @@ public final class FakeServices {
   }
 
   /** Gives an attempt the number by which the checkers know it. */
-  ObservedCall number(DestinationChannel channel, dev.semel.engine.port.EffectCall effect) {
+  ObservedCall number(DestinationChannel channel, dev.semel.primary.port.EffectCall effect) {
     return new ObservedCall(
         ++calls,
         Provider.named(channel.destination().name()),

@@ -1,10 +1,10 @@
 package dev.semel.simulator.service;
 
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.EffectCall.Fenced;
-import dev.semel.engine.port.Range;
-import dev.semel.engine.port.ReceiverTime;
-import dev.semel.engine.port.Result;
+import dev.semel.format.Range;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall.Fenced;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
 import dev.semel.receiver.Answer;
 import dev.semel.receiver.Call;
 import dev.semel.receiver.ClockTime;
@@ -230,8 +230,8 @@ final class FencedService {
     ledger.record(call, outcome.status(), answer(outcome).succeeded());
   }
 
-  private static dev.semel.engine.port.ServiceAnswer answer(Outcome outcome) {
-    return new dev.semel.engine.port.ServiceAnswer(
+  private static dev.semel.format.ServiceAnswer answer(Outcome outcome) {
+    return new dev.semel.format.ServiceAnswer(
         outcome.status() < 300, outcome.status(), new byte[0]);
   }
 

@@ -2,7 +2,7 @@ package dev.semel.simulator.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.engine.port.Result.Response;
+import dev.semel.primary.port.Result.Response;
 import dev.semel.simulator.world.Prng;
 import java.util.Arrays;
 import java.util.Map;

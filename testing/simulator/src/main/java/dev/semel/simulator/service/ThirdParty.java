@@ -1,7 +1,7 @@
 package dev.semel.simulator.service;
 
-import dev.semel.engine.port.DestinationChannel;
-import dev.semel.engine.port.Result.Response;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.Result.Response;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.ObservedCall;

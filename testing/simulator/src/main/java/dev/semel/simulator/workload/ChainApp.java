@@ -10,7 +10,7 @@ import dev.semel.api.Refusal;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
-import dev.semel.engine.port.Destination;
+import dev.semel.primary.port.Destination;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.Decision.Cause;

@@ -1,7 +1,7 @@
 package dev.semel.simulator.workload;
 
 import dev.semel.client.Keys;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.ClientCommand;
 import dev.semel.simulator.world.Prng;

@@ -1,7 +1,7 @@
 package dev.semel.simulator.workload;
 
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.ClientCommand;

@@ -1,9 +1,9 @@
 package dev.semel.simulator.workload;
 
-import dev.semel.engine.report.EffectReport;
-import dev.semel.engine.report.EffectReport.State;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.report.EffectReport.State;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;

@@ -6,7 +6,7 @@ import dev.semel.client.Callback;
 import dev.semel.client.SemelClient;
 import dev.semel.client.SemelException;
 import dev.semel.client.routing.ClientLoop;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.ClientCall;
 import dev.semel.simulator.history.ClientCommand;

@@ -1,9 +1,9 @@
 package dev.semel.simulator.workload;
 
-import dev.semel.engine.report.DestinationReport;
-import dev.semel.engine.report.PrimaryReport;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.report.DestinationReport;
+import dev.semel.primary.report.PrimaryReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Provider;

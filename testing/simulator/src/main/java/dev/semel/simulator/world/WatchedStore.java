@@ -1,6 +1,6 @@
 package dev.semel.simulator.world;
 
-import dev.semel.engine.entry.RowKey;
+import dev.semel.format.RowKey;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.KeyPage;
 import dev.semel.rows.Row;

@@ -3,9 +3,9 @@ package dev.semel.simulator.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.semel.engine.port.EffectId;
-import dev.semel.engine.request.GroupReply;
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.format.EffectId;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.Checker;

@@ -2,7 +2,7 @@ package dev.semel.simulator.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.engine.request.GroupRequest;
+import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.ClientCommand;
 import dev.semel.simulator.history.History;

@@ -1,0 +1,15 @@
+package dev.semel.app;
+
+/** The bounds on what goes into one run of a handler, and on what comes out of it. */
+public final class HandlerLimits {
+  /** The largest body of a command. */
+  public static final int BODY_BYTES = 256 << 10;
+
+  /** The most that one run of a handler may write, emit and reply, in all. */
+  public static final int DECISION_BYTES = 1 << 20;
+
+  /** The most effects that one run of a handler may emit. */
+  public static final int EFFECTS_PER_HANDLER = 64;
+
+  private HandlerLimits() {}
+}

@@ -1,0 +1,80 @@
+package dev.semel.app;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+
+/** The stack that a handler shares with the engine's code that it calls. */
+public final class HandlerStack {
+  /** Far more than a look-up takes, even one that loads and initialises classes. */
+  private static final int ROOM_BYTES = 128 << 10;
+
+  private static final Runnable LARGE_FRAME = largeFrame();
+
+  private HandlerStack() {}
+
+  /**
+   * Throws a {@link StackOverflowError} now if one could otherwise strike within the engine. There
+   * it could leave an index half changed, or break a class for good by ending its initialiser.
+   */
+  public static void requireRoom() {
+    LARGE_FRAME.run();
+  }
+
+  /** A class whose static initialiser throws can never be used again, so nothing may unwind one. */
+  public static boolean isInInitialiser() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(it -> it.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME)));
+  }
+
+  /**
+   * A method with {@link #ROOM_BYTES} of local variables, which Java source cannot well express. On
+   * entry the JVM checks that they would fit, even in compiled code, since that may have to go back
+   * to the interpreter at a call. It takes 40 ns, where a recursion as deep takes 9 µs.
+   */
+  private static Runnable largeFrame() {
+    byte[] bytes =
+        ClassFile.of()
+            .build(
+                ClassDesc.of(HandlerStack.class.getPackageName(), "LargeFrame"),
+                type ->
+                    type.withInterfaceSymbols(ClassDesc.of(Runnable.class.getName()))
+                        .withMethodBody(
+                            INIT_NAME,
+                            MTD_void,
+                            ClassFile.ACC_PUBLIC,
+                            code ->
+                                code.aload(0)
+                                    .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                    .return_())
+                        .withMethodBody(
+                            "run",
+                            MTD_void,
+                            ClassFile.ACC_PUBLIC,
+                            code ->
+                                code.iconst_0()
+                                    .istore(ROOM_BYTES / Long.BYTES)
+                                    // This is a cheap call that no compiler can leave out.
+                                    .aload(0)
+                                    .invokestatic(
+                                        ClassDesc.of("java.lang.Thread"),
+                                        "holdsLock",
+                                        MethodTypeDesc.of(CD_boolean, CD_Object))
+                                    .pop()
+                                    .return_()));
+    try {
+      return (Runnable) MethodHandles.lookup().defineClass(bytes).getConstructor().newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the class with the large frame cannot be made", e);
+    }
+  }
+}

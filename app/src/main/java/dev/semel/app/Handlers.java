@@ -1,0 +1,181 @@
+package dev.semel.app;
+
+import dev.semel.api.Application;
+import dev.semel.api.CommandHandler;
+import dev.semel.api.Outcome;
+import dev.semel.api.OutcomeHandler;
+import dev.semel.api.QueryHandler;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.app.json.Unicode;
+import dev.semel.app.json.ValueJson;
+import dev.semel.format.AppKey;
+import dev.semel.format.Intent;
+import dev.semel.format.ServiceAnswer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One application's handlers, by name, and the rules for running them. A primary and the test kit
+ * both use it. It does not change once it has been made.
+ */
+public final class Handlers {
+  /** A command's declaration. Its destinations are sorted. */
+  public record Command<I>(Class<I> input, List<String> destinations, CommandHandler<I> handler) {
+    public Object run(Transaction transaction) {
+      return Handlers.run(handler, input, transaction);
+    }
+  }
+
+  /** Why no handler can be given a request. If it is not too large, it is malformed. */
+  public record BadRequest(boolean tooLarge, String detail) {}
+
+  private record GivenOutcome(Transaction transaction, ServiceAnswer answer, String context)
+      implements Outcome {
+    @Override
+    public boolean succeeded() {
+      return answer.succeeded();
+    }
+
+    @Override
+    public int status() {
+      return answer.status();
+    }
+
+    @Override
+    public boolean truncated() {
+      return answer.truncated();
+    }
+
+    @Override
+    public <T> T body(Class<T> type) {
+      HandlerStack.requireRoom();
+      return WriteSet.given(transaction, ValueJson.readAnswer(answer.body(), type));
+    }
+  }
+
+  /**
+   * What an outcome handler may call: any destination. The command's declaration is not stored with
+   * its effects, and refusing here would strand a chain of calls that has already begun.
+   */
+  public static final @Nullable List<String> OUTCOME_DESTINATIONS = null;
+
+  private static final int LONGEST_KEY = 1024;
+  private static final byte[] NO_REPLY = new byte[0];
+
+  private final String app;
+  private final Map<String, Command<?>> commands = new HashMap<>();
+  private final Map<String, QueryHandler> queries = new HashMap<>();
+  private final Map<String, OutcomeHandler> outcomes = new HashMap<>();
+
+  public Handlers(Application application, Settings settings, Set<String> allDestinations) {
+    app = application.name();
+    HandlerStack.requireRoom(); // Its class must not be initialised on a handler's stack.
+    application.register(
+        new Registry() {
+          @Override
+          public <I> void command(
+              String name, Class<I> input, Set<String> destinations, CommandHandler<I> handler) {
+            add(
+                commands,
+                "command",
+                name,
+                new Command<>(input, destinations.stream().sorted().toList(), handler));
+          }
+
+          @Override
+          public void query(String name, QueryHandler handler) {
+            add(queries, "query", name, handler);
+          }
+
+          @Override
+          public void outcome(String name, OutcomeHandler handler) {
+            add(outcomes, "outcome handler", name, handler);
+          }
+
+          @Override
+          public Set<String> destinations() {
+            return allDestinations;
+          }
+        },
+        settings);
+  }
+
+  /** Binds a command's input, and gives it to its handler. */
+  public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
+    return handler.handle(
+        transaction,
+        WriteSet.given(transaction, ValueJson.readInput(transaction.rawInput(), input)));
+  }
+
+  /** Why a request with this key and body cannot be given to any handler; or null. */
+  public static @Nullable BadRequest check(String key, int bodyBytes) {
+    if (key.isEmpty() || key.codePointCount(0, key.length()) > LONGEST_KEY) {
+      return new BadRequest(false, "a key has 1 to " + LONGEST_KEY + " characters");
+    } else if (!Unicode.isWellFormed(key)) {
+      return new BadRequest(false, "the key has half of a surrogate pair");
+    } else if (bodyBytes > HandlerLimits.BODY_BYTES) {
+      return new BadRequest(
+          true, "a command's body has at most " + HandlerLimits.BODY_BYTES + " bytes");
+    }
+    return null;
+  }
+
+  /**
+   * The app key for one of this application's keys. It shares this object's name string, which is
+   * quicker to look up than a request's copy.
+   */
+  public AppKey appKey(String key) {
+    return AppKey.of(app, key);
+  }
+
+  public @Nullable Command<?> command(String name) {
+    return commands.get(name);
+  }
+
+  /** A query, ready to run. Each run gets its own copy of the parameters. */
+  public @Nullable Function<Transaction, Object> query(
+      String name, Map<String, String> parameters) {
+    QueryHandler handler = queries.get(name);
+    return handler == null
+        ? null
+        : records -> handler.handle(WriteSet.readOnly(records), new LinkedHashMap<>(parameters));
+  }
+
+  /** The outcome handler that an effect names, ready to run on this answer. */
+  public @Nullable Function<Transaction, Object> outcome(Intent effect, ServiceAnswer answer) {
+    OutcomeHandler handler = outcomes.get(effect.handler());
+    if (handler == null) {
+      return null;
+    }
+    return transaction -> {
+      handler.handle(transaction, new GivenOutcome(transaction, answer, effect.context()));
+      return NO_REPLY;
+    };
+  }
+
+  public static String noneNamed(String app) {
+    return "no application is named " + app;
+  }
+
+  /** Says that the application has no handler of some kind, such as "query", with this name. */
+  public String lacks(String kind, String name) {
+    return app + " has no " + kind + " named " + name;
+  }
+
+  private <H> void add(Map<String, H> handlers, String kind, String name, H handler) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("application " + app + " has a " + kind + " with no name");
+    }
+    if (handlers.putIfAbsent(name, handler) != null) {
+      throw new IllegalArgumentException(
+          "application " + app + " declares the " + kind + " " + name + " twice");
+    }
+  }
+}

@@ -1,0 +1,388 @@
+package dev.semel.app;
+
+import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
+import dev.semel.api.Transaction;
+import dev.semel.app.json.MalformedInput;
+import dev.semel.app.json.PartlyKnownRecords;
+import dev.semel.app.json.Unicode;
+import dev.semel.app.json.ValueJson;
+import dev.semel.format.AppKey;
+import dev.semel.format.Intent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a handler has decided so far, and the rules that it is held to. A primary and the
+ * test kit each lay it over their own records, so a handler meets the same rules in both.
+ *
+ * <p>Only the thread that runs the handler may use the records. Each use holds a lock and runs none
+ * of the application's code, so once {@link #decide} has returned, a run that goes on elsewhere can
+ * reach neither the owner's rows nor a later run.
+ *
+ * @param <R> how the owner finds a record again, when it applies the writes
+ */
+public abstract class WriteSet<R> implements Transaction {
+  public static final byte[] NO_INPUT = new byte[0];
+  private static final int USUAL_EFFECTS = 6;
+  private static final int USUAL_RECORDS = 6;
+
+  /**
+   * The loop writes this, so it shares no class, and thus no lock, with an application's values.
+   */
+  record RefusalReply(String detail) {}
+
+  /** An effect that the handler has emitted. */
+  public record Emitted(String destination, Intent intent) {}
+
+  /**
+   * A record that the handler has read or written.
+   *
+   * @param value what was written; null for a delete
+   * @param lifetime null if what was written never expires
+   */
+  public record Touched<R>(
+      String name,
+      R row,
+      boolean isWritten,
+      byte @Nullable [] value,
+      @Nullable Duration lifetime) {}
+
+  /** The handler has this object, and could hang while it holds its monitor. */
+  private final Object lock = new Object();
+
+  public final AppKey appKey;
+  private final byte[] input;
+  private final @Nullable Collection<String> allowedDestinations;
+
+  /** In the order of their first use. */
+  private final List<Touched<R>> records = new ArrayList<>(USUAL_RECORDS);
+
+  /** The places of the records after the usual few, which are searched in order. */
+  private Map<String, Integer> laterPlaces = Map.of();
+
+  private final PartlyKnownRecords partlyKnown = new PartlyKnownRecords();
+  private final ReadLimit readLimit;
+  private List<Emitted> emitted = List.of();
+  private long decidedBytes;
+
+  private boolean ended;
+  private BooleanSupplier isOnOwnThread = () -> true;
+
+  /** A broken rule that fails the run, even if the handler catches it. */
+  private @Nullable RuntimeException violation;
+
+  /** The handler's own copy of the input, which it may change. */
+  private byte @Nullable [] rawInput;
+
+  /**
+   * Begins a run. This object is never used for another, because a handler may keep it.
+   *
+   * @param allowedDestinations null allows all
+   * @param mostRunBytes what the records of one run may come to
+   */
+  protected WriteSet(
+      AppKey appKey,
+      byte[] input,
+      @Nullable Collection<String> allowedDestinations,
+      long mostRunBytes) {
+    readLimit = new ReadLimit(partlyKnown, mostRunBytes);
+    this.appKey = appKey;
+    this.input = input;
+    this.allowedDestinations = allowedDestinations;
+  }
+
+  /** Called once for each name that the handler uses. */
+  protected abstract R find(String name);
+
+  /** A copy of the value from before this run, or null. */
+  protected abstract byte @Nullable [] read(R row);
+
+  protected abstract boolean hasDestination(String name);
+
+  /** Applies the owner's own rules to an effect for a destination that it has. */
+  protected void admit(String destination, boolean choosesKey) {}
+
+  /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
+  public boolean isInTheStore() {
+    return false;
+  }
+
+  /** Runs the handler, and returns its reply as JSON. */
+  public final byte[] decide(Function<Transaction, Object> handler) {
+    try {
+      byte[] reply = ValueJson.write(handler.apply(this));
+      spend(reply.length);
+      return reply;
+    } finally {
+      endAndCheck();
+    }
+  }
+
+  /**
+   * Makes any use of the records fail the run, unless it passes this test. The engine knows no
+   * threads, so whoever runs an application's handler calls this first.
+   */
+  public final void confine(BooleanSupplier isOnHandlersThread) {
+    synchronized (lock) {
+      isOnOwnThread = isOnHandlersThread;
+    }
+  }
+
+  /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
+  public final byte[] replyTo(Refusal refusal) {
+    byte[] reply = ValueJson.write(new RefusalReply(refusal.detail()));
+    checkWithinLimit(reply.length);
+    return reply;
+  }
+
+  /** Notes a value that came from outside, so that it passes for no edited record. */
+  static <T> T given(Transaction transaction, T value) {
+    if (transaction instanceof WriteSet<?> run && run.isOnOwnThread()) {
+      run.partlyKnown.onGiven(value);
+    }
+    return value;
+  }
+
+  /** Notes that the run is a query's. */
+  static Transaction readOnly(Transaction transaction) {
+    if (transaction instanceof WriteSet<?> run) {
+      run.partlyKnown.onReadOnly();
+    }
+    return transaction;
+  }
+
+  private boolean isOnOwnThread() {
+    synchronized (lock) {
+      return isOnOwnThread.getAsBoolean();
+    }
+  }
+
+  public final List<Touched<R>> records() {
+    return records;
+  }
+
+  public final List<Emitted> emitted() {
+    return emitted;
+  }
+
+  @Override
+  public final String key() {
+    return appKey.key();
+  }
+
+  @Override
+  public final <T> Optional<T> get(String name, Class<T> type) {
+    HandlerStack.requireRoom();
+    byte[] stored = copyOf(name);
+    if (stored == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        type == byte[].class
+            ? partlyKnown.read(name, stored, type)
+            : readLimit.read(name, stored, type));
+  }
+
+  @Override
+  public final void put(String name, Object value) {
+    write(name, toRecord(name, value), null);
+  }
+
+  @Override
+  public final void put(String name, Object value, Duration lifetime) {
+    if (!lifetime.isPositive()) {
+      throw new IllegalArgumentException("a record's lifetime must be above zero");
+    }
+    write(name, toRecord(name, value), lifetime);
+  }
+
+  @Override
+  public final void delete(String name) {
+    HandlerStack.requireRoom();
+    write(name, null, null);
+    readLimit.onDeleted(name);
+  }
+
+  @Override
+  public final void emit(Effect effect) {
+    HandlerStack.requireRoom();
+    add(effect, effect.body() instanceof byte[] own ? own : ValueJson.write(effect.body()));
+  }
+
+  @Override
+  public final void check(Effect effect) {
+    synchronized (lock) {
+      HandlerStack.requireRoom();
+      checkRunning();
+      String destination = effect.destination();
+      if (!hasDestination(destination)) {
+        throw new IllegalArgumentException("the cluster has no destination named " + destination);
+      }
+      if (allowedDestinations != null && !allowedDestinations.contains(destination)) {
+        throw new IllegalArgumentException(
+            "the command does not declare the destination " + destination);
+      }
+      admit(destination, effect.idempotencyKey() != null);
+    }
+  }
+
+  private void add(Effect effect, byte[] json) {
+    synchronized (lock) {
+      check(effect);
+      int most = HandlerLimits.EFFECTS_PER_HANDLER;
+      if (emitted.size() == most) {
+        throw violated(new OverLimit("a handler may emit at most " + most + " effects"));
+      }
+      String handler = Objects.requireNonNullElse(effect.handler(), "");
+      byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
+      String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
+      Intent intent = new Intent(handler, effect.context(), effect.path(), body, key);
+      spend(
+          utf8Length("an outcome handler's name", handler)
+              + utf8Length("an effect's context", intent.context())
+              + intent.path().length()
+              + key.length()
+              + intent.body().length);
+      if (emitted.isEmpty()) {
+        emitted = new ArrayList<>(USUAL_EFFECTS);
+      }
+      emitted.add(new Emitted(effect.destination(), intent));
+    }
+  }
+
+  @Override
+  public final byte[] rawInput() {
+    synchronized (lock) {
+      if (rawInput == null) {
+        rawInput = input.clone();
+      }
+      return rawInput;
+    }
+  }
+
+  @Override
+  public final byte[] toJson(Object value) {
+    HandlerStack.requireRoom();
+    return ValueJson.write(value);
+  }
+
+  private byte[] toRecord(String name, Object value) {
+    HandlerStack.requireRoom();
+    checkRunning();
+    readLimit.checkWrite(name, value);
+    return partlyKnown.write(name, value);
+  }
+
+  /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */
+  private byte[] sharedCopy(byte[] body) {
+    byte[] last = emitted.isEmpty() ? null : emitted.getLast().intent().body();
+    return last != null && Arrays.equals(body, last) ? last : body.clone();
+  }
+
+  private byte @Nullable [] copyOf(String name) {
+    synchronized (lock) {
+      Touched<R> record = records.get(touch(name));
+      if (!record.isWritten) {
+        return read(record.row);
+      }
+      return record.value == null ? null : record.value.clone();
+    }
+  }
+
+  private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
+    synchronized (lock) {
+      int index = touch(name);
+      spend(value == null ? 0 : value.length);
+      records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
+    }
+  }
+
+  /** The record's place in {@link #records}, or the next one if the run has not used it. */
+  private int placeOf(String name) {
+    for (int i = 0; i < Math.min(records.size(), USUAL_RECORDS); i++) {
+      if (records.get(i).name.equals(name)) {
+        return i;
+      }
+    }
+    return laterPlaces.getOrDefault(name, records.size());
+  }
+
+  /** Returns the record's place in {@link #records}. */
+  private int touch(String name) {
+    checkRunning();
+    int index = placeOf(name);
+    if (index == records.size()) {
+      spend(appKey.prefix().length + utf8Length("a record's name", name));
+      records.add(new Touched<>(name, find(name), false, null, null));
+      if (index >= USUAL_RECORDS) {
+        laterPlaces = index == USUAL_RECORDS ? new HashMap<>() : laterPlaces;
+        laterPlaces.put(name, index);
+      }
+    }
+    return index;
+  }
+
+  /** Refuses text that UTF-8 cannot hold. It would be stored with a '?', as some other text is. */
+  private static long utf8Length(String what, String text) {
+    int length = Unicode.utf8Length(text);
+    if (length == Unicode.MALFORMED) {
+      // Such text nearly always comes from a client, so a command gets 400 and the reason.
+      throw new MalformedInput(what + " has half of a surrogate pair");
+    }
+    return length;
+  }
+
+  private void spend(long bytes) {
+    decidedBytes += bytes;
+    checkWithinLimit(decidedBytes);
+  }
+
+  private void checkWithinLimit(long bytes) {
+    int most = HandlerLimits.DECISION_BYTES;
+    if (bytes > most) {
+      throw new OverLimit("a handler may write, emit and reply at most " + most + " bytes");
+    }
+  }
+
+  private void checkRunning() {
+    synchronized (lock) {
+      if (ended) {
+        throw new IllegalStateException("a handler's records cannot be used after it has returned");
+      } else if (!isOnOwnThread.getAsBoolean()) {
+        throw violated(
+            new IllegalStateException(
+                "a handler's records can be used only on its own thread, not in a parallel stream"
+                    + " or another task"));
+      }
+    }
+  }
+
+  /** Returns what to throw. The handler gets a wrapper, so it can add nothing to what is logged. */
+  private RuntimeException violated(RuntimeException rule) {
+    if (violation == null) {
+      violation = rule;
+    }
+    return new IllegalStateException(rule.getMessage());
+  }
+
+  /** Refuses every later use of the records, on whichever thread the handler may still run. */
+  private void endAndCheck() {
+    synchronized (lock) {
+      ended = true;
+      if (violation != null) {
+        throw violation;
+      }
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.semel.app.json;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals with a field that stands under two of its names. An input is refused, as for any repeated
+ * field. A record has both if a jar that knew only one name wrote that, and kept the other after
+ * it. So the first holds, unless it is unset, which is how that jar read the field.
+ */
+final class Aliases extends BeanDeserializerModifier {
+  private static final long serialVersionUID = 1;
+
+  private final JsonSource source;
+
+  Aliases(JsonSource source) {
+    this.source = source;
+  }
+
+  static List<String> of(BeanPropertyDefinition property) {
+    AnnotatedMember member = property.getPrimaryMember();
+    JsonAlias aliases = member == null ? null : member.getAnnotation(JsonAlias.class);
+    return aliases == null ? List.of() : List.of(aliases.value());
+  }
+
+  @Override
+  public JsonDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
+    Map<String, String> fields = new HashMap<>();
+    for (BeanPropertyDefinition property : description.findProperties()) {
+      of(property).forEach(alias -> fields.put(alias, property.getName()));
+    }
+    description.findProperties().forEach(property -> fields.remove(property.getName()));
+    boolean mayIgnoreCase = source == JsonSource.INPUT && standard instanceof BeanDeserializerBase;
+    // Jackson can construct an inner class only if it sees its own deserializer.
+    return (fields.isEmpty() && !mayIgnoreCase) || description.isNonStaticInnerClass()
+        ? standard
+        : new Checked(standard, fields, source);
+  }
+
+  private static final class Checked extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    private final transient Map<String, String> fieldsByAlias;
+    private final JsonSource source;
+
+    Checked(JsonDeserializer<?> standard, Map<String, String> fieldsByAlias, JsonSource source) {
+      super(standard);
+      this.fieldsByAlias = fieldsByAlias;
+      this.source = source;
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+      return new Checked(standard, fieldsByAlias, source);
+    }
+
+    /** The field that holds an object may say that its names ignore case. */
+    @Override
+    public JsonDeserializer<?> createContextual(
+        DeserializationContext context, @Nullable BeanProperty property)
+        throws JsonMappingException {
+      JsonDeserializer<?> checked = super.createContextual(context, property);
+      return fieldsByAlias.isEmpty() && !ignoresCase(checked.getDelegatee())
+          ? checked.getDelegatee()
+          : checked;
+    }
+
+    private static boolean ignoresCase(JsonDeserializer<?> standard) {
+      return standard instanceof BeanDeserializerBase bean && bean.isCaseInsensitive();
+    }
+
+    private String fieldNamed(String name) {
+      SettableBeanProperty property =
+          ignoresCase(_delegatee) ? ((BeanDeserializerBase) _delegatee).findProperty(name) : null;
+      return property == null ? fieldsByAlias.getOrDefault(name, name) : property.getName();
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.FIELD_NAME)) {
+        return super.deserialize(parser, context);
+      }
+      TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
+      Set<Integer> overruled = overruledIn(object);
+      if (overruled.isEmpty()) {
+        return super.deserialize(object.asParserOnFirstToken(), context);
+      } else if (source == JsonSource.INPUT) {
+        throw new JsonParseException(parser, "Duplicate field");
+      }
+      TokenBuffer rest = context.bufferForInputBuffering(parser);
+      try (JsonParser fields = object.asParserOnFirstToken()) {
+        rest.writeStartObject();
+        for (int i = 0; fields.nextFieldName() != null; i++) {
+          if (overruled.contains(i)) {
+            fields.nextToken();
+            fields.skipChildren();
+          } else {
+            rest.copyCurrentStructure(fields);
+          }
+        }
+        rest.writeEndObject();
+      }
+      return super.deserialize(rest.asParserOnFirstToken(), context);
+    }
+
+    /** The positions of the fields that give way to one with another of their names. */
+    private Set<Integer> overruledIn(TokenBuffer object) throws IOException {
+      record Holder(int position, String name, boolean isUnset) {}
+      Map<String, Holder> holders = new HashMap<>();
+      Set<Integer> overruled = new HashSet<>();
+      try (JsonParser fields = object.asParserOnFirstToken()) {
+        for (int i = 0; fields.nextFieldName() != null; i++) {
+          Holder next = new Holder(i, fields.currentName(), skipValue(fields));
+          String field = fieldNamed(next.name);
+          Holder first = holders.putIfAbsent(field, next);
+          if (first != null && !first.name.equals(next.name)) {
+            overruled.add(first.isUnset ? first.position : i);
+            holders.put(field, first.isUnset ? next : first);
+          }
+        }
+      }
+      return overruled;
+    }
+
+    /** Returns whether the value was null, false, zero or empty. */
+    private static boolean skipValue(JsonParser fields) throws IOException {
+      JsonToken first = fields.nextToken();
+      int tokens = 0;
+      for (int depth = first.isStructStart() ? 1 : 0; depth > 0; tokens++) {
+        JsonToken next = fields.nextToken();
+        depth += next.isStructStart() ? 1 : next.isStructEnd() ? -1 : 0;
+      }
+      return switch (first) {
+        case VALUE_NULL, VALUE_FALSE -> true;
+        case VALUE_STRING -> fields.getTextLength() == 0;
+        case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> fields.getText().matches("0(\\.0+)?");
+        default -> tokens == 1;
+      };
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.semel.app.json;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import java.lang.annotation.Annotation;
+import org.jspecify.annotations.Nullable;
+
+/** How Jackson's annotations apply to stored records. */
+class RecordAnnotations extends JacksonAnnotationIntrospector {
+  private static final long serialVersionUID = 1;
+
+  /** With {@code ignoreUnknown}, Jackson would not report a field to {@link UnknownFields}. */
+  @Override
+  public JsonIgnoreProperties.Value findPropertyIgnoralByName(
+      MapperConfig<?> config, Annotated annotated) {
+    return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+  }
+
+  /** A time's zone ID is stored in ISO 8601, which would take the place of its pattern. */
+  @Override
+  public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
+    JsonFormat.Value format = super.findFormat(annotated);
+    return format != null && format.hasPattern()
+        ? format.withoutFeature(JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID)
+        : format;
+  }
+
+  /** A node cannot see a jar's other annotations, so the test kit must not see them either. */
+  @Override
+  protected <A extends Annotation> @Nullable A _findAnnotation(Annotated annotated, Class<A> kind) {
+    return OwnJackson.isForeign(kind) ? null : super._findAnnotation(annotated, kind);
+  }
+}

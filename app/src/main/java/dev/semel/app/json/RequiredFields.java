@@ -1,0 +1,145 @@
+package dev.semel.app.json;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.deser.std.StdDeserializer;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.io.IOException;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes each component of an input record required and not null, unless it is {@code @Nullable}.
+ */
+final class RequiredFields extends JacksonAnnotationIntrospector {
+  private static final long serialVersionUID = 1;
+
+  @Override
+  public @Nullable Boolean hasRequiredMarker(AnnotatedMember member) {
+    RecordComponent component = componentOf(member);
+    return component == null
+        ? super.hasRequiredMarker(member)
+        : Boolean.valueOf(
+            Boolean.TRUE.equals(super.hasRequiredMarker(member))
+                || (!isNullable(component) && !isIgnored(component)));
+  }
+
+  /** Jackson would give an ignored component null, which an input's primitives refuse. */
+  @Override
+  public @Nullable Object findDeserializer(Annotated annotated) {
+    RecordComponent component = componentOf(annotated);
+    return component != null && isIgnored(component) && component.getType().isPrimitive()
+        ? new Zero(component.getType())
+        : super.findDeserializer(annotated);
+  }
+
+  @Override
+  public JsonSetter.Value findSetterInfo(Annotated annotated) {
+    RecordComponent component = componentOf(annotated);
+    if (component != null && isIgnored(component)) {
+      return JsonSetter.Value.forValueNulls(Nulls.SET);
+    }
+    return component == null
+        ? super.findSetterInfo(annotated)
+        : JsonSetter.Value.construct(
+                isNullable(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component))
+            .withOverrides(super.findSetterInfo(annotated));
+  }
+
+  /** Free-form JSON, bound as a map or list of objects, may hold nulls. */
+  private static Nulls contentNulls(RecordComponent component) {
+    return component.getGenericType().getTypeName().endsWith("java.lang.Object>")
+            || hasNullableElements(component.getAnnotatedType())
+        ? Nulls.SET
+        : Nulls.FAIL;
+  }
+
+  /** Jackson has one rule for all the depths of a field, so each must allow nulls. */
+  private static boolean hasNullableElements(AnnotatedType type) {
+    if (!(type instanceof AnnotatedParameterizedType generic)) {
+      return false;
+    }
+    AnnotatedType element = List.of(generic.getAnnotatedActualTypeArguments()).getLast();
+    return hasNullable(element)
+        && (!(element instanceof AnnotatedParameterizedType) || hasNullableElements(element));
+  }
+
+  private static @Nullable RecordComponent componentOf(Annotated annotated) {
+    if (annotated instanceof AnnotatedParameter parameter
+        && parameter.getDeclaringClass().isRecord()) {
+      RecordComponent[] components = parameter.getDeclaringClass().getRecordComponents();
+      if (parameter.getOwner().getParameterCount() == components.length) {
+        // A creator may take the components in another order.
+        JsonProperty named = parameter.getAnnotation(JsonProperty.class);
+        return Arrays.stream(components)
+            .filter(it -> named != null && named.value().equals(nameOf(it)))
+            .findFirst()
+            .orElse(components[parameter.getIndex()]);
+      }
+    }
+    return null;
+  }
+
+  private static String nameOf(RecordComponent component) {
+    JsonProperty named = component.getAccessor().getAnnotation(JsonProperty.class);
+    return Property.nameIn(named, component.getName());
+  }
+
+  /** An input cannot set such a component, so it must not have to. */
+  private static boolean isIgnored(RecordComponent component) {
+    JsonIgnore ignore = component.getAccessor().getAnnotation(JsonIgnore.class);
+    JsonProperty property = component.getAccessor().getAnnotation(JsonProperty.class);
+    JsonIgnoreProperties listed =
+        component.getDeclaringRecord().getAnnotation(JsonIgnoreProperties.class);
+    return (ignore != null && ignore.value())
+        || (property != null && property.access() == JsonProperty.Access.READ_ONLY)
+        || JsonIgnoreProperties.Value.from(listed)
+            .findIgnoredForDeserialization()
+            .contains(component.getName());
+  }
+
+  private static boolean isNullable(RecordComponent component) {
+    return hasNullable(component.getAnnotatedType()) || hasNullable(component.getAccessor());
+  }
+
+  /** By simple name, so that any library's annotation will do. */
+  private static boolean hasNullable(AnnotatedElement element) {
+    return Arrays.stream(element.getAnnotations())
+        .anyMatch(annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+  }
+
+  /** Gives a primitive its default, whatever the input says. */
+  private static final class Zero extends StdDeserializer<Object> {
+    private static final long serialVersionUID = 1;
+
+    Zero(Class<?> primitive) {
+      super(primitive);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      parser.skipChildren();
+      return getNullValue(context);
+    }
+
+    @Override
+    public Object getNullValue(DeserializationContext context) {
+      return ClassUtil.defaultValue(handledType());
+    }
+  }
+}

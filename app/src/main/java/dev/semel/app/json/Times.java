@@ -1,0 +1,204 @@
+package dev.semel.app.json;
+
+import static java.time.temporal.ChronoField.DAY_OF_MONTH;
+import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
+import static java.time.temporal.ChronoField.YEAR;
+import static java.time.temporal.ChronoField.YEAR_OF_ERA;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanProperty;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.Month;
+import java.time.OffsetDateTime;
+import java.time.Year;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A time, for which a bare number does not say what it counts. */
+final class Times extends DelegatingDeserializer {
+  private static final long serialVersionUID = 1;
+
+  private static final Set<Class<?>> INSTANTS =
+      Set.of(Instant.class, OffsetDateTime.class, ZonedDateTime.class);
+  private static final Set<Class<?>> OTHER_TIMES =
+      Set.of(Duration.class, LocalDate.class, LocalDateTime.class, Date.class);
+  private static final Pattern NUMERAL = Pattern.compile("\\s*[-+]?[0-9]+(\\.[0-9]*)?\\s*");
+
+  /** As seconds this is the year 5138, and as milliseconds 1973. */
+  private static final double MOST_EPOCH_SECONDS = 1e11;
+
+  private final JsonSource source;
+  private final JsonFormat.Value format;
+
+  Times(JsonDeserializer<?> standard, JsonSource source, JsonFormat.Value format) {
+    super(standard);
+    this.source = source;
+    this.format = format;
+  }
+
+  static boolean isTime(Class<?> type, JsonSource source) {
+    // A record may hold an input that an earlier release took, and must read as it did then.
+    return INSTANTS.contains(type)
+        || OTHER_TIMES.contains(type)
+        || (source != JsonSource.RECORD
+            && isDateOrCalendar(type)
+            && ApplicationTypes.of(type).isEmpty());
+  }
+
+  private static boolean isDateOrCalendar(Class<?> type) {
+    return Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type);
+  }
+
+  @Override
+  protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+    return new Times(standard, source, format);
+  }
+
+  @Override
+  public JsonDeserializer<?> createContextual(
+      DeserializationContext context, @Nullable BeanProperty property) throws JsonMappingException {
+    JsonDeserializer<?> bound = super.createContextual(context, property);
+    return new Times(
+        bound.getDelegatee(), source, findFormatOverrides(context, property, handledType()));
+  }
+
+  @Override
+  public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
+      throws IOException {
+    boolean numeric =
+        parser.currentToken().isNumeric()
+            || (parser.hasToken(JsonToken.VALUE_STRING)
+                && NUMERAL.matcher(parser.getText()).matches());
+    if (numeric && !formatSaysWhatItCounts(parser) && !isEpochSeconds(parser)) {
+      return context.reportInputMismatch(
+          this,
+          "the number %s could mean more than one %s; bind it as a number, or use @JsonFormat",
+          parser.getText(),
+          handledType().getSimpleName());
+    }
+    if (source == JsonSource.INPUT
+        && !format.hasPattern()
+        && saysMoreThanItsType(parser.getText().strip())) {
+      return context.reportInputMismatch(this, "a zone or a time of day would be dropped");
+    }
+    try {
+      if (numeric && !fits(parser)) {
+        throw NumberBounds.outOfRange(parser, handledType());
+      }
+      if (numeric && isEpochMillis(parser)) {
+        return super.deserialize(asSeconds(parser, context), context);
+      }
+      String text = parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText().strip() : null;
+      Object time = super.deserialize(parser, context);
+      // A record may hold an input that an earlier release took, and must read as it did then.
+      if (source != JsonSource.RECORD && text != null && namesNoDay(text, context)) {
+        return context.reportInputMismatch(this, "the month of %s has no such day", text);
+      }
+      return time;
+    } catch (DateTimeException | ArithmeticException | NumberFormatException beyondItsType) {
+      throw NumberBounds.outOfRange(parser, handledType());
+    }
+  }
+
+  /** Whether the application's own {@code @JsonFormat} says what this number means. */
+  private boolean formatSaysWhatItCounts(JsonParser parser) {
+    // A duration's pattern is its unit. Any other pattern is for text, whose digits count nothing.
+    boolean patternApplies =
+        handledType() == Duration.class || parser.hasToken(JsonToken.VALUE_STRING);
+    return (format.hasPattern() && patternApplies)
+        || format.getShape().isNumeric()
+        || format.getShape() == JsonFormat.Shape.ARRAY
+        || format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) != null
+        || format.getFeature(Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS) != null;
+  }
+
+  /**
+   * Under a numeric shape Jackson may write milliseconds, and reads seconds, which is what most
+   * providers send. Its size tells which a number is, unless the format names the unit.
+   */
+  private boolean isEpochMillis(JsonParser parser) throws IOException {
+    return INSTANTS.contains(handledType())
+        && !(format.hasPattern() && parser.hasToken(JsonToken.VALUE_STRING))
+        && format.getFeature(Feature.READ_DATE_TIMESTAMPS_AS_NANOSECONDS) == null
+        && !parser.getText().contains(".")
+        && Math.abs(parser.getValueAsDouble()) >= MOST_EPOCH_SECONDS;
+  }
+
+  private static JsonParser asSeconds(JsonParser millis, DeserializationContext context)
+      throws IOException {
+    TokenBuffer seconds = context.bufferForInputBuffering(millis);
+    seconds.writeNumber(new BigDecimal(millis.getText().strip()).movePointLeft(3));
+    return seconds.asParserOnFirstToken();
+  }
+
+  /**
+   * Under a pattern, the JDK moves 31 February to the month's last day. Its strict style is of no
+   * use, because that refuses every pattern with {@code yyyy}.
+   */
+  private boolean namesNoDay(String text, DeserializationContext context) {
+    if (!format.hasPattern()
+        || handledType() == Duration.class
+        || isDateOrCalendar(handledType())) {
+      return false;
+    }
+    DateTimeFormatter formatter =
+        new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .appendPattern(format.getPattern())
+            .toFormatter(format.hasLocale() ? format.getLocale() : context.getLocale());
+    TemporalAccessor written = formatter.parseUnresolved(text, new ParsePosition(0));
+    if (written == null
+        || !written.isSupported(DAY_OF_MONTH)
+        || !written.isSupported(MONTH_OF_YEAR)) {
+      return false;
+    }
+    ChronoField year = written.isSupported(YEAR) ? YEAR : YEAR_OF_ERA;
+    boolean mayBeLeap = !written.isSupported(year) || Year.isLeap(written.getLong(year));
+    return written.getLong(DAY_OF_MONTH)
+        > Month.of((int) written.getLong(MONTH_OF_YEAR)).length(mayBeLeap);
+  }
+
+  private boolean fits(JsonParser parser) throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      // Under a pattern, digits are not a count.
+      String digits = parser.getText().strip();
+      parser.streamReadConstraints().validateFPLength(digits.length());
+      return format.hasPattern() || NumberBounds.fitsTime(new BigDecimal(digits));
+    }
+    return NumberBounds.fitsTime(parser.getDecimalValue());
+  }
+
+  private boolean isEpochSeconds(JsonParser parser) throws IOException {
+    return source != JsonSource.INPUT
+        && INSTANTS.contains(handledType())
+        && Math.abs(parser.getValueAsDouble()) < MOST_EPOCH_SECONDS;
+  }
+
+  private boolean saysMoreThanItsType(String text) {
+    return (handledType() == LocalDate.class && text.contains("T"))
+        || (handledType() == LocalDateTime.class && text.endsWith("Z"));
+  }
+}

@@ -1,0 +1,7 @@
+/**
+ * Binds applications' values to JSON and back, and refuses any value that would change on the way.
+ */
+@NullMarked
+package dev.semel.app.json;
+
+import org.jspecify.annotations.NullMarked;

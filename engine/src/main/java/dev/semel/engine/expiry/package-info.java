@@ -1,5 +1,0 @@
-/** Decides how far records may expire, and keeps alive those that an open effect may need. */
-@NullMarked
-package dev.semel.engine.expiry;
-
-import org.jspecify.annotations.NullMarked;

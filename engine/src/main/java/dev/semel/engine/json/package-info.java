@@ -1,7 +1,0 @@
-/**
- * Binds applications' values to JSON and back, and refuses any value that would change on the way.
- */
-@NullMarked
-package dev.semel.engine.json;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Closes answered effects in the log, and tells fenced receivers that they are closed. */
-@NullMarked
-package dev.semel.engine.outbox.close;
-
-import org.jspecify.annotations.NullMarked;

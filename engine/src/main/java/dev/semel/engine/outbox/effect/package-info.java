@@ -1,5 +1,0 @@
-/** The state of one open effect and of its destination, which all parts of the outbox share. */
-@NullMarked
-package dev.semel.engine.outbox.effect;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * What a node's groups share for one destination: its rate limit, the state of each of its
- * addresses, and the memory for its effects.
- */
-@NullMarked
-package dev.semel.engine.outbox.limit;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Sends committed effects, and decides what each result proves for that kind of destination. */
-@NullMarked
-package dev.semel.engine.outbox.send;
-
-import org.jspecify.annotations.NullMarked;

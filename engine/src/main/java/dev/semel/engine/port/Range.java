@@ -1,8 +1,0 @@
-package dev.semel.engine.port;
-
-/** The sequences from {@code first} to {@code last}, both included. */
-public record Range(long first, long last) {
-  public long size() {
-    return last - first + 1;
-  }
-}

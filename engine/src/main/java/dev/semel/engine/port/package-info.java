@@ -1,8 +1,0 @@
-/**
- * What the engine asks of the node that runs it, and what the node declares. Depends on no other
- * part of the engine.
- */
-@NullMarked
-package dev.semel.engine.port;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * What clients and operators ask of a group, and what they get back. Depends on {@code port} and
- * {@code report}.
- */
-@NullMarked
-package dev.semel.engine.request;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,48 @@
+package dev.semel.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * One key of one application: whose records a handler sees.
+ *
+ * @param prefix what the keys of all its rows start with
+ */
+public record AppKey(String app, String key, byte[] prefix) {
+  private static final byte RECORD = 'r';
+  private static final byte IDEMPOTENCY_RECORD = 'i';
+
+  public static AppKey of(String app, String key) {
+    ByteWriter prefix = new ByteWriter().int8(RowKey.APP_KEY).text(app).text(key);
+    return new AppKey(app, key, prefix.toArray());
+  }
+
+  static AppKey parse(byte[] prefix) {
+    ByteReader in = new ByteReader(prefix);
+    in.skip(1);
+    return new AppKey(in.text(), in.text(), prefix);
+  }
+
+  public byte[] record(String name) {
+    return row(RECORD, name);
+  }
+
+  public byte[] firstRecordKey() {
+    return record("");
+  }
+
+  public byte[] idempotencyRecord(String idempotencyKey) {
+    return row(IDEMPOTENCY_RECORD, idempotencyKey);
+  }
+
+  private byte[] row(byte kind, String name) {
+    byte[] text = name.getBytes(UTF_8);
+    byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + text.length);
+    bytes[prefix.length] = kind;
+    System.arraycopy(text, 0, bytes, prefix.length + 1, text.length);
+    return bytes;
+  }
+}

@@ -1,0 +1,335 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.base.Invariant;
+import dev.semel.format.AppliedDestination.Wanted;
+import dev.semel.format.EntryFormat.Step;
+import dev.semel.rows.Block;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.BlockReader;
+import dev.semel.rows.Change;
+import dev.semel.rows.GroupChanges;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a run of entries in memory, and holds their net result. It reads only the group metadata
+ * row and the rows of the effects that change, and runs no application code. A checkpoint writes
+ * the result to the store, and a new primary uses it as an overlay on the store.
+ */
+public final class Applier {
+  private static final Step[] STEPS = Step.values();
+
+  private final Rows rows;
+  private final GroupMetadata metadata;
+  private final PermanentChanges permanent = new PermanentChanges();
+  private final List<Block> blocks = new ArrayList<>();
+  private final InheritedRows inherited = new InheritedRows(permanent, blocks);
+  private long effectBytes;
+  private byte @Nullable [] storedHeldKeys;
+
+  /** Starts from what the rows reflect. */
+  public Applier(Rows rows) {
+    this(rows, GroupMetadata.read(rows));
+  }
+
+  Applier(Rows rows, GroupMetadata metadata) {
+    this.rows = rows;
+    this.metadata = metadata;
+  }
+
+  /**
+   * Applies those of the entries that it does not reflect yet. A small log can unpack to any size,
+   * so this gives up and returns false once all that it has unpacked no longer {@code fits}.
+   * Nothing but the metadata's op, which says how far it came, may be used after that.
+   */
+  public boolean add(List<Entry> entries, LongPredicate fits) {
+    PackedEffects effects = new PackedEffects();
+    return follow(entries, effects, fits) && unpack(effects, true, fits);
+  }
+
+  /**
+   * Takes the place of {@link #add} for a checkpoint, and returns what the store must do. It
+   * returns null if that comes to more than {@code mostBytes}. What one entry itself holds is
+   * bounded, and always fits; if it gets null, its pages need {@link #splitPages}.
+   */
+  public @Nullable GroupChanges checkpoint(List<Entry> entries, long mostBytes) {
+    LongPredicate fits = bytes -> bytes <= mostBytes || entries.size() == 1;
+    PackedEffects effects = new PackedEffects();
+    if (!follow(entries, effects, fits)) {
+      return null;
+    }
+    byte[] packed = metadata.featureLevel < FeatureLevel.THIRD ? null : recentEffects(effects);
+    if (!unpack(effects, packed == null, fits)) {
+      return null;
+    }
+    RecentEffects recent = RecentEffects.read(rows);
+    List<Change> changes = new ArrayList<>(List.of(metadata.toChange()));
+    if (packed != null || !recent.pages().isEmpty()) {
+      changes.add(new Change(RowKey.ofRecentEffects(), packed, Row.PERMANENT));
+    }
+    long bytesLeft = mostBytes;
+    for (PageChanges pages : pageChanges(recent, changes)) {
+      if (!pages.rewrite(packed == null, bytesLeft)) {
+        return null;
+      }
+      bytesLeft -= pages.sharedBytes();
+    }
+    changes.addAll(permanent.sorted());
+    blocks.removeIf(block -> Row.expiresBy(block.bucket(), metadata.watermarkSeconds));
+    return new GroupChanges(changes, blocks, metadata.watermarkSeconds);
+  }
+
+  /**
+   * After a {@link #checkpoint} of one entry has given up, returns about {@code mostBytes} of
+   * changes that leave every effect as it is stored, and that entry less to rewrite.
+   */
+  public GroupChanges splitPages(long mostBytes) {
+    List<Change> changes = new ArrayList<>();
+    long bytesLeft = mostBytes;
+    for (PageChanges pages : pageChanges(RecentEffects.read(rows), changes)) {
+      pages.split(bytesLeft);
+      bytesLeft -= pages.sharedBytes();
+    }
+    Invariant.check(!changes.isEmpty(), "an entry that rewrites too much has a page to split");
+    return new GroupChanges(changes, List.of(), GroupMetadata.read(rows).watermarkSeconds);
+  }
+
+  private List<PageChanges> pageChanges(RecentEffects recent, List<Change> changes) {
+    return IntStream.rangeClosed(1, metadata.destinations.size())
+        .mapToObj(
+            number ->
+                new PageChanges(
+                    rows, number, destination(number), recent, metadata.featureLevel, changes))
+        .toList();
+  }
+
+  public GroupMetadata metadata() {
+    return metadata;
+  }
+
+  /** What the entries did to applications' rows. It indexes those added since the last call. */
+  public InheritedRows records() {
+    inherited.index();
+    return inherited;
+  }
+
+  /** The row of held keys, or no bytes if there is none. Only the first call reads the store. */
+  public byte[] heldKeys() {
+    if (storedHeldKeys == null) {
+      Row stored = rows.get(RowKey.ofHeldKeys());
+      storedHeldKeys = stored == null ? new byte[0] : stored.value();
+    }
+    Change logged = permanent.find(RowKey.ofHeldKeys());
+    return Objects.requireNonNullElse(logged == null ? null : logged.value(), storedHeldKeys);
+  }
+
+  private byte @Nullable [] recentEffects(PackedEffects effects) {
+    List<long[]> open = new ArrayList<>();
+    IntList numbers = new IntArrayList();
+    metadata.destinations.forEach(destination -> open.add(destination.openSequences(numbers)));
+    return RecentEffects.encode(open, numbers, effects);
+  }
+
+  private boolean follow(List<Entry> entries, PackedEffects effects, LongPredicate fits) {
+    Version1 version1 = new Version1(metadata);
+    for (Entry entry : entries) {
+      if (entry.op() > metadata.op) {
+        apply(entry, version1, effects);
+        if (!fits.test(plainBytes())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Gives each destination the rows of its open effects. */
+  private boolean unpack(PackedEffects effects, boolean emittedToo, LongPredicate fits) {
+    List<Wanted> wanted = new ArrayList<>();
+    metadata.destinations.forEach(destination -> destination.takeWanted(emittedToo, wanted));
+    wanted.sort(Comparator.comparingInt(Wanted::number));
+    for (int i = 0; i < wanted.size() && fits.test(plainBytes()); i++) {
+      EffectRow row = effects.row(wanted.get(i).number());
+      wanted.get(i).destination().onUnpacked(wanted.get(i).sequence(), row);
+      effectBytes += row.heapBytes();
+    }
+    return fits.test(plainBytes());
+  }
+
+  private long plainBytes() {
+    return permanent.heapBytes() + effectBytes;
+  }
+
+  private void apply(Entry entry, Version1 version1, PackedEffects effects) {
+    Invariant.check(entry.op() == metadata.op + 1, "entries follow the stored state with no gap");
+    metadata.op = entry.op();
+    if (entry.kind() == Entry.Kind.DECISIONS) {
+      byte[] body = entry.body();
+      boolean old = FeatureLevel.read(new ByteReader(body), "an entry") == 1;
+      read(old ? version1.translate(body) : body, effects);
+    } else if (entry.followsRestore()) {
+      metadata.onRestore();
+      metadata.destinations.forEach(AppliedDestination::onRestore);
+      noteUncertain(entry.commonState());
+    }
+  }
+
+  /**
+   * Lists the last sequence that each destination had issued as of {@code op}, for a restore's
+   * entry. The list is empty if the rows are past that op, so that every open effect is uncertain.
+   */
+  public static byte[] summarize(Rows rows, long op, List<Entry> entries) {
+    GroupMetadata metadata = metadataAt(rows, op, entries);
+    List<AppliedDestination> known = metadata.op == op ? metadata.destinations : List.of();
+    ByteWriter out = new ByteWriter();
+    out.list(known, (each, item) -> item.varint(each.sequences().issued()));
+    return out.toArray();
+  }
+
+  /** The metadata as of {@code op}, or the rows' own if they are past it. */
+  static GroupMetadata metadataAt(Rows rows, long op, List<Entry> entries) {
+    GroupMetadata metadata = GroupMetadata.read(rows);
+    for (Entry entry : entries) {
+      if (entry.op() <= op) {
+        // Each entry gets a new applier, so that only one is unpacked at a time.
+        new Applier(rows, metadata).follow(List.of(entry), new PackedEffects(), _ -> true);
+      }
+    }
+    return metadata;
+  }
+
+  private void noteUncertain(byte[] summary) {
+    if (summary.length > 0) {
+      List<Long> issued = new ByteReader(summary).list(ByteReader::varint);
+      for (int i = 0; i < metadata.destinations.size(); i++) {
+        destination(i + 1).sequences().markUncertainAbove(i < issued.size() ? issued.get(i) : 0);
+      }
+    }
+  }
+
+  private void read(byte[] body, PackedEffects effects) {
+    ByteReader in = new ByteReader(body, 1, body.length - 1);
+    metadata.clockMillis = in.varint();
+    metadata.watermarkSeconds = in.varint();
+    metadata.lastCommandId += in.varint();
+    // A step may set another dictionary, which is only for later entries.
+    byte[] dictionary = metadata.dictionary;
+    int stepsLength = in.varint32() - 1;
+    if (stepsLength >= 0) {
+      readSteps(body, in.skip(stepsLength), stepsLength, effects);
+    } else {
+      Block empty = Block.readFrom(in, body, metadata.op, metadata.rowHash, dictionary);
+      int length = in.varint32();
+      byte[] steps = BlockReader.ofThread().tail(empty, in.skip(length), length);
+      readSteps(steps, 0, steps.length, effects);
+    }
+    while (in.hasMore()) {
+      Block block = Block.readFrom(in, body, metadata.op, metadata.rowHash, dictionary);
+      if (block.keyCount() > 0) {
+        blocks.add(block);
+      }
+      effects.readTail(block, in);
+    }
+    effects.endEntry();
+  }
+
+  /** How much larger an entry's steps are unpacked. It reads only the start of the entry. */
+  public static long packedStepsGrowth(byte[] body) {
+    ByteReader in = new ByteReader(body);
+    if (FeatureLevel.read(in, "an entry") == 1) {
+      return 0;
+    }
+    in.varint(); // The clock.
+    in.varint(); // The expiry watermark.
+    in.varint(); // The rise of the last command ID.
+    if (in.varint32() > 0) {
+      return 0;
+    }
+    Block.readFrom(in, body, 0, RowHash.UNKEYED, BlockCompressor.PLAIN.dictionary());
+    int length = in.varint32();
+    return Math.max(0, BlockReader.plainBytes(body, in.skip(length), length) - length);
+  }
+
+  private void readSteps(byte[] steps, int offset, int length, PackedEffects effects) {
+    ByteReader in = new ByteReader(steps, offset, length);
+    byte[] key = new byte[0];
+    while (in.hasMore()) {
+      int start = in.varint32();
+      int kind = start & ((1 << EntryFormat.STEP_BITS) - 1);
+      int number = start >> EntryFormat.STEP_BITS;
+      if (kind >= STEPS.length) {
+        throw new ByteReader.Malformed("unknown step " + kind);
+      }
+      switch (STEPS[kind]) {
+        case PUT -> {
+          key = nextKey(key, number, in, steps);
+          permanent.put(key, in.bytes());
+        }
+        case DELETE -> {
+          key = nextKey(key, number, in, steps);
+          permanent.put(key, null);
+        }
+        case EMIT -> destination(number).emit(effects.claim(), false);
+        case EMIT_WITH_HANDLER -> destination(number).emit(effects.claim(), true);
+        case AMEND -> destination(number).amend(sequence(number, in), effects.claim());
+        case CLOSE -> destination(number).close(sequence(number, in));
+        case DESTINATION -> declare(number, DestinationRecord.readFrom(in, metadata.featureLevel));
+        case FEATURE_LEVEL -> metadata.featureLevel = number;
+        case DICTIONARY -> metadata.dictionary = in.bytes();
+        case ROW_HASH -> metadata.rowHash = new RowHash(in.int64(), in.int64());
+        case EXCUSE ->
+            destination(number).sequences().setExcused(SequenceSet.readRange(in), in.bool());
+        case SKIP -> destination(number).skipThrough(in.varint());
+      }
+    }
+  }
+
+  private static byte[] nextKey(byte[] last, int shared, ByteReader in, byte[] steps) {
+    int rest = in.varint32();
+    int start = in.skip(rest);
+    if (shared > last.length) {
+      throw new ByteReader.Malformed("a key shares more than the last key holds");
+    }
+    byte[] key = Arrays.copyOf(last, shared + rest);
+    System.arraycopy(steps, start, key, shared, rest);
+    if (key.length == 0 || key[0] != RowKey.APP_KEY) {
+      throw new ByteReader.Malformed("a row's key does not start as an app key does");
+    }
+    return key;
+  }
+
+  /** A sequence is written as its distance below the destination's last. */
+  private long sequence(int destination, ByteReader in) {
+    return destination(destination).sequences().issued() - in.varint();
+  }
+
+  private void declare(int number, DestinationRecord record) {
+    if (number == metadata.destinations.size() + 1) {
+      metadata.destinations.add(new AppliedDestination(record));
+    } else {
+      destination(number).set(record);
+    }
+    destination(number).excuseForgivenBelow(metadata.featureLevel);
+  }
+
+  private AppliedDestination destination(int number) {
+    if (number < 1 || number > metadata.destinations.size()) {
+      throw new ByteReader.Malformed("no destination has the number " + number);
+    }
+    return metadata.destinations.get(number - 1);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a group has committed about a destination.
+ *
+ * @param keyLifetimeMillis the shortest that was declared since the destination last had no open
+ *     effect. It holds for a mark that names none.
+ * @param alarm why the destination is halted, or empty
+ * @param receiver {@link ReceiverRecord#NONE} for a third party
+ * @param stuck lets a new primary count them before it has loaded their rows
+ */
+public record DestinationRecord(
+    String name,
+    DestinationKind kind,
+    long keyLifetimeMillis,
+    boolean paused,
+    String alarm,
+    ReceiverRecord receiver,
+    CallRecord calls,
+    RestoreRecord restore,
+    Stuck stuck) {
+
+  /**
+   * How many open effects are unknown, how many have an answer that a handler has yet to take, and
+   * how many refusals are kept. The last needs the fourth feature level, and may be too low.
+   */
+  public record Stuck(long unknown, long pendingOutcomes, long refusals) {
+    public static final Stuck NONE = new Stuck(0, 0, 0);
+  }
+
+  // The bits of a byte at the fourth feature level.
+  private static final int JUMPED = 1;
+  private static final int COUNTS_REFUSALS = 2;
+
+  /** Format 1 had no leases, and its primaries waited this long for a fence. */
+  private static final long FORMAT_1_WAIT_MILLIS = 500;
+
+  private static final DestinationKind[] KINDS = DestinationKind.values();
+
+  public static DestinationRecord of(String name, DestinationKind kind, Duration keyLifetime) {
+    return new DestinationRecord(
+        name,
+        kind,
+        keyLifetime.toMillis(),
+        false,
+        "",
+        ReceiverRecord.NONE,
+        CallRecord.NONE,
+        RestoreRecord.NONE,
+        Stuck.NONE);
+  }
+
+  public boolean halted() {
+    return !alarm.isEmpty();
+  }
+
+  public long leaseMillis() {
+    return calls.leaseMillis();
+  }
+
+  public DestinationRecord withKeyLifetime(long millis) {
+    return new DestinationRecord(
+        name, kind, millis, paused, alarm, receiver, calls, restore, stuck);
+  }
+
+  public DestinationRecord withPaused(boolean pause) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, pause, alarm, receiver, calls, restore, stuck);
+  }
+
+  public DestinationRecord withAlarm(String why) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, why, receiver, calls, restore, stuck);
+  }
+
+  public DestinationRecord withReceiver(ReceiverRecord next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, alarm, next, calls, restore, stuck);
+  }
+
+  public DestinationRecord withLease(long millis) {
+    return withCalls(new CallRecord(millis, calls.timeoutMillis(), calls.address()));
+  }
+
+  public DestinationRecord withTimeout(long millis) {
+    return withCalls(new CallRecord(calls.leaseMillis(), millis, calls.address()));
+  }
+
+  public DestinationRecord withAddress(String address) {
+    return withCalls(new CallRecord(calls.leaseMillis(), calls.timeoutMillis(), address));
+  }
+
+  private DestinationRecord withCalls(CallRecord next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, next, restore, stuck);
+  }
+
+  public DestinationRecord withRestore(RestoreRecord next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, next, stuck);
+  }
+
+  public DestinationRecord withStuck(Stuck counts) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, counts);
+  }
+
+  /** The record once a copy of the log that had issued these sequences has been restored. */
+  public DestinationRecord afterRestore(long issued) {
+    // If an earlier restore has not yet been checked against a fenced receiver, nothing has been
+    // sent to it since, so the earlier restore's sequence still applies.
+    boolean unchecked = kind == DestinationKind.FENCED && restore.isPending();
+    return withRestore(restore.begun(unchecked ? restore.through() : issued, calls.address()));
+  }
+
+  void writeTo(ByteWriter out, int level) {
+    out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis);
+    out.text(receiver.store()).bool(paused).text(alarm).varint(receiver.forgivenThrough());
+    out.varint(receiver.highest()).varint(calls.leaseMillis()).varint(restore.through() + 1);
+    out.varint(stuck.unknown()).varint(stuck.pendingOutcomes());
+    if (level >= FeatureLevel.THIRD) {
+      out.varint(receiver.reservations());
+    }
+    if (level >= FeatureLevel.FOURTH) {
+      out.varint(calls.timeoutMillis()).text(calls.address());
+      boolean countsRefusals = stuck.refusals() > 0;
+      out.text(restore.address());
+      out.int8((restore.jumped() ? JUMPED : 0) | (countsRefusals ? COUNTS_REFUSALS : 0));
+      out.list(restore.gaps(), SequenceSet::writeRange);
+      if (countsRefusals) {
+        out.varint(stuck.refusals());
+      }
+    }
+  }
+
+  static DestinationRecord readFrom(ByteReader in, int level) {
+    String name = in.text();
+    DestinationKind kind = in.oneOf(KINDS);
+    long keyLifetimeMillis = in.varint();
+    String store = in.text();
+    boolean paused = in.bool();
+    String alarm = in.text();
+    long forgivenThrough = in.varint();
+    long highest = level == 1 ? 0 : in.varint();
+    long leaseMillis = level == 1 ? FORMAT_1_WAIT_MILLIS : in.varint();
+    long restoredThrough = level == 1 ? RestoreRecord.NOT_RESTORED : in.varint() - 1;
+    Stuck stuck = level == 1 ? Stuck.NONE : new Stuck(in.varint(), in.varint(), 0);
+    long reservations = level >= FeatureLevel.THIRD ? in.varint() : 0;
+    ReceiverRecord receiver = new ReceiverRecord(store, forgivenThrough, highest, reservations);
+    CallRecord calls = new CallRecord(leaseMillis, 0, "");
+    RestoreRecord restore = new RestoreRecord(restoredThrough, "", false, List.of());
+    if (level >= FeatureLevel.FOURTH) {
+      calls = new CallRecord(leaseMillis, in.varint(), in.text());
+      String address = in.text();
+      int flags = in.int8();
+      List<Range> gaps = in.list(SequenceSet::readRange);
+      restore = new RestoreRecord(restoredThrough, address, (flags & JUMPED) != 0, gaps);
+      if ((flags & COUNTS_REFUSALS) != 0) {
+        stuck = new Stuck(stuck.unknown(), stuck.pendingOutcomes(), in.varint());
+      }
+    }
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+
+/**
+ * An effect from its emission until its outcome has been handled, which deletes the row.
+ *
+ * @param nonce see {@link Nonce}. A fenced effect needs none, and keeps here how often restores had
+ *     made it uncertain when it was last repeated.
+ * @param repeats how often an operator has had it sent again while it was unknown
+ */
+public record EffectRow(
+    long commandId,
+    AppKey appKey,
+    Intent intent,
+    EffectProgress progress,
+    long nonce,
+    int repeats) {
+  public EffectRow(long commandId, AppKey appKey, Intent intent, EffectProgress progress) {
+    this(commandId, appKey, intent, progress, Nonce.NONE, 0);
+  }
+
+  public EffectRow with(EffectProgress next) {
+    return new EffectRow(commandId, appKey, intent, next, nonce, repeats);
+  }
+
+  public EffectRow withNonce(long drawn) {
+    return new EffectRow(commandId, appKey, intent, progress, drawn, repeats);
+  }
+
+  /** The row of an unknown effect that an operator wants sent once more. */
+  public EffectRow repeated() {
+    return new EffectRow(commandId, appKey, intent, EffectProgress.PLAIN, nonce, repeats + 1);
+  }
+
+  /** Whether a fenced effect has been repeated since it last became uncertain, if it ever did. */
+  public boolean isRepeatedSince(int timesUncertain) {
+    return nonce >= timesUncertain;
+  }
+
+  /** The row that is kept of a refused effect with no handler. It holds neither body. */
+  public EffectRow refused(int status) {
+    byte[] none = new byte[0];
+    Intent call = new Intent("", "", intent.path(), none);
+    EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
+    return new EffectRow(commandId, appKey, call, refusal, nonce, repeats);
+  }
+
+  /** Whether this is such a row: closed, and kept only for an operator to see. */
+  public boolean isKeptRefusal() {
+    return !intent.hasHandler()
+        && progress instanceof EffectProgress.Answered(ServiceAnswer answer)
+        && !answer.succeeded();
+  }
+
+  /** About how much memory it takes. */
+  long heapBytes() {
+    long objects = 256;
+    return objects
+        + intent.context().length()
+        + intent.path().length()
+        + intent.idempotencyKey().length()
+        + intent.body().length
+        + (progress instanceof EffectProgress.Answered done ? done.answer().body().length : 0);
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter(128 + intent.body().length);
+    intent.writeHead(out.varint(commandId).bytes(appKey.prefix()));
+    EffectProgress.write(progress, out.bytes(intent.body()));
+    if (nonce != Nonce.NONE || repeats > 0 || intent.hasOptions()) {
+      out.int64(nonce).varint(repeats);
+    }
+    if (intent.hasOptions()) {
+      intent.writeOptions(out);
+    }
+    return out.toArray();
+  }
+
+  static EffectRow decode(byte[] value) {
+    ByteReader in = new ByteReader(value);
+    long commandId = in.varint();
+    AppKey appKey = AppKey.parse(in.bytes());
+    Intent intent = Intent.readFrom(in, in);
+    EffectProgress progress = EffectProgress.readFrom(in);
+    long nonce = in.hasMore() ? in.int64() : Nonce.NONE;
+    int repeats = in.hasMore() ? in.varint32() : 0;
+    Intent whole = in.hasMore() ? intent.withOptionsFrom(in) : intent;
+    return new EffectRow(commandId, appKey, whole, progress, nonce, repeats);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effect rows in one block's tail. Each starts with a byte of flags, and leaves out what it
+ * shares with the row before it, so that there is less to compress.
+ */
+final class EffectTail {
+  private static final int NEW_APP_KEY = 1;
+  private static final int NEW_COMMAND_ID = 2;
+  private static final int NEW_BODY = 4;
+  private static final int HAS_NONCE = 8;
+  private static final int HAS_PROGRESS = 16;
+  private static final int HAS_OPTIONS = 32;
+
+  private EffectTail() {}
+
+  /** Writes one tail after another. */
+  static final class Writer {
+    private final ByteWriter out = new ByteWriter(4096);
+    private byte @Nullable [] appKey;
+    private long commandId;
+    private byte @Nullable [] body;
+    private int count;
+
+    /** Returns the row's size, counting a repeated body, which a reader may hold many times. */
+    int add(EffectRow row) {
+      int start = out.size();
+      Intent intent = row.intent();
+      boolean newAppKey = !Arrays.equals(row.appKey().prefix(), appKey);
+      boolean newBody = !Arrays.equals(intent.body(), body);
+      boolean hasProgress = !row.progress().equals(EffectProgress.PLAIN) || row.repeats() > 0;
+      out.int8(
+          (newAppKey ? NEW_APP_KEY : 0)
+              | (row.commandId() != commandId ? NEW_COMMAND_ID : 0)
+              | (newBody ? NEW_BODY : 0)
+              | (row.nonce() != Nonce.NONE ? HAS_NONCE : 0)
+              | (hasProgress ? HAS_PROGRESS : 0)
+              | (intent.hasOptions() ? HAS_OPTIONS : 0));
+      if (newAppKey) {
+        appKey = row.appKey().prefix();
+        out.bytes(appKey);
+      }
+      if (row.commandId() != commandId) {
+        out.varint(EntryFormat.zigzag(row.commandId() - commandId));
+        commandId = row.commandId();
+      }
+      intent.writeHead(out);
+      if (newBody) {
+        body = intent.body();
+        out.bytes(body);
+      }
+      if (row.nonce() != Nonce.NONE) {
+        out.int64(row.nonce());
+      }
+      if (hasProgress) {
+        EffectProgress.write(row.progress(), out);
+        out.varint(row.repeats());
+      }
+      if (intent.hasOptions()) {
+        intent.writeOptions(out);
+      }
+      count++;
+      return out.size() - start + (newBody ? 0 : intent.body().length);
+    }
+
+    ByteWriter plain() {
+      return out;
+    }
+
+    int count() {
+      return count;
+    }
+
+    void clear() {
+      out.truncate(0);
+      appKey = null;
+      commandId = CommandId.NONE;
+      body = null;
+      count = 0;
+    }
+  }
+
+  /** Reads one tail from its start, and builds only the rows that are asked for. */
+  static final class Reader {
+    private static final int NOWHERE = -1;
+
+    private final byte[] bytes;
+    private ByteReader in;
+    private int next;
+
+    // The last row that was passed.
+    private int appKeyOffset = NOWHERE;
+    private long commandId = CommandId.NONE;
+    private int headOffset;
+    private int bodyOffset = NOWHERE;
+    private long nonce;
+    private EffectProgress progress = EffectProgress.PLAIN;
+    private int repeats;
+    private int optionsOffset = NOWHERE;
+
+    Reader(byte[] bytes) {
+      this.bytes = bytes;
+      this.in = new ByteReader(bytes);
+    }
+
+    /** The row at an index. One below the last that was read makes it start again. */
+    EffectRow read(int index) {
+      if (index < next - 1) {
+        in = new ByteReader(bytes);
+        next = 0;
+        commandId = CommandId.NONE;
+      }
+      for (; next <= index; next++) {
+        pass();
+      }
+      AppKey appKey = AppKey.parse(from(appKeyOffset).bytes());
+      Intent intent = Intent.readFrom(from(headOffset), from(bodyOffset));
+      if (optionsOffset != NOWHERE) {
+        intent = intent.withOptionsFrom(from(optionsOffset));
+      }
+      return new EffectRow(commandId, appKey, intent, progress, nonce, repeats);
+    }
+
+    private void pass() {
+      int flags = in.int8();
+      if ((flags & NEW_APP_KEY) != 0) {
+        appKeyOffset = skipBytes();
+      }
+      if ((flags & NEW_COMMAND_ID) != 0) {
+        commandId += EntryFormat.unzigzag(in.varint());
+      }
+      headOffset = in.position();
+      Intent.skipHead(in);
+      if ((flags & NEW_BODY) != 0) {
+        bodyOffset = skipBytes();
+      }
+      nonce = (flags & HAS_NONCE) != 0 ? in.int64() : Nonce.NONE;
+      boolean hasProgress = (flags & HAS_PROGRESS) != 0;
+      progress = hasProgress ? EffectProgress.readFrom(in) : EffectProgress.PLAIN;
+      repeats = hasProgress ? in.varint32() : 0;
+      optionsOffset = (flags & HAS_OPTIONS) != 0 ? in.position() : NOWHERE;
+      if (optionsOffset != NOWHERE) {
+        Intent.skipOptions(in);
+      }
+    }
+
+    private int skipBytes() {
+      int offset = in.position();
+      in.skip(in.varint32());
+      return offset;
+    }
+
+    private ByteReader from(int offset) {
+      if (offset == NOWHERE) {
+        throw new ByteReader.Malformed("a block's first effect lacks its app key or its body");
+      }
+      return new ByteReader(bytes, offset, bytes.length - offset);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.semel.format;
+
+/**
+ * The layout of an entry of decisions: a header, then <i>steps</i>, then blocks. Every replica
+ * follows the steps, which are short. It stores the blocks, which hold the rows with a lifetime,
+ * without opening them. A block's tail holds the rows of effects, and is opened only for an effect
+ * that is still open at a checkpoint or a take-over.
+ */
+final class EntryFormat {
+
+  /** A step starts with a varint that has its kind in this many low bits, above them a number. */
+  static final int STEP_BITS = 4;
+
+  /** The kinds of step. The order is part of the format. */
+  enum Step {
+    /** Of a permanent row. The number is how much of its key the last such row's key shares. */
+    PUT,
+    DELETE,
+    /**
+     * This and the next two take the next effect row from the tails. The number is a destination.
+     */
+    EMIT,
+    EMIT_WITH_HANDLER,
+    AMEND,
+    CLOSE,
+    DESTINATION,
+    /** For the entries after this one. */
+    DICTIONARY,
+    /** For this entry's blocks, and later ones. */
+    ROW_HASH,
+    /** The number is the group's feature level from here on. */
+    FEATURE_LEVEL,
+    /** Adds a range to a destination's {@link Sequences#excused} sequences, or removes one. */
+    EXCUSE,
+    /** Passes over a destination's next sequences, which a lost part of the log had issued. */
+    SKIP
+  }
+
+  private EntryFormat() {}
+
+  static long zigzag(long value) {
+    return value << 1 ^ value >> 63;
+  }
+
+  static long unzigzag(long coded) {
+    return coded >>> 1 ^ -(coded & 1);
+  }
+}

@@ -1,0 +1,37 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteReader;
+
+/**
+ * The levels of a group's stored format. Every entry and the group metadata row start with the
+ * level that they need, so a release refuses data that it would misread. A primary may use what a
+ * level brought only once its group has reached that level, which all members then support.
+ */
+public final class FeatureLevel {
+  /** The level of a new group, and of one that release 1.0.0 wrote. */
+  public static final int FIRST = 2;
+
+  /**
+   * Pages of effects, effects' options, excused and skipped sequences, and a receiver's count of
+   * reservations.
+   */
+  public static final int THIRD = 3;
+
+  /** All that decides an effect's fate is in the log. */
+  public static final int FOURTH = 4;
+
+  /** The highest that this release supports. */
+  public static final int HIGHEST = FOURTH;
+
+  private FeatureLevel() {}
+
+  /** Reads the byte that starts an entry or the metadata row. Release 1.0.0 wrote 1 there. */
+  static int read(ByteReader in, String what) {
+    int level = in.int8();
+    if (level < 1 || level > HIGHEST) {
+      throw new ByteReader.Malformed(
+          what + " has format " + level + ", and this Semel reads only formats 1 to " + HIGHEST);
+    }
+    return level;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.RowHash;
+import dev.semel.rows.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row that holds a group's clock, expiry watermark, dictionary and destinations. The {@link
+ * Applier} derives its counters from the steps, so entries need not carry them.
+ */
+public final class GroupMetadata {
+
+  long op;
+  long clockMillis;
+  long watermarkSeconds;
+  long lastCommandId;
+  long restoredCommandId;
+  byte[] dictionary = new byte[0];
+  RowHash rowHash = RowHash.UNKEYED;
+  int featureLevel = FeatureLevel.FIRST;
+
+  /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
+  final List<AppliedDestination> destinations = new ArrayList<>();
+
+  private GroupMetadata() {}
+
+  public static GroupMetadata read(Rows rows) {
+    Row row = rows.get(RowKey.ofMetadata());
+    return decode(row == null ? null : row.value());
+  }
+
+  /** What would be read back after a checkpoint, which forgets what the entries did to effects. */
+  GroupMetadata asStored() {
+    return decode(toChange().value());
+  }
+
+  private static GroupMetadata decode(byte @Nullable [] value) {
+    GroupMetadata metadata = new GroupMetadata();
+    if (value != null) {
+      ByteReader in = new ByteReader(value);
+      int version = FeatureLevel.read(in, "the stored state");
+      metadata.op = in.varint();
+      metadata.clockMillis = in.varint();
+      metadata.watermarkSeconds = in.varint();
+      metadata.lastCommandId = in.varint();
+      metadata.dictionary = in.bytes();
+      metadata.destinations.addAll(in.list(item -> AppliedDestination.readFrom(item, version)));
+      if (version > 1) {
+        metadata.restoredCommandId = in.varint();
+        metadata.rowHash = new RowHash(in.int64(), in.int64());
+        metadata.featureLevel = in.varint32();
+      }
+      if (in.hasMore()) {
+        metadata.destinations.forEach(
+            it -> it.sequences().uncertain.addAll(in.list(SequenceSet::readRange)));
+      }
+    }
+    return metadata;
+  }
+
+  Change toChange() {
+    ByteWriter out = new ByteWriter().int8(featureLevel);
+    out.varint(op)
+        .varint(clockMillis)
+        .varint(watermarkSeconds)
+        .varint(lastCommandId)
+        .bytes(dictionary);
+    out.list(destinations, (each, item) -> each.writeTo(item, featureLevel));
+    out.varint(restoredCommandId);
+    out.int64(rowHash.secret()).int64(rowHash.mask()).varint(featureLevel);
+    if (destinations.stream().anyMatch(each -> !each.sequences().uncertain.isEmpty())) {
+      destinations.forEach(each -> out.list(each.sequences().uncertain, SequenceSet::writeRange));
+    }
+    return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT);
+  }
+
+  /** The last entry that this reflects. */
+  public long op() {
+    return op;
+  }
+
+  /** How long the group has had a primary, in all. */
+  public long clockMillis() {
+    return clockMillis;
+  }
+
+  public long watermarkSeconds() {
+    return watermarkSeconds;
+  }
+
+  public long lastCommandId() {
+    return lastCommandId;
+  }
+
+  /**
+   * The last command ID in the copy that the log was last restored from. It is {@link
+   * CommandId#NONE} only if the log was never restored.
+   */
+  public long restoredCommandId() {
+    return restoredCommandId;
+  }
+
+  void onRestore() {
+    restoredCommandId = Math.max(lastCommandId, CommandId.NONE + 1);
+  }
+
+  /** What the next entry is compressed with; empty if nothing. */
+  public byte[] dictionary() {
+    return dictionary;
+  }
+
+  /** How blocks hash their keys; {@link RowHash#UNKEYED} until a primary has drawn a secret. */
+  public RowHash rowHash() {
+    return rowHash;
+  }
+
+  /** The group's {@link FeatureLevel}, which every member has said that it supports. */
+  public int featureLevel() {
+    return featureLevel;
+  }
+
+  /** In order of number, from 1. */
+  public List<AppliedDestination> destinations() {
+    return destinations;
+  }
+}

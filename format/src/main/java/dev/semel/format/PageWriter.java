@@ -1,0 +1,85 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteWriter;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/** Packs one destination's effects, in order of sequence, into {@link EffectPage}s. */
+final class PageWriter {
+  /**
+   * Reading or closing one effect opens its whole page. So a page ends once it holds this much, and
+   * an effect of this size has a page to itself.
+   */
+  private static final int FULL_BYTES = 32 << 10;
+
+  private final int destination;
+  private final boolean hasPages;
+  private final List<Change> changes;
+  private final EffectTail.Writer tail = new EffectTail.Writer();
+  private final LongArrayList sequences = new LongArrayList();
+  private int plainBytes;
+  private long writtenBytes;
+
+  /** It adds its pages to {@code changes}, in key order. */
+  PageWriter(int destination, int featureLevel, List<Change> changes) {
+    this.destination = destination;
+    this.hasPages = featureLevel >= FeatureLevel.THIRD;
+    this.changes = changes;
+  }
+
+  /** The size of all the pages that it has ended. */
+  long writtenBytes() {
+    return writtenBytes;
+  }
+
+  void add(long sequence, EffectRow row) {
+    if (!hasPages) {
+      put(RowKey.ofEffect(destination, sequence), row.encode());
+      return;
+    }
+    if (plainBytes >= FULL_BYTES || row.heapBytes() >= FULL_BYTES) {
+      endPage();
+    }
+    plainBytes += tail.add(row);
+    sequences.add(sequence);
+  }
+
+  /** Ends the open page, if there is one. */
+  void endPage() {
+    if (!sequences.isEmpty()) {
+      put(RowKey.ofPage(destination, sequences.topLong()), takePage());
+    }
+  }
+
+  /** Ends the open page under a stored page's key, or deletes that page if none is open. */
+  void endInPlaceOf(EffectPage stored) {
+    if (sequences.isEmpty()) {
+      changes.add(new Change(stored.key(), null, Row.PERMANENT));
+    } else {
+      put(stored.key(), takePage());
+    }
+  }
+
+  /** Replaces a stored row of one effect, which an earlier feature level wrote. */
+  void replacePlainRow(EffectPage stored, EffectRow row) {
+    put(stored.key(), row.encode());
+  }
+
+  private byte[] takePage() {
+    ByteWriter out = new ByteWriter();
+    EffectPage.writeSequences(sequences.toLongArray(), out);
+    BlockCompressor.PLAIN.pack(tail.plain(), out);
+    tail.clear();
+    sequences.clear();
+    plainBytes = 0;
+    return out.toArray();
+  }
+
+  private void put(byte[] key, byte[] value) {
+    changes.add(new Change(key, value, Row.PERMANENT));
+    writtenBytes += value.length;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.semel.format;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** A row's key as a value, for maps; and the layout of a group's keys, by their first byte. */
+public final class RowKey implements Comparable<RowKey> {
+  static final byte METADATA = 0;
+  static final byte EFFECT = 1;
+  static final byte APP_KEY = 2;
+
+  private static final int EFFECT_LENGTH = 1 + Integer.BYTES + Long.BYTES;
+
+  private final byte[] bytes;
+  private final int hash;
+
+  public RowKey(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = Arrays.hashCode(bytes);
+  }
+
+  static byte[] ofMetadata() {
+    return new byte[] {METADATA};
+  }
+
+  public static byte[] ofRecentEffects() {
+    return new byte[] {METADATA, EFFECT};
+  }
+
+  /** It has the prefix of an empty app key, since an entry may put no other kind of row. */
+  public static byte[] ofHeldKeys() {
+    return new byte[] {APP_KEY, 0, 0, 'h'};
+  }
+
+  /** A destination's effects sort by sequence. */
+  public static byte[] ofEffect(int destination, long sequence) {
+    return ByteBuffer.allocate(EFFECT_LENGTH)
+        .put(EFFECT)
+        .putInt(destination)
+        .putLong(sequence)
+        .array();
+  }
+
+  /** A page's key is that of its last effect, and a zero byte. */
+  static byte[] ofPage(int destination, long lastSequence) {
+    return after(ofEffect(destination, lastSequence));
+  }
+
+  static boolean isPage(byte[] key) {
+    return key.length == EFFECT_LENGTH + 1 && key[0] == EFFECT;
+  }
+
+  static int destinationOf(byte[] effectKey) {
+    return ByteBuffer.wrap(effectKey).getInt(1);
+  }
+
+  static long sequenceOf(byte[] effectKey) {
+    return ByteBuffer.wrap(effectKey).getLong(1 + Integer.BYTES);
+  }
+
+  /** The least key above this one. */
+  public static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** Never modified. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  @Override
+  public int compareTo(RowKey other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RowKey key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.semel.outbox;
+
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.OpenEffect.Doubt;
+import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.schedule.ReadyQueues;
+import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.outbox.send.Dispatcher;
+import dev.semel.outbox.send.FencedProtocol;
+import dev.semel.outbox.send.TakeOver;
+import java.util.List;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out an operator's decisions on one destination queue. The caller has checked that each
+ * decision names the state that it finds.
+ */
+public final class OperatorControls {
+  /** Stands for the answer of an effect that an operator has closed. */
+  private static final ServiceAnswer DISCARDED = new ServiceAnswer(true, 0, new byte[0]);
+
+  private final DestinationState destinationState;
+  private final ReadyQueues ready;
+  private final ProgressLog progress;
+  private final Acknowledgements acknowledgements;
+  private final Scheduler scheduler;
+  private final @Nullable FencedProtocol fence;
+  private final Dispatcher dispatcher;
+  private final TakeOver takeOver;
+  private final LongToIntFunction timesUncertain;
+
+  OperatorControls(QueueParts parts) {
+    destinationState = parts.destinationState;
+    ready = parts.ready;
+    progress = parts.progress;
+    acknowledgements = parts.acknowledgements;
+    scheduler = parts.scheduler;
+    fence = parts.fence;
+    dispatcher = parts.dispatcher;
+    takeOver = parts.takeOver;
+    timesUncertain = parts.timesUncertain;
+  }
+
+  public void setPaused(boolean paused) {
+    if (paused) {
+      dispatcher.liftUnusedMarks();
+    } else {
+      destinationState.endControlWaits();
+    }
+    destinationState.update(destinationState.record().withPaused(paused));
+  }
+
+  /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
+  public void clearAlarm() {
+    destinationState.update(destinationState.record().withAlarm(""));
+    if (fence != null) {
+      fence.acceptStore();
+    }
+  }
+
+  /** Ends the back-off of a call or of a handler, and any wait that the service has asked for. */
+  public void retryNow(OpenEffect effect) {
+    destinationState.endControlWaits();
+    progress.endWait(effect);
+    if (effect.stage() == Stage.BACKING_OFF) {
+      scheduler.release(effect);
+      scheduler.resume(effect);
+    }
+  }
+
+  /**
+   * Sends an unknown effect again, because an operator says that it did not happen or may repeat.
+   */
+  public void repeat(OpenEffect effect) {
+    scheduler.release(effect);
+    int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
+    EffectRow repeated = effect.row.repeated();
+    progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
+    effect.doubt = Doubt.NONE;
+    effect.firstRefusalMillis = 0;
+    if (restores > 0) {
+      takeOver.add(List.of(effect)); // A call could be answered with another action's outcome.
+    } else {
+      scheduler.resume(effect);
+    }
+  }
+
+  /** Ends a waiting effect without running its handler. The caller must then close it. */
+  public void discard(OpenEffect effect) {
+    withdraw(effect, DISCARDED);
+  }
+
+  /** Logs an operator's answer for a waiting effect. The caller must then run its handler. */
+  public void resolve(OpenEffect effect, ServiceAnswer answer) {
+    withdraw(effect, answer);
+    // The answer is logged first, so that it commits even if the handler has to wait for the disk.
+    progress.amend(effect, new EffectProgress.Answered(answer));
+  }
+
+  private void withdraw(OpenEffect effect, ServiceAnswer answer) {
+    switch (effect.stage()) {
+      case QUEUED -> ready.withdraw(effect);
+      case BACKING_OFF, PARKED -> scheduler.release(effect);
+      case CHECKING -> {} // The take-over passes over an effect that has left this stage.
+      case NEW, RECOVERED, MARKING, IN_FLIGHT, HANDLING, CLOSED ->
+          throw new IllegalStateException("only a waiting effect is withdrawn");
+    }
+    if (fence != null && !effect.isAnswered()) {
+      fence.onGivenUp(effect.sequence);
+    }
+    acknowledgements.begin(effect, answer);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.semel.outbox.effect;
+
+import dev.semel.format.DestinationRecord;
+import dev.semel.format.DestinationRecord.Stuck;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.ReceiverRecord;
+import dev.semel.outbox.limit.AddressState;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.state.DecisionLog;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** One destination's latest record, which may not have committed, and its last error. */
+public final class DestinationState {
+  /** The calls to a fenced receiver that carry no effect. */
+  public enum ControlCall {
+    FENCE,
+    TAKEN,
+    CLOSED
+  }
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final AddressState address;
+  private DestinationRecord record;
+  private long recordOp;
+  private DestinationChannel channel;
+
+  private String lastError = "";
+
+  /** The end of the wait that the reply to each kind of control call has asked for, if any has. */
+  private final Map<ControlCall, Long> controlDueNanos = new EnumMap<>(ControlCall.class);
+
+  public DestinationState(
+      PrimaryPorts ports,
+      DecisionLog log,
+      DestinationChannel channel,
+      AddressState address,
+      DestinationRecord record) {
+    this.ports = ports;
+    this.log = log;
+    this.address = address;
+    this.record = record;
+    this.channel = channel;
+  }
+
+  public DestinationRecord record() {
+    return record;
+  }
+
+  public DestinationChannel channel() {
+    return channel;
+  }
+
+  /** What the node knows of the address that this group calls. */
+  public AddressState address() {
+    return address;
+  }
+
+  public void update(DestinationRecord next) {
+    log.entry().destination(channel.number(), next);
+    recordOp = log.tipOp();
+    record = next;
+    if (!next.receiver().store().equals(channel.store())) {
+      channel =
+          new DestinationChannel(
+              channel.destination(),
+              channel.cluster(),
+              channel.group(),
+              channel.number(),
+              channel.view(),
+              next.receiver().store());
+    }
+  }
+
+  /** Logs that the effects of the latest restore have been dealt with. */
+  public void endRestore() {
+    update(record.withRestore(record.restore().ended()));
+  }
+
+  /** Logs new counts. They allow or forbid nothing, so calls do not wait for them to commit. */
+  void updateStuck(long unknown, long pendingOutcomes) {
+    note(record.withStuck(new Stuck(unknown, pendingOutcomes, record.stuck().refusals())));
+  }
+
+  /** Does the same for the count of kept refusals, if the group can log it. */
+  public void updateRefusals(long kept) {
+    if (log.featureLevel() >= FeatureLevel.FOURTH) {
+      Stuck stuck = record.stuck();
+      note(record.withStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept)));
+    }
+  }
+
+  /** Logs how much the receiver's store has shown. Calls do not wait for that either. */
+  public void updateShown(ReceiverRecord receiver) {
+    note(record.withReceiver(receiver));
+  }
+
+  private void note(DestinationRecord next) {
+    if (!next.equals(record)) {
+      record = next;
+      log.entry().destination(channel.number(), record);
+    }
+  }
+
+  /**
+   * Whether the latest record has committed and has no alarm. A pause does not count here, because
+   * it stops only effects, and control calls go on.
+   */
+  public boolean allowsCalls() {
+    return !record.halted() && log.isCommitted(recordOp);
+  }
+
+  /**
+   * Stops all calls until an operator clears the alarm: going on could repeat or lose an action.
+   */
+  public void halt(String why) {
+    if (!record.halted()) {
+      update(record.withAlarm(why));
+      ports.warn(
+          "group " + channel.group() + " halted destination " + record.name() + ": " + why, null);
+    }
+  }
+
+  public void onReply() {
+    address.onReply();
+  }
+
+  /** Records a failed call, halts the destination if it raised an alarm, and returns the reason. */
+  public String onFailure(Result.Failure failure) {
+    switch (failure) {
+      case Result.Failed failed -> {
+        lastError = failed.why();
+        address.onFailure(ports.nanos());
+      }
+      case Result.StaleView stale -> {
+        lastError = "the receiver knows the later view " + stale.knownView();
+        // The receiver has accepted no view since the restore, so that one is of the lost history.
+        // If a later view of this log has begun instead, the jump cannot commit.
+        if (record.restore().isPending()) {
+          log.requestJumpAbove(stale.knownView());
+        }
+      }
+      case Result.Alarm alarm -> {
+        lastError = alarm.why();
+        halt(lastError);
+      }
+    }
+    return lastError;
+  }
+
+  /** Records a failed control call. None of its kind is made for as long as its reply asks. */
+  public void onControlFailure(ControlCall call, Result.Failure failure) {
+    onFailure(failure);
+    if (failure instanceof Result.Failed failed && failed.retryAfterMillis() > 0) {
+      long waitNanos = TimeUnit.MILLISECONDS.toNanos(failed.retryAfterMillis());
+      controlDueNanos.put(call, ports.nanos() + waitNanos);
+    }
+  }
+
+  public boolean allows(ControlCall call, long nowNanos) {
+    Long dueNanos = controlDueNanos.get(call);
+    return dueNanos == null || nowNanos - dueNanos >= 0;
+  }
+
+  /** Ends those waits, because an operator wants calls made now. */
+  public void endControlWaits() {
+    controlDueNanos.clear();
+  }
+
+  public String lastError() {
+    return lastError;
+  }
+
+  public boolean isUnreachable() {
+    return address.isUnreachable(ports.nanos());
+  }
+}

@@ -1,0 +1,25 @@
+package dev.semel.outbox.effect;
+
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+
+/**
+ * The events that every effect has, gathered between two ticks. The node's counters are shared by
+ * its loops, so adding to them for each effect would cost three atomic instructions.
+ */
+public final class EffectCounts {
+  public int emitted;
+  public int sent;
+  public int closed;
+
+  public void moveTo(Counters counters) {
+    if ((emitted | sent | closed) != 0) {
+      counters.add(Event.EFFECT_EMITTED, emitted);
+      counters.add(Event.CALL_SENT, sent);
+      counters.add(Event.EFFECT_CLOSED, closed);
+      emitted = 0;
+      sent = 0;
+      closed = 0;
+    }
+  }
+}

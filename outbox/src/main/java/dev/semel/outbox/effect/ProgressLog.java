@@ -1,0 +1,147 @@
+package dev.semel.outbox.effect;
+
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import dev.semel.format.FeatureLevel;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes each change to an open effect's row into the log, and counts the rows by progress. The
+ * counts are logged too, so they include inherited effects that are not loaded yet.
+ */
+public final class ProgressLog {
+  /** One count. Data of format 1 logged none, so loading the rows corrects it. */
+  private static final class Count {
+    long seen;
+    long unloaded;
+
+    long total() {
+      return seen + unloaded;
+    }
+  }
+
+  private final DecisionLog log;
+  private final GroupClock clock;
+  private final DestinationState destinationState;
+  private final Count unknown = new Count();
+  private final Count pendingOutcomes = new Count();
+
+  public ProgressLog(DecisionLog log, GroupClock clock, DestinationState destinationState) {
+    this.log = log;
+    this.clock = clock;
+    this.destinationState = destinationState;
+    unknown.unloaded = destinationState.record().stuck().unknown();
+    pendingOutcomes.unloaded = destinationState.record().stuck().pendingOutcomes();
+  }
+
+  public long unknown() {
+    return unknown.total();
+  }
+
+  public long pendingOutcomes() {
+    return pendingOutcomes.total();
+  }
+
+  public void amend(OpenEffect effect, EffectProgress progress) {
+    amend(effect, effect.row.with(progress));
+  }
+
+  public void amend(OpenEffect effect, EffectRow row) {
+    log.sealIfFull();
+    amendWithinDecision(effect, row);
+  }
+
+  /** Never ends the open entry, so the change commits with what has just been decided. */
+  public void amendWithinDecision(OpenEffect effect, EffectRow row) {
+    count(effect.row, -1);
+    count(row, 1);
+    effect.row = row;
+    log.entry().amend(effect.destination(), effect.sequence, row);
+    effect.op = log.tipOp();
+  }
+
+  /**
+   * Logs what its attempts have shown of an effect that has no call under way, so that a spill or a
+   * later primary loses none of it. The mark is lifted if every attempt certainly did nothing.
+   */
+  public void betweenAttempts(OpenEffect effect, long retryAfterMillis) {
+    long noWaitMillis = effect.keepsFailing() ? EffectProgress.DUE_AT_ONCE : 0;
+    EffectProgress logged = effect.row.progress();
+    EffectProgress next =
+        afterAttempts(
+            effect, retryAfterMillis > 0 ? clock.millis() + retryAfterMillis : noWaitMillis);
+    if (next.equals(logged)) {
+      return;
+    }
+    if (retryAfterMillis > 0 || !afterAttempts(effect, 0).equals(logged)) {
+      amend(effect, next);
+    } else if (log.hasRoom()) {
+      // All that is new is that it keeps failing. Its next failure would say so again, so neither a
+      // call nor a spill waits for this entry.
+      long op = effect.op;
+      amend(effect, next);
+      effect.op = op;
+    }
+  }
+
+  private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
+    boolean extended = log.featureLevel() >= FeatureLevel.FOURTH;
+    if (effect.isInDoubt() && effect.row.progress() instanceof EffectProgress.Marked mark) {
+      boolean rejected = effect.doubt == OpenEffect.Doubt.REJECTED;
+      return extended ? mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis) : mark;
+    }
+    return new EffectProgress.Plain(extended ? dueMillis : 0);
+  }
+
+  /** What is left of the wait that the effect's service has asked for. */
+  public long waitNanos(OpenEffect effect) {
+    long dueMillis = EffectProgress.dueMillisOf(effect.row.progress());
+    return dueMillis == 0
+        ? 0
+        : TimeUnit.MILLISECONDS.toNanos(Math.max(0, dueMillis - clock.millis()));
+  }
+
+  /** Takes that wait out of the row, so that neither a later primary nor a spill renews it. */
+  public void endWait(OpenEffect effect) {
+    if (waitNanos(effect) > 0) {
+      long dueMillis = EffectProgress.DUE_AT_ONCE;
+      amend(
+          effect,
+          effect.row.progress() instanceof EffectProgress.Marked mark
+              ? mark.withAttempts(mark.rejected(), mark.firstRefusalMillis(), dueMillis)
+              : new EffectProgress.Plain(dueMillis));
+    }
+  }
+
+  public void onClosed(EffectRow row) {
+    count(row, -1);
+  }
+
+  /** Counts an inherited row when it is first loaded. */
+  public void onInherited(EffectRow row) {
+    Count count = countOf(row);
+    if (count != null) {
+      count.unloaded = Math.max(0, count.unloaded - 1);
+      count(row, 1);
+    }
+  }
+
+  private void count(EffectRow row, int change) {
+    Count count = countOf(row);
+    if (count != null) {
+      count.seen += change;
+      destinationState.updateStuck(unknown(), pendingOutcomes());
+    }
+  }
+
+  private @Nullable Count countOf(EffectRow row) {
+    return switch (row.progress()) {
+      case EffectProgress.Unknown _ -> unknown;
+      case EffectProgress.Answered _ -> pendingOutcomes;
+      case EffectProgress.Plain _, EffectProgress.Marked _ -> null;
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package dev.semel.outbox.limit;
+
+import dev.semel.primary.state.MemoryBudget;
+
+/** What one destination queue's effects take of the node's {@link MemoryBudget}. */
+public final class MemoryShare {
+  /** A queue updates the budget only when it has changed by this much, as all loops share it. */
+  private static final long REPORTED_BYTES = 16 << 10;
+
+  private final MemoryBudget budget;
+  private final int queues;
+  private long bytes;
+  private long reportedBytes;
+  private long activeBytes;
+  private long marginBytes;
+  private boolean closed;
+
+  /** The primary's own part of the budget is divided evenly among its {@code queues}. */
+  public MemoryShare(MemoryBudget budget, int queues) {
+    this.budget = budget;
+    this.queues = queues;
+  }
+
+  /** Counts effects that have come into memory, or with a negative change have left it. */
+  public void add(long changeBytes) {
+    bytes += changeBytes;
+    if (Math.abs(bytes - reportedBytes) >= REPORTED_BYTES && !closed) {
+      budget.use(bytes - reportedBytes);
+      reportedBytes = bytes;
+    }
+  }
+
+  /** Counts the effects that cannot be spilled because a call or a handler is using them. */
+  public void addActive(long changeBytes) {
+    activeBytes += changeBytes;
+  }
+
+  /** Counts an answer, or the room that a call holds for one. */
+  public void addAnswer(long changeBytes) {
+    add(changeBytes);
+    addActive(changeBytes);
+  }
+
+  /** Counts by how much an answer that cannot be dropped may exceed the room held for it. */
+  public void addMargin(long changeBytes) {
+    if (changeBytes != 0 && !closed) {
+      marginBytes += changeBytes;
+      budget.addMargin(changeBytes);
+    }
+  }
+
+  /** Whether an answer may be kept that needs this much more than was reserved for it. */
+  public boolean hasRoomForAnswer(long unreservedBytes) {
+    return unreservedBytes <= 0 || !budget.isSpent() || activeBytes < ownBytes();
+  }
+
+  public long activeBytes() {
+    return activeBytes;
+  }
+
+  /** Whether the queue must spill whatever it can. */
+  public boolean isFull() {
+    return budget.isTight() && bytes >= ownBytes();
+  }
+
+  /** Whether another call may start. It always may when none is active. */
+  public boolean hasRoomForCall() {
+    return (!budget.isTight() && (marginBytes == 0 || budget.coversMargins()))
+        || activeBytes + marginBytes < ownBytes();
+  }
+
+  /**
+   * Whether more effects may be read from the store. A queue with no room may read once it has used
+   * up its last read, so that effects which wait in memory cannot keep those on disk waiting for
+   * ever.
+   */
+  public boolean hasRoomForRead(boolean lastReadIsUsedUp) {
+    return lastReadIsUsedUp
+        ? hasRoomForCall()
+        : !isFull() && bytes - activeBytes < budget.partBytes();
+  }
+
+  /** One read from the store ends with the effect that reaches this size. */
+  public long readBytes() {
+    return Math.ceilDiv(ownBytes(), 2);
+  }
+
+  public void close() {
+    closed = true;
+    budget.use(-reportedBytes);
+    budget.addMargin(-marginBytes);
+  }
+
+  private long ownBytes() {
+    return Math.max(1, budget.partBytes() / queues);
+  }
+}

@@ -1,0 +1,9 @@
+/**
+ * A primary's open effects, with one queue for each destination. An effect waits in {@code
+ * schedule}, is sent by {@code send} within the limits of {@code limit}, and is closed by {@code
+ * close}.
+ */
+@NullMarked
+package dev.semel.outbox;
+
+import org.jspecify.annotations.NullMarked;

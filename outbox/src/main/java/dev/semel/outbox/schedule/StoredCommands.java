@@ -1,0 +1,135 @@
+package dev.semel.outbox.schedule;
+
+import dev.semel.format.StoredEffect;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.schedule.EffectReader.Scanned;
+import dev.semel.outbox.schedule.EffectReader.Selection;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * Knows which of a command's effects are only in the store, for the commands that clients wait for.
+ * It follows a command's spills and loads from when it is first asked about. One that may have had
+ * effects in the store by then is also searched for there, in one pass with all others of its kind.
+ */
+public final class StoredCommands {
+  /** A client that waits asks twenty times a second. */
+  private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * A client whose wait was shorter than the search gets the result when it repeats the command.
+   */
+  private static final long SEARCHED_KEPT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final class Command {
+    final LongSet sequences = new LongOpenHashSet(1);
+    boolean searched;
+
+    /** Whether {@link #sequences} has all of them. */
+    boolean complete;
+
+    long askedNanos;
+  }
+
+  private final InheritedEffects inherited;
+  private final LongPredicate isStored;
+  private final Long2ObjectMap<Command> commands = new Long2ObjectOpenHashMap<>();
+
+  /** The commands of the next pass, and of the one under way. That set is never modified. */
+  private LongSet toSearch = new LongOpenHashSet();
+
+  private LongSet searching = LongSet.of();
+  private long searchedThrough;
+
+  /** {@code isStored} tells whether the effect with a sequence is only in the store. */
+  StoredCommands(InheritedEffects inherited, LongPredicate isStored) {
+    this.inherited = inherited;
+    this.isStored = isStored;
+  }
+
+  /**
+   * Whether the store has an effect of this command, or that is not known yet.
+   *
+   * @param possible false if the store certainly has none
+   */
+  boolean mayHold(long commandId, boolean possible, long nowNanos) {
+    Command command = commands.get(commandId);
+    if (command == null) {
+      command = new Command();
+      commands.put(commandId, command);
+      command.searched = possible;
+      if (possible) {
+        toSearch.add(commandId);
+      }
+    }
+    command.askedNanos = nowNanos;
+    command.complete |= !possible;
+    return possible && !(command.complete && command.sequences.isEmpty());
+  }
+
+  void onSpilled(OpenEffect effect) {
+    Command command = commands.get(effect.commandId);
+    if (command != null) {
+      command.sequences.add(effect.sequence);
+    }
+  }
+
+  public void onLoaded(OpenEffect effect) {
+    Command command = commands.get(effect.commandId);
+    if (command != null) {
+      command.sequences.remove(effect.sequence);
+    }
+  }
+
+  /** Forgets the commands that nobody asks about. Those of the pass under way stay to its end. */
+  void forgetUnasked(long nowNanos) {
+    commands
+        .long2ObjectEntrySet()
+        .removeIf(
+            entry -> {
+              Command command = entry.getValue();
+              long keptNanos = command.searched ? SEARCHED_KEPT_NANOS : KEPT_NANOS;
+              return nowNanos - command.askedNanos > keptNanos
+                  && !searching.contains(entry.getLongKey());
+            });
+  }
+
+  public boolean needsSearch() {
+    return !searching.isEmpty() || !toSearch.isEmpty();
+  }
+
+  /** A background task that searches on. No effect may be loaded until it has ended. */
+  public Supplier<Scanned> search() {
+    if (searching.isEmpty()) {
+      toSearch.retainAll(commands.keySet());
+      searching = toSearch;
+      toSearch = new LongOpenHashSet();
+      searchedThrough = 0;
+    }
+    LongSet wanted = searching;
+    return inherited.searchAbove(
+        searchedThrough,
+        (sequence, row) ->
+            wanted.contains(row.commandId()) && !row.isKeptRefusal()
+                ? Selection.SUMMARY.select(sequence, row)
+                : null);
+  }
+
+  public void onSearched(Scanned part) {
+    for (StoredEffect effect : part.effects()) {
+      if (isStored.test(effect.sequence())) {
+        commands.get(effect.row().commandId()).sequences.add(effect.sequence());
+      }
+    }
+    searchedThrough = part.through();
+    if (searchedThrough == Long.MAX_VALUE) {
+      searching.forEach((long commandId) -> commands.get(commandId).complete = true);
+      searching = LongSet.of();
+    }
+  }
+}

@@ -1,0 +1,369 @@
+package dev.semel.outbox.send;
+
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.outbox.close.Acknowledgements;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.EffectCounts;
+import dev.semel.outbox.effect.EffectTable;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.OpenEffect.Doubt;
+import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.effect.ProgressLog;
+import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.outbox.limit.CallPermits;
+import dev.semel.outbox.limit.MemoryShare;
+import dev.semel.outbox.limit.Priority;
+import dev.semel.outbox.schedule.BacklogTrials;
+import dev.semel.outbox.schedule.ReadyQueues;
+import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.state.DecisionLog;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one destination's effects within its limits. The {@link CallProtocol} judges each result,
+ * and the dispatcher then acknowledges, retries or parks the effect.
+ */
+public final class Dispatcher implements CallListener, EndedCalls.Caller {
+  /**
+   * The longest that one dispatch may run. The remaining effects wait for a later turn, because a
+   * node whose turns are long refuses new requests.
+   */
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** A hand-over that is given up says nothing, so its hold on calls ends by itself. */
+  private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * So many attempts need no back-off after a lease has ended. Each of a receiver's processes may
+   * end the leases in turn, and must be called again soon if it is not to do so again.
+   */
+  private static final int PROMPT_ATTEMPTS = 32;
+
+  private static final int CALLS_A_CLOCK_READING = 16;
+
+  /** Each smaller answer lowers the expected size by one part in this many. */
+  private static final int PARTS_OF_DECAY = 64;
+
+  private final ProgressLog progress;
+  private final Scheduler scheduler;
+  private final Acknowledgements acknowledgements;
+
+  private final int halfConcurrency;
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final DecisionLog log;
+
+  private final DestinationState destinationState;
+  private final CallPermits permits;
+  private final CallProtocol protocol;
+  private final ReadyQueues ready;
+  private final BacklogTrials trials;
+  private final MemoryShare memory;
+  private final EffectTable table;
+  private final EndedCalls ended;
+  private final EffectCounts counts;
+
+  private final ConcurrencyLimit concurrency;
+
+  /** Effects that wait for their marks to commit, in order of op. */
+  private final ArrayDeque<OpenEffect> marking = new ArrayDeque<>();
+
+  private final boolean atMostOnce;
+
+  /** What a call reserves for its answer: about the size of the largest that came lately. */
+  private int expectedBytes;
+
+  private int inFlight;
+  private long heldUntilNanos;
+
+  public Dispatcher(
+      PrimaryPorts ports,
+      Counters counters,
+      DecisionLog log,
+      DestinationState destinationState,
+      CallPermits permits,
+      CallProtocol protocol,
+      ReadyQueues ready,
+      BacklogTrials trials,
+      EffectTable table,
+      ProgressLog progress,
+      Scheduler scheduler,
+      Acknowledgements acknowledgements,
+      EndedCalls ended) {
+    this.progress = progress;
+    this.scheduler = scheduler;
+    this.acknowledgements = acknowledgements;
+
+    this.halfConcurrency = destinationState.channel().destination().concurrency() / 2;
+    this.ports = ports;
+    this.counters = counters;
+    this.log = log;
+
+    this.destinationState = destinationState;
+    this.permits = permits;
+    this.protocol = protocol;
+    this.ready = ready;
+    this.trials = trials;
+    this.memory = table.memory();
+    this.table = table;
+    this.ended = ended;
+    this.counts = table.counts();
+
+    this.concurrency = new ConcurrencyLimit(destinationState.channel().destination());
+    this.heldUntilNanos = ports.nanos();
+    this.atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
+    // An answer that cannot be dropped must have its room even if it is the first.
+    this.expectedBytes = protocol.keepsAnswers() ? 0 : ServiceAnswer.MAX_BODY_BYTES;
+  }
+
+  public int inFlight() {
+    return inFlight;
+  }
+
+  public boolean isMarking() {
+    return !marking.isEmpty();
+  }
+
+  public boolean isIdle() {
+    return inFlight == 0 && marking.isEmpty();
+  }
+
+  /** Whether an effect or a mark has committed and waits for its call. */
+  public boolean hasCommitted() {
+    return ready.hasCommitted() || (isMarking() && log.isCommitted(marking.getFirst().op));
+  }
+
+  /** Whether effects must be chosen among, for want of concurrency or after failures. */
+  public boolean isScarce() {
+    return !concurrency.hasUnreserved(used()) || permits.isSlowed();
+  }
+
+  /**
+   * An at-most-once effect would become unknown at a fail-over until its answer is in the log, so
+   * it keeps its slot till then. The next call's mark is logged later, and must commit first.
+   */
+  private int used() {
+    return inFlight + marking.size() + (atMostOnce ? acknowledgements.handling() : 0);
+  }
+
+  /** Starts no call for a moment, because the group is about to be handed over. */
+  public void holdBack() {
+    heldUntilNanos = ports.nanos() + HOLD_NANOS;
+  }
+
+  /** Sends the effects whose marks have committed, then starts as many others as limits allow. */
+  public void dispatch(long nowNanos) {
+    if (nowNanos - heldUntilNanos < 0) {
+      return;
+    }
+    while (isMarking() && log.isCommitted(marking.getFirst().op) && memory.hasRoomForCall()) {
+      send(takeMarked(), nowNanos);
+    }
+    for (int started = 1;
+        ready.size() > 0 && memory.hasRoomForCall() && startNext(nowNanos);
+        started++) {
+      if (started % CALLS_A_CLOCK_READING == 0 && ports.nanos() - nowNanos > SLICE_NANOS) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Removes the marks of effects that have not been sent and will not be soon. A later primary
+   * would otherwise have to assume that their calls were made.
+   */
+  public void liftUnusedMarks() {
+    while (!marking.isEmpty()) {
+      OpenEffect effect = takeMarked();
+      progress.betweenAttempts(effect, 0);
+      ready.addRetry(effect);
+    }
+  }
+
+  /**
+   * The mark for an effect that is about to be emitted, if nothing would keep it waiting. The
+   * caller must then pass the effect to {@link #awaitMark}.
+   */
+  public EffectProgress.@Nullable Marked markAtOnce(long nowNanos) {
+    boolean free =
+        nowNanos - heldUntilNanos >= 0
+            && !isScarce()
+            && !ready.hasFresh()
+            && memory.hasRoomForCall();
+    return free && permits.tryAcquire(1, Priority.NEW_EFFECTS, nowNanos) ? protocol.mark() : null;
+  }
+
+  /** Sends an effect once its mark has committed. */
+  public void awaitMark(OpenEffect effect) {
+    effect.moveTo(Stage.MARKING);
+    marking.add(effect);
+    concurrency.countMarking(effect, 1);
+  }
+
+  private OpenEffect takeMarked() {
+    OpenEffect effect = marking.remove();
+    concurrency.countMarking(effect, -1);
+    return effect;
+  }
+
+  /**
+   * Sends or marks the effect whose turn it is. Returns false if there is none, or no room for it.
+   */
+  private boolean startNext(long nowNanos) {
+    boolean reserved = !concurrency.hasUnreserved(used());
+    boolean scarce = isScarce();
+    OpenEffect passing = scarce ? ready.passing(nowNanos) : null;
+    boolean found =
+        reserved
+            ? passing != null && concurrency.hasReserved(used(), nowNanos)
+            : ready.seek(concurrency.admitsRetry());
+    if (!found) {
+      return false;
+    } else if (!permits.tryAcquire(ready.size(), priority(passing, nowNanos), nowNanos)) {
+      ready.holdUpIfMany();
+      return false;
+    }
+    OpenEffect effect = reserved ? ready.takePassing() : ready.take(scarce);
+    if (reserved) {
+      concurrency.onReserved(effect, nowNanos);
+    }
+    EffectProgress logged = effect.row.progress();
+    EffectProgress mark =
+        logged instanceof EffectProgress.Marked earlier ? earlier.reopened() : protocol.mark();
+    if (mark == null || mark.equals(logged)) {
+      send(effect, nowNanos);
+    } else {
+      progress.amend(effect, mark);
+      awaitMark(effect);
+    }
+    return true;
+  }
+
+  private Priority priority(@Nullable OpenEffect passing, long nowNanos) {
+    if (passing != null && passing.isRecent(nowNanos)) {
+      return Priority.NEW_EFFECTS;
+    }
+    return trials.areInVain() ? Priority.FAILING : Priority.BACKLOG;
+  }
+
+  private void send(OpenEffect effect, long nowNanos) {
+    String hazard = protocol.hazard(effect);
+    if (hazard != null) {
+      if (effect.isInDoubt()) {
+        scheduler.makeUnknown(effect, hazard);
+      } else {
+        progress.betweenAttempts(effect, 0);
+        scheduler.backOff(effect, 0);
+      }
+      return;
+    }
+    effect.moveTo(Stage.IN_FLIGHT);
+    effect.reloaded = false;
+    effect.recent = effect.isRecent(nowNanos);
+    if (effect.attempts++ == 0) {
+      permits.onFirstAttempt();
+    }
+    concurrency.onCallStarted(effect);
+    inFlight++;
+    counts.sent++;
+    effect.reservedBytes = expectedBytes;
+    memory.addActive(effect.bytes);
+    memory.addAnswer(effect.reservedBytes);
+    memory.addMargin(marginBytes(effect));
+    ports.sender().send(destinationState.channel(), protocol.call(effect), this);
+  }
+
+  /** An answer that cannot be asked for again is kept even if it is far larger than expected. */
+  private int marginBytes(OpenEffect effect) {
+    return protocol.keepsAnswers() ? 0 : ServiceAnswer.MAX_BODY_BYTES - effect.reservedBytes;
+  }
+
+  @Override
+  public void accept(long sequence, Result.OfSend result) {
+    // A failure may have to stop other calls, and effects may be waiting for any call to end.
+    boolean urgent =
+        result instanceof Result.Failure || (inFlight >= halfConcurrency && ready.size() > 0);
+    ended.add(this, sequence, result, urgent);
+  }
+
+  @Override
+  public OpenEffect calling(long sequence) {
+    return Objects.requireNonNull(table.get(sequence), "the effect is open");
+  }
+
+  @Override
+  public void judge(OpenEffect effect, Result.OfSend result) {
+    inFlight--;
+    concurrency.onCallEnded(effect);
+    memory.addActive(-effect.bytes);
+    memory.addAnswer(-effect.reservedBytes);
+    memory.addMargin(-marginBytes(effect));
+    if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
+      counters.count(Event.CALL_DUPLICATE);
+    }
+    switch (protocol.judge(effect, result)) {
+      case CallProtocol.Final(ServiceAnswer answer) -> {
+        permits.onSuccess(effect.recent, effect.attempts > 1);
+        trials.onAnswer(effect);
+        onAnswer(effect, answer.bounded());
+      }
+      case CallProtocol.Again again -> {
+        if (again.failed()) {
+          countFailure(effect, again.retryAfterMillis() == 0);
+        }
+        if (result instanceof Result.LeaseExpired && effect.attempts <= PROMPT_ATTEMPTS) {
+          retryAfter(effect, again.why(), 0, 0); // It waits for the renewal instead.
+        } else {
+          backOff(effect, again.why(), again.retryAfterMillis());
+        }
+      }
+      case CallProtocol.Unknown(String why) -> {
+        countFailure(effect, false);
+        scheduler.makeUnknown(effect, why);
+      }
+    }
+  }
+
+  /** Only prompt retries can tell a bad effect from a limit, so no other failure is blameable. */
+  private void countFailure(OpenEffect effect, boolean blameable) {
+    counters.count(Event.CALL_FAILED);
+    if (effect.attempts == 1) {
+      permits.onFirstAttemptFailed(effect.recent && effect.passing, blameable);
+      trials.onFirstFailure(effect);
+    } else {
+      permits.onRetryFailed(effect.sequence, blameable);
+    }
+  }
+
+  private void onAnswer(OpenEffect effect, ServiceAnswer answer) {
+    int bytes = answer.body().length;
+    expectedBytes = Math.max(bytes, expectedBytes - Math.ceilDiv(expectedBytes, PARTS_OF_DECAY));
+    if (protocol.keepsAnswers() && !memory.hasRoomForAnswer(bytes - effect.reservedBytes)) {
+      effect.addDoubt(Doubt.UNANSWERED);
+      backOff(effect, "the receiver has answered, and will be asked again when memory allows", 0);
+    } else {
+      acknowledgements.acknowledge(effect, answer);
+    }
+  }
+
+  private void backOff(OpenEffect effect, String why, long retryAfterMillis) {
+    retryAfter(
+        effect, why, retryAfterMillis, RetryPolicy.CALL.nanos(effect.attempts, ports.random()));
+  }
+
+  private void retryAfter(OpenEffect effect, String why, long retryAfterMillis, long moreNanos) {
+    effect.detail = why;
+    progress.betweenAttempts(effect, retryAfterMillis);
+    scheduler.backOff(effect, TimeUnit.MILLISECONDS.toNanos(retryAfterMillis) + moreNanos);
+  }
+}

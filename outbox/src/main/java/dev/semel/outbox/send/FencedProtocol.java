@@ -1,0 +1,364 @@
+package dev.semel.outbox.send;
+
+import dev.semel.format.DestinationRecord;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.Range;
+import dev.semel.format.Sequences;
+import dev.semel.outbox.close.ClosedReports;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.DestinationState.ControlCall;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.OpenEffect.Doubt;
+import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.outbox.effect.SequenceJump;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * Calls a receiver that speaks the fenced protocol. It raises the fence, renews the {@link Lease},
+ * and tells the receiver which effects are closed. Each reply to those calls goes to the {@link
+ * RestoreCheck}.
+ */
+public final class FencedProtocol implements CallProtocol {
+  /** An unanswered fence request is repeated after this time, in case it was lost. */
+  private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int FENCES_IN_FLIGHT = 4;
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final DestinationState destinationState;
+  private final RestoreCheck restoreCheck;
+  private final UnansweredCalls unanswered;
+  private final long restoredCommandId;
+  private final LongPredicate isUncertain;
+
+  /** The longest that the receiver may work on a call that it took from an earlier view. */
+  private final long earlierTimeoutNanos;
+
+  /** From then on the receiver takes no call of an earlier view. */
+  private long earlierViewsEndNanos;
+
+  /** The open effects of which the receiver has said once that they are closed. */
+  private final Roaring64NavigableMap saidClosed = new Roaring64NavigableMap();
+
+  private final Lease lease;
+  private final ClosedReports reports;
+
+  private boolean confirmed;
+
+  /** Whether the store that earlier views called has confirmed it. Another's fence stops none. */
+  private boolean earlierViewsFenced;
+
+  private boolean outdated;
+  private boolean busy;
+  private int fencesInFlight;
+  private long fenceDueNanos;
+  private long repliedNanos;
+
+  /**
+   * Whether calls wait for a reply to a control call that started after {@link #suspectNanos}. An
+   * outdated receiver cannot tell that it was restored, and any failure may have been its restart.
+   */
+  private boolean suspect;
+
+  private long suspectNanos;
+
+  public FencedProtocol(
+      PrimaryLog primaryLog,
+      PrimaryPorts ports,
+      DecisionLog log,
+      long restoredCommandId,
+      LongPredicate isUncertain,
+      DestinationState destinationState,
+      Sequences sequences,
+      SequenceJump jump,
+      UnansweredCalls unanswered,
+      Supplier<List<Range>> closedRanges) {
+    this.ports = ports;
+    this.log = log;
+    this.destinationState = destinationState;
+    this.restoreCheck = new RestoreCheck(ports, log, destinationState, sequences, jump);
+    this.unanswered = unanswered;
+    this.restoredCommandId = restoredCommandId;
+    this.isUncertain = isUncertain;
+    DestinationRecord record = destinationState.record();
+    this.earlierTimeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(Math.max(record.calls().timeoutMillis(), timeoutMillis()));
+    this.earlierViewsEndNanos = ports.nanos() + Lease.outlastNanos(record.leaseMillis());
+    this.fenceDueNanos = ports.nanos();
+    this.lease = new Lease(primaryLog, destinationState, fenceDueNanos);
+    this.reports =
+        new ClosedReports(
+            ports,
+            log,
+            destinationState,
+            closedRanges,
+            sequences.excused(),
+            restoreCheck::endExcuse);
+  }
+
+  /** Whether the receiver has said that it rejects every earlier view. */
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  /** Whether the receiver knows neither leases nor the checks for a restore. */
+  public boolean isOutdated() {
+    return outdated;
+  }
+
+  /** Whether no call of an earlier view can be taken any more. */
+  public boolean rejectsEarlierViews(long nowNanos) {
+    return earlierViewsFenced || lease.haveAllEnded(nowNanos);
+  }
+
+  /** Whether a new effect could get an ID that the receiver has seen, because of a restore. */
+  public boolean mayReuseIds() {
+    return restoreCheck.isLogRestored();
+  }
+
+  /** Whether inherited effects must wait, because it is not yet logged that they are uncertain. */
+  public boolean holdsTakeOver() {
+    return restoreCheck.awaitsJump();
+  }
+
+  /** An operator closes this effect, which the receiver may never have taken. */
+  public void onGivenUp(long sequence) {
+    restoreCheck.excuse(new Range(sequence, sequence));
+  }
+
+  /** The receiver has said that it has taken an effect, and has no outcome yet. */
+  public void onInProgress() {
+    restoreCheck.onInProgress();
+  }
+
+  /** Starts again with the receiver's present store, whatever that has lost. */
+  public void acceptStore() {
+    restoreCheck.forget();
+    confirmed = false;
+    reports.repeat();
+    fenceDueNanos = ports.nanos();
+  }
+
+  /**
+   * Replaces {@link #advance} on a node that does not declare the destination. It only logs that
+   * the lease is over once it has run out.
+   */
+  public void letLeaseEnd(long nowNanos) {
+    lease.advance(false, nowNanos);
+  }
+
+  public ClosedReports reports() {
+    return reports;
+  }
+
+  @Override
+  public void advance(boolean busy, long nowNanos) {
+    this.busy = busy;
+    unanswered.forgetEnded(nowNanos);
+    logTimeout(nowNanos);
+    boolean unreachable = destinationState.address().isUnreachable(nowNanos);
+    if (confirmed || unreachable) {
+      // An outdated receiver ignores leases and would take a late call at any time. Its lease stays
+      // in the log even while it is unreachable, so that the next view waits and tries to fence it.
+      lease.advance(!unreachable || outdated, nowNanos);
+    }
+    boolean needsReply =
+        suspect
+            || (restoreCheck.needsReply() && nowNanos - repliedNanos >= PATIENCE_NANOS)
+            || (busy && !outdated && lease.needsReading(nowNanos));
+    if ((!confirmed || (needsReply && !destinationState.record().halted()))
+        && nowNanos - fenceDueNanos >= 0
+        && destinationState.allows(ControlCall.FENCE, nowNanos)
+        && fencesInFlight < FENCES_IN_FLIGHT) {
+      fenceDueNanos = nowNanos + PATIENCE_NANOS;
+      fencesInFlight++;
+      Consumer<Result.OfFence> then = expectReply(ControlCall.FENCE);
+      ports
+          .sender()
+          .fence(destinationState.channel(), lease.until(), then.andThen(_ -> fencesInFlight--));
+    }
+    if (outdated) {
+      reports
+          .repeat(); // Only a reply to a control call can show that such a receiver was restored.
+    }
+    if (confirmed
+        && destinationState.allowsCalls()
+        && destinationState.allows(ControlCall.CLOSED, nowNanos)) {
+      reports.advance(() -> expectReply(ControlCall.CLOSED), nowNanos);
+    }
+  }
+
+  /** A later primary may have another timeout, or lack the destination. */
+  private void logTimeout(long nowNanos) {
+    long millis = timeoutMillis();
+    long loggedMillis = destinationState.record().calls().timeoutMillis();
+    if (log.featureLevel() >= FeatureLevel.FOURTH
+        && (millis > loggedMillis || (millis < loggedMillis && haveEarlierCallsEnded(nowNanos)))) {
+      destinationState.update(destinationState.record().withTimeout(millis));
+    }
+  }
+
+  private long timeoutMillis() {
+    return destinationState.channel().destination().timeout().toMillis();
+  }
+
+  @Override
+  public boolean haveEarlierCallsEnded(long nowNanos) {
+    return rejectsEarlierViews(nowNanos) && nowNanos - earlierViewsEndNanos >= earlierTimeoutNanos;
+  }
+
+  @Override
+  public boolean maySend(long nowNanos) {
+    return confirmed && (outdated ? !suspect : lease.isUsable(nowNanos));
+  }
+
+  @Override
+  public EffectProgress.@Nullable Marked mark() {
+    return null;
+  }
+
+  @Override
+  public @Nullable String hazard(OpenEffect effect) {
+    return null;
+  }
+
+  @Override
+  public EffectCall call(OpenEffect effect) {
+    effect.calledNanos = ports.nanos();
+    return new EffectCall.Fenced(
+        effect.sequence,
+        effect.path,
+        effect.body,
+        outdated ? null : lease.until(),
+        restoreCheck.acknowledged());
+  }
+
+  @Override
+  public Verdict judge(OpenEffect effect, Result.OfSend result) {
+    switch (result) {
+      case Result.Accepted accepted -> {
+        destinationState.onReply();
+        restoreCheck.onAccepted(effect.sequence);
+        return new Final(accepted.answer());
+      }
+      case Result.InProgress _ -> {
+        destinationState.onReply();
+        onInProgress();
+        mayBeWorkingOn(effect);
+        return new Again("in progress at the receiver", false, 0);
+      }
+      case Result.LeaseExpired _ -> {
+        lease.onRefused(effect.calledNanos);
+        return new Again("it reached the receiver after its lease had run out", false, 0);
+      }
+      case Result.Closed _ when !saidClosed.contains(effect.sequence) -> {
+        // A later view may have closed the effect while the call ran. If so, a second call is
+        // rejected as stale, so the alarm is raised only if the receiver says "closed" twice.
+        saidClosed.addLong(effect.sequence);
+        effect.addDoubt(Doubt.UNANSWERED);
+        return new Again("the receiver says that its ID is closed", false, 0);
+      }
+      case Result.Closed _ -> {
+        saidClosed.removeLong(effect.sequence);
+        // After a restore it is no surprise: the lost part of the log has closed the effect.
+        if (effect.row.commandId() > restoredCommandId) {
+          destinationState.halt("the receiver says that an open effect is closed: " + effect);
+        }
+        return new Unknown(
+            isUncertain.test(effect.sequence)
+                ? TakeOver.ID_TAKEN
+                : "the receiver has closed it, and forgotten its outcome");
+      }
+      case Result.Failure failure -> {
+        Result.Failed failed = failure instanceof Result.Failed each ? each : null;
+        if (failed == null || failed.maybeTaken()) {
+          mayBeWorkingOn(effect);
+        }
+        suspectRestart();
+        return new Again(
+            destinationState.onFailure(failure),
+            true,
+            failed == null ? 0 : failed.retryAfterMillis());
+      }
+      case Result.Response _ ->
+          throw new IllegalStateException("a receiver cannot cause " + result);
+    }
+  }
+
+  @Override
+  public boolean keepsAnswers() {
+    return true;
+  }
+
+  private void mayBeWorkingOn(OpenEffect effect) {
+    effect.addDoubt(Doubt.UNANSWERED);
+    unanswered.add(effect.sequence, ports.nanos());
+  }
+
+  private void suspectRestart() {
+    reports.repeat();
+    if (outdated && !suspect) {
+      suspect = true;
+      suspectNanos = ports.nanos();
+    }
+  }
+
+  private Consumer<Result.OfFence> expectReply(ControlCall call) {
+    RestoreCheck.Known known = restoreCheck.known();
+    long askedNanos = ports.nanos();
+    return result -> {
+      if (log.isStopped()) {
+        return;
+      }
+      switch (result) {
+        case Result.Fenced reply -> onFenced(reply, known, askedNanos);
+        case Result.Failure failure -> {
+          destinationState.onControlFailure(call, failure);
+          suspectRestart();
+          // Any other failure comes from a receiver that works, and will not soon be over.
+          long failingNanos =
+              failure instanceof Result.Failed
+                  ? destinationState.address().failingNanos(ports.nanos())
+                  : Long.MAX_VALUE;
+          fenceDueNanos =
+              ports.nanos() + RetryPolicy.CONTROL.nanosAfter(failingNanos, ports.random());
+        }
+      }
+    };
+  }
+
+  private void onFenced(Result.Fenced reply, RestoreCheck.Known known, long askedNanos) {
+    if (!confirmed || suspect) {
+      log.requestFlush(); // The view may open now, and calls may go on.
+    }
+    confirmed = true;
+    String store = destinationState.record().receiver().store();
+    earlierViewsFenced |= store.isEmpty() || store.equals(reply.store());
+    if (earlierViewsFenced && ports.nanos() - earlierViewsEndNanos < 0) {
+      earlierViewsEndNanos = ports.nanos();
+    }
+    outdated = reply.time() == null;
+    suspect &= askedNanos - suspectNanos < 0;
+    fenceDueNanos = ports.nanos();
+    repliedNanos = fenceDueNanos;
+    destinationState.onReply();
+    boolean isSound = restoreCheck.check(reply, known);
+    lease.advance(true, ports.nanos());
+    if (busy && isSound && reply.time() != null) {
+      lease.onReading(reply.time(), askedNanos);
+    }
+  }
+}

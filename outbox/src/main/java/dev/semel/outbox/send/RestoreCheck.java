@@ -1,0 +1,226 @@
+package dev.semel.outbox.send;
+
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.Range;
+import dev.semel.format.ReceiverRecord;
+import dev.semel.format.Sequences;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.SequenceJump;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.state.DecisionLog;
+
+/**
+ * Checks that a fenced receiver's store and this log still belong together. A receiver that shows
+ * less than it has shown before was restored, which halts the destination. A log that was restored
+ * goes on above the sequences that the receiver has seen.
+ */
+final class RestoreCheck {
+  /** A receiver that shows more is broken, and the IDs above it would soon be too long. */
+  private static final long HIGHEST_TO_SKIP = 1L << 52;
+
+  /**
+   * What was known when a control call began. What is learnt while the call is under way may be
+   * newer than its reply, and would then look lost.
+   */
+  record Known(long highest, long reservations, long inProgressAnswers) {}
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final DestinationState destinationState;
+  private final Sequences sequences;
+  private final SequenceJump jump;
+
+  // The most that the receiver's present store has shown.
+  private long highest;
+  private long reservations;
+
+  // How often it has said "in progress", and how many of those answers the log accounts for.
+  private long inProgressAnswers;
+  private long inProgressLogged;
+
+  RestoreCheck(
+      PrimaryPorts ports,
+      DecisionLog log,
+      DestinationState destinationState,
+      Sequences sequences,
+      SequenceJump jump) {
+    this.ports = ports;
+    this.log = log;
+    this.destinationState = destinationState;
+    this.sequences = sequences;
+    this.jump = jump;
+    this.highest = receiver().highest();
+    this.reservations = receiver().reservations();
+  }
+
+  /** A sequence that the receiver has taken, or 0. A receiver that lacks it has lost data. */
+  long acknowledged() {
+    return atLeast(highest);
+  }
+
+  /** The greater of a sequence and the highest that was closed, unless that was forgiven. */
+  private long atLeast(long sequence) {
+    long closed = sequences.highestClosed();
+    return closed > receiver().forgivenThrough() ? Math.max(closed, sequence) : sequence;
+  }
+
+  Known known() {
+    return new Known(acknowledged(), reservations, inProgressAnswers);
+  }
+
+  void onAccepted(long sequence) {
+    highest = Math.max(highest, sequence);
+  }
+
+  /**
+   * This answer alone proves nothing durable, since it may describe a transaction that will roll
+   * back. The next reply to a control call does, and is logged for later views.
+   */
+  void onInProgress() {
+    inProgressAnswers++;
+  }
+
+  boolean needsReply() {
+    return inProgressAnswers > inProgressLogged || isLogRestored();
+  }
+
+  /** Whether the log is a restored copy whose next sequences the receiver may have seen already. */
+  boolean isLogRestored() {
+    return destinationState.record().restore().isPending();
+  }
+
+  /** Whether the open effects will become uncertain at a jump that the group cannot log yet. */
+  boolean awaitsJump() {
+    return isLogRestored() && sequences.showsAnotherRestore(receiver());
+  }
+
+  /** Logs that the receiver need not know these sequences when they are reported closed. */
+  void excuse(Range range) {
+    highest = acknowledged();
+    long forgivenThrough = Math.max(receiver().forgivenThrough(), range.last());
+    logReceiver(receiver().store(), forgivenThrough);
+    if (log.featureLevel() >= FeatureLevel.THIRD) {
+      setExcused(range, true);
+    } else {
+      sequences.setExcused(new Range(1, forgivenThrough), true);
+    }
+  }
+
+  /** The receiver has closed these excused sequences, so it must know them from now on. */
+  void endExcuse(Range range) {
+    if (log.featureLevel() >= FeatureLevel.THIRD) {
+      setExcused(range, false);
+    }
+  }
+
+  /** Accepts whatever store the receiver has now. */
+  void forget() {
+    highest = 0;
+    reservations = 0;
+    logReceiver("", sequences.issued());
+    if (sequences.issued() > 0) {
+      excuse(new Range(1, sequences.issued()));
+    }
+  }
+
+  /** Halts the destination if the reply shows a loss. Returns whether a lease may rest on it. */
+  boolean check(Result.Fenced reply, Known known) {
+    String alarm = alarm(reply, known);
+    if (!alarm.isEmpty()) {
+      destinationState.halt(alarm);
+      return false;
+    }
+    boolean isLatest = reply.reservations() >= reservations;
+    highest = Math.max(highest, reply.highestSequence());
+    reservations = Math.max(reservations, reply.reservations());
+    inProgressLogged = Math.max(inProgressLogged, known.inProgressAnswers());
+    // Any reply may be the only one to count an effect whose call then fails, so each is logged.
+    if (receiver().store().isEmpty()) {
+      logReceiver(reply.store(), receiver().forgivenThrough());
+    } else if (reservations > receiver().reservations()
+        || highest > atLeast(receiver().highest())) {
+      destinationState.updateShown(
+          new ReceiverRecord(reply.store(), receiver().forgivenThrough(), highest, reservations));
+    }
+    if (isLogRestored()) {
+      goOnAbove(reply.highestSequence());
+    }
+    return isLatest;
+  }
+
+  /** What is wrong, or empty. */
+  private String alarm(Result.Fenced reply, Known known) {
+    String store = receiver().store();
+    long shown = reply.highestSequence();
+    // Each is compared with the lesser of two, since an operator may have accepted a loss
+    // meanwhile.
+    if (!store.isEmpty() && !store.equals(reply.store())) {
+      return Result.Alarm.OTHER_STORE.why();
+    } else if (shown > highestExplained()) {
+      return "the receiver has taken effects that this group does not know of, up to sequence "
+          + shown
+          + "; declare the destination under a new name, which gives its effects new IDs";
+    } else if (shown < Math.min(known.highest(), acknowledged())) {
+      return "the receiver has lost effects that it took: its highest sequence is "
+          + shown
+          + ", and was at least "
+          + known.highest();
+    } else if (reply.reservations() < Math.min(known.reservations(), reservations)) {
+      return "the receiver has lost effects that it took: its count of reservations is "
+          + reply.reservations()
+          + ", and was at least "
+          + known.reservations();
+    }
+    return "";
+  }
+
+  /** The highest sequence that the receiver can have taken with no ID standing for two effects. */
+  private long highestExplained() {
+    long restoredThrough = destinationState.record().restore().through();
+    if (!isLogRestored()) {
+      return sequences.issued();
+    }
+    // A release at the second feature level issues sequences before it has asked the receiver.
+    return sequences.issued() > restoredThrough ? restoredThrough : HIGHEST_TO_SKIP;
+  }
+
+  /** Ends a restore, unless there are sequences to skip and the group cannot log that yet. */
+  private void goOnAbove(long shown) {
+    Range lost = new Range(sequences.issued() + 1, shown);
+    if (log.featureLevel() >= FeatureLevel.THIRD) {
+      Range gap = jump.jumpAbove(shown);
+      if (!jump.recordsGaps()) {
+        excuse(gap);
+      }
+    } else if (lost.size() > 0) {
+      return;
+    }
+    if (lost.size() > 0) {
+      ports.warn(
+          "the restored log lacks the effects from %s to %s, which %s may have taken"
+              .formatted(
+                  destinationState.channel().effectId(lost.first()),
+                  destinationState.channel().effectId(lost.last()),
+                  destinationState.record().name()),
+          null);
+    }
+    destinationState.endRestore();
+  }
+
+  private void logReceiver(String store, long forgivenThrough) {
+    ReceiverRecord next = new ReceiverRecord(store, forgivenThrough, highest, reservations);
+    if (!next.equals(receiver())) {
+      destinationState.update(destinationState.record().withReceiver(next));
+    }
+  }
+
+  private void setExcused(Range range, boolean excused) {
+    log.entry().setExcused(destinationState.channel().number(), range, excused);
+    sequences.setExcused(range, excused);
+  }
+
+  private ReceiverRecord receiver() {
+    return destinationState.record().receiver();
+  }
+}

@@ -1,0 +1,275 @@
+package dev.semel.outbox.send;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.format.ServiceAnswer;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.DestinationState.ControlCall;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.OpenEffect.Stage;
+import dev.semel.outbox.effect.RetryPolicy;
+import dev.semel.outbox.effect.SequenceJump;
+import dev.semel.outbox.limit.MemoryShare;
+import dev.semel.outbox.schedule.Scheduler;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.state.DecisionLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongToIntFunction;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * Asks a fenced receiver which inherited effects it has taken, so that none is sent again. Its
+ * answer is final only after the fence: before that, an old primary's call could still land.
+ */
+public final class TakeOver {
+  /** Why an uncertain effect is unknown. */
+  public static final String UNCERTAIN =
+      "the history that a restore gave up may have sent it under another ID, or used its ID for"
+          + " another action";
+
+  /** Why an uncertain effect stays unknown, although an operator has had it repeated. */
+  static final String ID_TAKEN =
+      "the receiver has taken its ID, which since a restore may be another action's";
+
+  private static final int PAGE = 4096;
+  private static final int QUESTIONS_IN_FLIGHT = 16;
+  private static final int PAGE_SHRINKS_BY = 8;
+
+  /** Effects that are still in progress after this many questions, or about 2 s, may stay so. */
+  private static final int REPEATS_OF_PATIENCE = 8;
+
+  /**
+   * Effects to ask about, in order of sequence.
+   *
+   * @param again whether they had been set aside
+   */
+  private record Question(List<OpenEffect> effects, boolean again, int repeats, long dueNanos) {}
+
+  private final PrimaryPorts ports;
+  private final DecisionLog log;
+  private final DestinationState destinationState;
+  private final MemoryShare memory;
+  private final Scheduler scheduler;
+  private final LongToIntFunction timesUncertain;
+  private final Runnable onInProgress;
+
+  private final List<Question> questions = new ArrayList<>();
+  private final ArrayDeque<OpenEffect> recovered = new ArrayDeque<>();
+
+  /**
+   * The effects in progress that wait in the scheduler, where they can be spilled and keep no
+   * backlog waiting. The receiver has them, so they come back here and are not sent.
+   */
+  private final Roaring64NavigableMap setAside = new Roaring64NavigableMap();
+
+  private final List<OpenEffect> returned = new ArrayList<>();
+  private int inFlight;
+  private int unasked;
+  private int askedAgain;
+
+  /** A page of long outcomes can be too large to receive, so each failure shrinks the next page. */
+  private int pageLimit = PAGE;
+
+  public TakeOver(
+      PrimaryPorts ports,
+      DecisionLog log,
+      DestinationState destinationState,
+      MemoryShare memory,
+      Scheduler scheduler,
+      LongToIntFunction timesUncertain,
+      Runnable onInProgress) {
+    this.ports = ports;
+    this.log = log;
+    this.destinationState = destinationState;
+    this.memory = memory;
+    this.scheduler = scheduler;
+    this.timesUncertain = timesUncertain;
+    this.onInProgress = onInProgress;
+  }
+
+  public void add(List<OpenEffect> effects) {
+    effects.forEach(effect -> effect.moveTo(Stage.CHECKING));
+    count(false, effects.size());
+    addQuestions(effects, false);
+  }
+
+  /** Takes back an effect that is due if it was set aside here, and returns whether it was. */
+  public boolean takeBack(OpenEffect effect) {
+    if (!setAside.contains(effect.sequence)) {
+      return false;
+    }
+    setAside.removeLong(effect.sequence);
+    effect.moveTo(Stage.CHECKING);
+    count(true, 1);
+    returned.add(effect);
+    return true;
+  }
+
+  private void addQuestions(List<OpenEffect> effects, boolean again) {
+    int place = questions.size();
+    for (int from = 0, to = 1; to <= effects.size(); to++) {
+      // No question spans a jump, since a receiver may look at each sequence that it is asked for.
+      if (to == effects.size()
+          || to - from == PAGE
+          || effects.get(to).sequence - effects.get(from).sequence >= SequenceJump.LEAST_GAP) {
+        // Later pages are asked about first. The newest effects are the most likely to be unsent,
+        // and a receiver may take seconds to answer each question.
+        questions.add(place, new Question(effects.subList(from, to), again, 0, ports.nanos()));
+        from = to;
+      }
+    }
+  }
+
+  private void count(boolean again, int change) {
+    if (again) {
+      askedAgain += change;
+    } else {
+      unasked += change;
+    }
+  }
+
+  /** The number of effects that have come back to be asked about again. */
+  public int askedAgain() {
+    return askedAgain;
+  }
+
+  /** The number of other effects that are being checked, or whose outcomes wait to be delivered. */
+  public int size() {
+    return unasked + recovered.size();
+  }
+
+  public boolean hasRecovered() {
+    return !recovered.isEmpty();
+  }
+
+  /** Sends the questions that are due. The fence must have been confirmed. */
+  public void ask(long nowNanos) {
+    if (!destinationState.allows(ControlCall.TAKEN, nowNanos)) {
+      return;
+    }
+    if (!returned.isEmpty()) {
+      addQuestions(
+          returned.stream().sorted(Comparator.comparingLong(each -> each.sequence)).toList(), true);
+      returned.clear();
+    }
+    for (Iterator<Question> all = questions.iterator();
+        all.hasNext() && inFlight < QUESTIONS_IN_FLIGHT && memory.hasRoomForCall(); ) {
+      Question question = all.next();
+      if (nowNanos - question.dueNanos() >= 0) {
+        all.remove();
+        inFlight++;
+        long after = question.effects().getFirst().sequence - 1;
+        long upTo = question.effects().getLast().sequence;
+        ports
+            .sender()
+            .taken(
+                destinationState.channel(),
+                after,
+                upTo,
+                pageLimit,
+                result -> onReply(question, result));
+      }
+    }
+  }
+
+  /** Removes an effect whose answer has been found. There must be one. */
+  public OpenEffect takeRecovered() {
+    OpenEffect effect = recovered.remove();
+    memory.addAnswer(-requireNonNull(effect.answer).body().length);
+    return effect;
+  }
+
+  private void onReply(Question question, Result.OfTaken result) {
+    inFlight--;
+    if (log.isStopped()) {
+      return;
+    }
+    switch (result) {
+      case Result.Page page -> {
+        destinationState.onReply();
+        pageLimit = Math.min(PAGE, 2 * pageLimit);
+        sort(question, page);
+        log.requestFlush();
+      }
+      case Result.Failure failure -> {
+        destinationState.onControlFailure(ControlCall.TAKEN, failure);
+        pageLimit = Math.ceilDiv(pageLimit, PAGE_SHRINKS_BY);
+        askLater(question.effects(), question);
+      }
+    }
+  }
+
+  private void sort(Question question, Result.Page page) {
+    List<OpenEffect> effects = question.effects();
+    List<Result.Taken> taken = page.effects();
+    List<OpenEffect> inProgress = new ArrayList<>();
+    int next = 0;
+    for (int i = 0; i < effects.size(); i++) {
+      OpenEffect effect = effects.get(i);
+      // The page also lists effects that are closed here, until the receiver has been told so.
+      while (next < taken.size() && taken.get(next).sequence() < effect.sequence) {
+        next++;
+      }
+      boolean isTaken = next < taken.size() && taken.get(next).sequence() == effect.sequence;
+      ServiceAnswer answer = isTaken ? taken.get(next).answer() : null;
+      if ((next == taken.size() && page.more())
+          || (answer != null && !memory.hasRoomForAnswer(answer.body().length))) {
+        List<OpenEffect> rest = effects.subList(i, effects.size());
+        questions.addFirst(new Question(rest, question.again(), question.repeats(), ports.nanos()));
+        break;
+      }
+      int doubts = timesUncertain.applyAsInt(effect.sequence);
+      if (effect.stage() != Stage.CHECKING) {
+        count(question.again(), -1); // An operator has given it up.
+      } else if (!effect.row.isRepeatedSince(doubts)) {
+        count(question.again(), -1); // It was loaded before the fence's reply made it uncertain.
+        scheduler.makeUnknown(effect, UNCERTAIN);
+      } else if (!isTaken) {
+        count(question.again(), -1);
+        scheduler.queueInherited(effect);
+      } else if (doubts > 0) {
+        count(question.again(), -1);
+        scheduler.makeUnknown(effect, ID_TAKEN);
+      } else if (answer != null) {
+        count(question.again(), -1);
+        effect.moveTo(Stage.RECOVERED);
+        effect.answer = answer.bounded();
+        memory.addAnswer(effect.answer.body().length);
+        recovered.add(effect);
+      } else {
+        effect.detail = "in progress at the receiver";
+        inProgress.add(effect);
+      }
+    }
+    if (!inProgress.isEmpty()) {
+      onInProgress.run();
+      awaitProgress(inProgress, question);
+    }
+  }
+
+  private void awaitProgress(List<OpenEffect> effects, Question before) {
+    boolean inTheWay =
+        before.repeats() >= REPEATS_OF_PATIENCE && (scheduler.hasBacklog() || memory.isFull());
+    if (!inTheWay && !before.again()) {
+      askLater(effects, before);
+      return;
+    }
+    count(before.again(), -effects.size());
+    long waitNanos = RetryPolicy.CONTROL.nanos(REPEATS_OF_PATIENCE, ports.random());
+    for (OpenEffect effect : effects) {
+      setAside.addLong(effect.sequence);
+      scheduler.backOff(effect, waitNanos);
+    }
+  }
+
+  private void askLater(List<OpenEffect> effects, Question before) {
+    int repeats = before.repeats() + 1;
+    long dueNanos = ports.nanos() + RetryPolicy.CONTROL.nanos(repeats, ports.random());
+    questions.add(new Question(effects, before.again(), repeats, dueNanos));
+  }
+}

@@ -1,0 +1,312 @@
+package dev.semel.outbox.send;
+
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectId;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.Intent;
+import dev.semel.format.Nonce;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.outbox.effect.DestinationState;
+import dev.semel.outbox.effect.OpenEffect;
+import dev.semel.outbox.effect.OpenEffect.Doubt;
+import dev.semel.primary.port.Deadline;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.ReplyRules.Reading;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.state.DecisionLog;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.vsr.port.PrimaryLog;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a service that does not check views and cannot be asked which effects it has taken.
+ *
+ * <p>An effect is <i>marked</i> in the log before it is sent, so a later primary that finds the
+ * mark knows that the call may have been made. The mark is lifted only while every attempt has
+ * certainly done nothing. The service cannot reject a deposed primary either, so each call has a
+ * deadline that runs from the last time a majority confirmed the view.
+ */
+public final class ThirdPartyProtocol implements CallProtocol {
+  /**
+   * A call may be written for this long after the view was last confirmed. A busy destination keeps
+   * asking for confirmations, so a call that waits for a slow handshake does not miss its deadline.
+   */
+  private static final long SEND_WINDOW_MILLIS = 2_000;
+
+  /**
+   * After an attempt in doubt, a refusal may only mean that the earlier attempt is still running.
+   * The effect is retried for this many timeouts, and then becomes unknown.
+   */
+  private static final int TIMEOUTS_OF_PATIENCE = 4;
+
+  /**
+   * A gateway has stopped waiting for the service, or the service has met a call that still runs.
+   */
+  private static final Set<Integer> MAY_BE_RUNNING = Set.of(408, 409, 499);
+
+  private final PrimaryPorts ports;
+  private final PrimaryLog primaryLog;
+  private final DecisionLog log;
+  private final GroupClock clock;
+  private final DestinationState destinationState;
+  private final Destination destination;
+  private final String idPrefix;
+  private final UnansweredCalls unanswered;
+  private final long earlierCallsEndNanos;
+
+  /** A confirmation round, and the times at which it was asked for. */
+  private record Round(long number, long nanos, long wallMillis) {}
+
+  private @Nullable Round asked;
+
+  /** Deadlines read it from any thread. */
+  private volatile @Nullable Round confirmed;
+
+  public ThirdPartyProtocol(
+      PrimaryLog primaryLog,
+      PrimaryPorts ports,
+      DecisionLog log,
+      GroupClock clock,
+      DestinationState destinationState,
+      UnansweredCalls unanswered) {
+    this.unanswered = unanswered;
+    this.ports = ports;
+    this.primaryLog = primaryLog;
+    this.log = log;
+    this.clock = clock;
+    this.destinationState = destinationState;
+    DestinationChannel channel = destinationState.channel();
+    this.destination = channel.destination();
+    this.idPrefix = EffectId.prefix(channel.cluster(), channel.group(), channel.number());
+    this.earlierCallsEndNanos =
+        ports.nanos() + Lease.outlastNanos(destinationState.record().leaseMillis());
+  }
+
+  @Override
+  public void advance(boolean busy, long nowNanos) {
+    unanswered.forgetEnded(nowNanos);
+    long leaseMillis = SEND_WINDOW_MILLIS + destination.timeout().toMillis();
+    long loggedMillis = destinationState.record().leaseMillis();
+    if (leaseMillis > loggedMillis
+        || (leaseMillis < loggedMillis && haveEarlierCallsEnded(nowNanos))) {
+      destinationState.update(destinationState.record().withLease(leaseMillis));
+    }
+    String address = destinationState.channel().address();
+    if (log.featureLevel() >= FeatureLevel.FOURTH
+        && !address.equals(destinationState.record().calls().address())) {
+      destinationState.update(destinationState.record().withAddress(address));
+    }
+    if (asked != null && primaryLog.confirmedRound() >= asked.number()) {
+      confirmed = asked;
+      asked = null;
+    }
+    if (busy && asked == null && !isConfirmedWithin(SEND_WINDOW_MILLIS / 4)) {
+      asked = new Round(primaryLog.requestRound(), nowNanos, ports.wallMillis());
+    }
+  }
+
+  @Override
+  public boolean haveEarlierCallsEnded(long nowNanos) {
+    return nowNanos - earlierCallsEndNanos >= 0;
+  }
+
+  @Override
+  public boolean maySend(long nowNanos) {
+    return isConfirmedWithin(SEND_WINDOW_MILLIS / 2);
+  }
+
+  @Override
+  public EffectProgress.Marked mark() {
+    long lifetimeMillis =
+        log.featureLevel() >= FeatureLevel.FOURTH ? destination.keyLifetime().toMillis() : 0;
+    String address = destinationState.channel().address();
+    return new EffectProgress.Marked(
+        ports.wallMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);
+  }
+
+  @Override
+  public boolean keepsAnswers() {
+    return false;
+  }
+
+  @Override
+  public @Nullable String hazard(OpenEffect effect) {
+    EffectProgress.Marked mark = markOf(effect);
+    if (!mark.address().isEmpty() && !mark.address().equals(destinationState.channel().address())) {
+      return "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
+    }
+    return keyMillisLeft(mark) > 0
+        ? null
+        : "the service may have forgotten the key before it gave an answer";
+  }
+
+  @Override
+  public EffectCall call(OpenEffect effect) {
+    long madeNanos = ports.nanos();
+    long madeWallMillis = ports.wallMillis();
+    long keyMillis = keyMillisLeft(markOf(effect));
+    effect.calledNanos = madeNanos;
+    Deadline deadline =
+        () -> {
+          effect.calledNanos = ports.nanos();
+          return !isConfirmedWithin(SEND_WINDOW_MILLIS)
+              || millisSince(madeNanos, madeWallMillis) >= keyMillis;
+        };
+    Intent intent = effect.row.intent();
+    return new EffectCall.ThirdParty(
+        effect.sequence,
+        intent.path(),
+        intent.body(),
+        intent.hasChosenKey()
+            ? intent.idempotencyKey()
+            : Nonce.idempotencyKey(idPrefix, effect.sequence, effect.row.nonce()),
+        deadline);
+  }
+
+  @Override
+  public Verdict judge(OpenEffect effect, Result.OfSend result) {
+    return switch (result) {
+      case Result.Response response -> judgeResponse(effect, response);
+      case Result.Failed failed when failed.maybeTaken() ->
+          doubt(effect, Doubt.UNANSWERED, destinationState.onFailure(failed), 0);
+      case Result.Failed failed -> new Again(destinationState.onFailure(failed), true, 0);
+      default -> throw new IllegalStateException("a third party cannot cause " + result);
+    };
+  }
+
+  private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
+    Reading reading = destination.replies().read(response);
+
+    return switch (reading.meaning()) {
+      case DONE -> verdict(true, response);
+      case DUPLICATE -> judgeDuplicate(effect, response);
+      case REFUSED -> judgeRefusal(effect, response, reading);
+      case RETRY -> new Again(failure(response), true, response.retryAfterMillis());
+      case DOUBT -> doubt(effect, response);
+      case UNKNOWN -> unknown(effect, failure(response));
+    };
+  }
+
+  /**
+   * A duplicate is this effect's own success only if an attempt may have acted. An effect that an
+   * operator has repeated may have clashed with another action before, so it never is. A key that a
+   * handler has chosen names the action itself, whichever effect did it.
+   */
+  private Verdict judgeDuplicate(OpenEffect effect, Result.Response response) {
+    return effect.row.intent().hasChosenKey()
+            || (effect.doubt == Doubt.UNANSWERED && effect.row.repeats() == 0)
+        ? verdict(true, response)
+        : unknown(effect, response + " says that it was done before, perhaps by another action");
+  }
+
+  /**
+   * Judges a refusal. It describes only its own attempt, so it is not final if an earlier attempt
+   * may have acted, unless the service says that it is replaying its first answer.
+   */
+  private Verdict judgeRefusal(OpenEffect effect, Result.Response response, Reading reading) {
+    if (effect.isInDoubt() && !reading.replay()) {
+      destinationState.onReply();
+      String why = response + " came after an attempt that may have acted";
+      if (effect.firstRefusalMillis == 0) {
+        effect.firstRefusalMillis = clock.millis();
+      }
+      long patienceMillis = TIMEOUTS_OF_PATIENCE * destination.timeout().toMillis();
+      return clock.millis() - effect.firstRefusalMillis < patienceMillis
+          ? new Again(why, true, response.retryAfterMillis())
+          : new Unknown(why);
+    } else if (reading.fromService()) {
+      return verdict(false, response);
+    } else if (destinationState.address().believes(response, ports.nanos())) {
+      destinationState.onReply();
+      return new Final(answer(false, response));
+    }
+    return doubt(effect, response);
+  }
+
+  private Verdict verdict(boolean succeeded, Result.Response response) {
+    destinationState.onReply();
+    destinationState.address().onVerdict(ports.nanos());
+    return new Final(answer(succeeded, response));
+  }
+
+  private Verdict doubt(OpenEffect effect, Result.Response response) {
+    int status = response.status();
+    boolean rejected = status / 100 == 4 && !MAY_BE_RUNNING.contains(status);
+    Doubt doubt = rejected ? Doubt.REJECTED : Doubt.UNANSWERED;
+    return doubt(effect, doubt, failure(response), response.retryAfterMillis());
+  }
+
+  private Verdict doubt(OpenEffect effect, Doubt doubt, String why, long retryAfterMillis) {
+    addDoubt(effect, doubt, why);
+    return destination.kind() == DestinationKind.AT_MOST_ONCE
+        ? new Unknown(why)
+        : new Again(why, true, retryAfterMillis);
+  }
+
+  private Verdict unknown(OpenEffect effect, String why) {
+    addDoubt(effect, Doubt.UNANSWERED, why);
+    return new Unknown(why);
+  }
+
+  private void addDoubt(OpenEffect effect, Doubt doubt, String why) {
+    if (!effect.isInDoubt()) {
+      destinationState.address().onDoubt(why, ports.nanos());
+    }
+    effect.addDoubt(doubt);
+    if (doubt == Doubt.UNANSWERED) {
+      unanswered.add(effect.sequence, effect.calledNanos);
+    }
+  }
+
+  private String failure(Result.Response response) {
+    return destinationState.onFailure(new Result.Failed(response.toString(), true, 0));
+  }
+
+  private static ServiceAnswer answer(boolean succeeded, Result.Response response) {
+    return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated());
+  }
+
+  private static EffectProgress.Marked markOf(OpenEffect effect) {
+    return (EffectProgress.Marked) effect.row.progress();
+  }
+
+  /**
+   * For how much longer the service is sure to remember the effect's key, with a tenth of the
+   * lifetime as a margin. The key's age is the greater of the wall clock's and the group clock's.
+   * If the wall clock has fallen behind the group clock by the margin, the key counts as expired.
+   */
+  private long keyMillisLeft(EffectProgress.Marked mark) {
+    if (destination.kind() != DestinationKind.IDEMPOTENCY_KEY) {
+      return Long.MAX_VALUE;
+    }
+    long lifetime =
+        mark.keyLifetimeMillis() > 0
+            ? mark.keyLifetimeMillis()
+            : destinationState.record().keyLifetimeMillis();
+    long byWall = ports.wallMillis() - mark.wallMillis();
+    long byGroup = clock.elapsedSince(mark.clockMillis());
+    return byWall > byGroup - lifetime / 10
+        ? lifetime - lifetime / 10 - Math.max(byWall, byGroup)
+        : 0;
+  }
+
+  private boolean isConfirmedWithin(long millis) {
+    Round round = confirmed;
+    return round != null && millisSince(round.nanos(), round.wallMillis()) < millis;
+  }
+
+  /**
+   * The time since a moment, by whichever clock has advanced more. The monotonic clock stops while
+   * a machine is suspended, so it is not enough alone.
+   */
+  private long millisSince(long nanos, long wallMillis) {
+    return Math.max(
+        TimeUnit.NANOSECONDS.toMillis(ports.nanos() - nanos), ports.wallMillis() - wallMillis);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.semel.primary.port;
+
+import dev.semel.format.EffectId;
+
+/**
+ * Identifies one view's calls to one destination. The engine passes the same object with every
+ * call, until it learns the receiver's store identity, so a sender may cache what it derives from
+ * it.
+ *
+ * @param number the destination's number in this group
+ * @param store the receiver's store identity as the log has it; empty before the first fence reply,
+ *     and for a destination that is not fenced
+ */
+public record DestinationChannel(
+    Destination destination, long cluster, int group, int number, long view, String store) {
+  /** Where this group's calls go. */
+  public String address() {
+    return destination.addresses().get(group % destination.addresses().size());
+  }
+
+  public EffectId effectId(long sequence) {
+    return new EffectId(cluster, group, number, sequence);
+  }
+}

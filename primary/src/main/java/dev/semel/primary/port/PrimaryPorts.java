@@ -1,0 +1,36 @@
+package dev.semel.primary.port;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The outside world as one primary sees it. Called only on the primary's loop. */
+public interface PrimaryPorts {
+  /** A monotonic clock, the same for every loop of the node. */
+  long nanos();
+
+  long wallMillis();
+
+  /** The time that the primary's loop has spent working. It jumps if the group changes loops. */
+  long busyNanos();
+
+  RandomGenerator random();
+
+  /** Runs {@code task} where it may wait for a disk, and later {@code then} on the loop. */
+  <T> void background(Supplier<T> task, Consumer<T> then);
+
+  /** Whether the node is short of memory or disk, so that new commands must be refused. */
+  boolean shortOfRoom();
+
+  /** The room that this node and a majority of the group have. It is renewed ten times a second. */
+  DiskRoom diskRoom();
+
+  /** What all of the node's groups have logged since {@link #diskRoom} was renewed. */
+  long loggedBytes();
+
+  Sender sender();
+
+  /** Something that an operator should read in the node's log: an alarm, or a handler's failure. */
+  void warn(String message, @Nullable Throwable cause);
+}

@@ -1,0 +1,260 @@
+package dev.semel.primary.port;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the responses from one third party's address mean. A wrong "refused" makes an application
+ * undo something that happened, and a wrong "retry" repeats it, so all that is unclear is in doubt.
+ *
+ * @param rules those that test a header or a field come before those that list only statuses
+ * @param replays the responses that repeat the verdict on an earlier call with the same key
+ */
+public record ReplyRules(List<Rule> rules, List<Match> replays) {
+  public static final ReplyRules DEFAULT =
+      new ReplyRules(List.of(), List.of(Match.header("idempotent-replayed", "true")));
+
+  private static final int PAYMENT_REQUIRED = 402;
+
+  /** All that the JSON errors of Amazon's API Gateway and of Kong hold. */
+  private static final Set<String> GATEWAY_FIELDS = Set.of("message", "requestId", "request_id");
+
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
+
+  private static final int SNIFFED_BYTES = 4096;
+
+  /** A byte-order mark, and the zeros of UTF-16, in bytes that were read as Latin-1. */
+  private static final Pattern ENCODING =
+      Pattern.compile("^(\\xef\\xbb\\xbf|\\xff\\xfe|\\xfe\\xff)|\\x00");
+
+  private static final Pattern PROLOG = Pattern.compile("(?s)<!--.*?-->|<\\?.*?\\?>");
+  private static final Pattern PAGE_TAG = Pattern.compile("(?i)<(!doctype\\s+html|html|h1)[\\s>]");
+
+  private static final ObjectReader JSON =
+      new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  /** What a response says of the attempt that it answers. */
+  public enum Meaning {
+    DONE,
+    /** A final no. */
+    REFUSED,
+    /** The service has done an action with this identity before. */
+    DUPLICATE,
+    /** The service certainly did nothing, and may later. */
+    RETRY,
+    /** It may have acted, and a repeat under the same key would tell. */
+    DOUBT,
+    /** It may have acted, and a repeat would not tell. */
+    UNKNOWN
+  }
+
+  /** The responses that {@code match} picks out have this meaning. */
+  public record Rule(Match match, Meaning meaning) {}
+
+  /**
+   * Picks out responses by status, and by one header or one field of a JSON body.
+   *
+   * @param statuses empty for any
+   * @param header a lower-case name, or null
+   * @param field a JSON pointer, or null
+   * @param values the header or field must be one of these; if there are none, it need only exist
+   */
+  public record Match(
+      Set<Integer> statuses, @Nullable String header, @Nullable String field, Set<String> values) {
+    public static Match status(Integer... statuses) {
+      return new Match(Set.of(statuses), null, null, Set.of());
+    }
+
+    public static Match header(String name, String... values) {
+      return new Match(Set.of(), name, null, Set.of(values));
+    }
+
+    /** Whether it looks at more than the status, and so can tell the service from a gateway. */
+    public boolean isSpecific() {
+      return header != null || field != null;
+    }
+
+    public boolean covers(int status) {
+      return statuses.isEmpty() || statuses.contains(status);
+    }
+
+    boolean needsField(int status) {
+      return field != null && covers(status);
+    }
+
+    boolean test(Result.Response response, JsonNode json) {
+      if (!covers(response.status())) {
+        return false;
+      } else if (header != null) {
+        String value = response.headers().apply(header);
+        return value != null
+            && (values.isEmpty() || isListed(value) || items(value).allMatch(this::isListed));
+      } else if (field != null) {
+        JsonNode value = json.at(field);
+        return !value.isMissingNode() && (values.isEmpty() ? !value.isNull() : isListed(value));
+      }
+      return true;
+    }
+
+    /** Whether the header has several values, of which only some match. */
+    boolean isContradicted(Result.Response response, JsonNode json) {
+      String value =
+          header != null && covers(response.status()) ? response.headers().apply(header) : null;
+      return value != null && items(value).anyMatch(this::isListed) && !test(response, json);
+    }
+
+    /** A header that is sent twice means the same as one with a comma between the two values. */
+    private static Stream<String> items(String headerValue) {
+      return Stream.of(headerValue.split(",", -1));
+    }
+
+    private boolean isListed(String headerValue) {
+      return values.stream().anyMatch(headerValue.strip()::equalsIgnoreCase);
+    }
+
+    /** A number with a fraction or an exponent has many spellings, and loses its own when read. */
+    private boolean isListed(JsonNode value) {
+      return values.contains(value.asText())
+          || (value.isFloatingPointNumber()
+              && values.stream()
+                  .filter(NUMBER.asMatchPredicate())
+                  .anyMatch(listed -> Double.parseDouble(listed) == value.doubleValue()));
+    }
+  }
+
+  /**
+   * What one response was found to mean.
+   *
+   * @param fromService whether something in it shows that the service wrote it, and no gateway
+   * @param replay whether it repeats the verdict on an earlier call
+   */
+  public record Reading(Meaning meaning, boolean fromService, boolean replay) {}
+
+  public Reading read(Result.Response response) {
+    JsonNode json = needsJson(response.status()) ? parse(response) : MissingNode.getInstance();
+    boolean replay = any(replays, match -> match.test(response, json));
+    if (any(rules, rule -> rule.match().isContradicted(response, json))) {
+      return new Reading(Meaning.DOUBT, false, replay);
+    }
+    Meaning specific = configured(true, response, json);
+    if (specific != null) {
+      return new Reading(specific, true, replay);
+    }
+    Meaning listed = configured(false, response, json);
+    Meaning meaning = listed == null ? byDefault(response, json) : listed;
+    boolean isVerdict =
+        meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
+    boolean isOverruled = listed == null && hasRule(meaning, response.status());
+    boolean isUnreadable = json.isMissingNode() && needsField(response.status());
+    if (isVerdict && (isOverruled || isUnreadable || isWebPage(response))) {
+      meaning = Meaning.DOUBT;
+    }
+    // A run of declined cards is ordinary, and must not open the breaker.
+    boolean isDecline = response.status() == PAYMENT_REQUIRED && json.isContainerNode();
+    return new Reading(meaning, replay || isDecline, replay);
+  }
+
+  /** Null if no such rule matches. Rules that disagree leave a doubt. */
+  private @Nullable Meaning configured(boolean specific, Result.Response response, JsonNode json) {
+    Meaning meaning = null;
+    for (Rule rule : rules) {
+      if (rule.match().isSpecific() == specific && rule.match().test(response, json)) {
+        meaning = meaning == null || meaning == rule.meaning() ? rule.meaning() : Meaning.DOUBT;
+      }
+    }
+    return meaning;
+  }
+
+  /**
+   * Whether a rule describes this verdict for this status. If so, a response that does not match
+   * the rule is not given that verdict by default.
+   */
+  private boolean hasRule(Meaning meaning, int status) {
+    return any(rules, rule -> rule.meaning() == meaning && rule.match().covers(status));
+  }
+
+  private boolean needsField(int status) {
+    return any(rules, rule -> rule.match().needsField(status));
+  }
+
+  /** Most responses are a success whose JSON nothing looks into. */
+  private boolean needsJson(int status) {
+    return status / 100 != 2 || needsField(status) || any(replays, it -> it.needsField(status));
+  }
+
+  /** Every response comes this way several times, and a stream costs more than the search. */
+  private static <T> boolean any(List<T> list, Predicate<T> test) {
+    for (T item : list) {
+      if (test.test(item)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Meaning byDefault(Result.Response response, JsonNode json) {
+    int status = response.status();
+    boolean isEmpty = response.body().length == 0 && !response.truncated();
+    return switch (status) {
+      // A hosting platform sends 402 with a text of its own for a suspended site.
+      case PAYMENT_REQUIRED -> json.isContainerNode() || isEmpty ? Meaning.REFUSED : Meaning.DOUBT;
+      case 400 -> saysMoreThanAGateway(json) ? Meaning.REFUSED : Meaning.DOUBT;
+      // Gateways send 404 and 413 as JSON too, but 422 takes knowledge of the business.
+      case 422 -> json.isContainerNode() ? Meaning.REFUSED : Meaning.DOUBT;
+      // These turn a request away before it is applied. A firewall can send 403 afterwards.
+      case 401, 425, 429 -> Meaning.RETRY;
+      default -> status / 100 == 2 ? Meaning.DONE : Meaning.DOUBT;
+    };
+  }
+
+  private static boolean saysMoreThanAGateway(JsonNode json) {
+    return json.isArray()
+        || json.propertyStream().anyMatch(field -> !GATEWAY_FIELDS.contains(field.getKey()));
+  }
+
+  /**
+   * Some services label every body as HTML, and some gateways label no page so. The body's start
+   * decides.
+   */
+  private static boolean isWebPage(Result.Response response) {
+    byte[] body = response.body();
+    if (body.length > 0 && body[0] == '{') {
+      return false;
+    }
+    String start =
+        ENCODING
+            .matcher(new String(body, 0, Math.min(body.length, SNIFFED_BYTES), ISO_8859_1))
+            .replaceAll("")
+            .stripLeading();
+    String type = response.headers().apply("content-type");
+    if (type == null || !type.toLowerCase(Locale.ROOT).contains("html")) {
+      return PAGE_TAG.matcher(PROLOG.matcher(start).replaceAll("").stripLeading()).lookingAt();
+    }
+    return start.startsWith("<")
+        || (start.isEmpty() && (response.truncated() || body.length > SNIFFED_BYTES))
+        || (PAGE_TAG.matcher(start).find() && parse(response).isMissingNode());
+  }
+
+  private static JsonNode parse(Result.Response response) {
+    try {
+      // A shared factory would keep thousands of the field names that providers send.
+      return JSON.with(new JsonFactory()).readTree(response.body());
+    } catch (IOException notJson) {
+      return MissingNode.getInstance();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.semel.primary.port;
+
+import dev.semel.format.ServiceAnswer;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How one attempt by the {@link Sender} ended. No text in a result may hold a secret. */
+public sealed interface Result {
+  /** The end of {@link Sender#send}. */
+  sealed interface OfSend extends Result {}
+
+  /** The end of {@link Sender#fence} or {@link Sender#closed}. */
+  sealed interface OfFence extends Result {}
+
+  /** The end of {@link Sender#taken}. */
+  sealed interface OfTaken extends Result {}
+
+  /** The ways in which any call can end without what it asked for. */
+  sealed interface Failure extends OfSend, OfFence, OfTaken {}
+
+  /** A fenced receiver's final answer, in a reply that echoed the effect's ID. */
+  record Accepted(ServiceAnswer answer, boolean duplicate) implements OfSend {}
+
+  /** The service has taken the effect and has no answer yet. */
+  record InProgress() implements OfSend {}
+
+  /** A fenced receiver was told earlier that this effect is closed. */
+  record Closed() implements OfSend {}
+
+  /** A fenced receiver took nothing, because this view's lease has run out. */
+  record LeaseExpired() implements OfSend {}
+
+  /**
+   * What came back from a third party's address, which need not be that party's own word.
+   *
+   * @param headers gives all values of a header by its lower-case name, joined by commas, or null
+   * @param body with any content encoding undone
+   * @param truncated whether the body is incomplete, or could not be decoded
+   * @param retryAfterMillis what the reply asks for, or 0
+   */
+  record Response(
+      int status,
+      Function<String, @Nullable String> headers,
+      byte[] body,
+      boolean truncated,
+      long retryAfterMillis)
+      implements OfSend {
+    @Override
+    public String toString() {
+      return "HTTP " + status; // Services echo credentials in their errors.
+    }
+  }
+
+  /**
+   * The receiver holds this view.
+   *
+   * @param highestSequence the highest that it has taken, or 0
+   * @param reservations how many it has ever made; 0 if it makes none, or does not count them
+   * @param time its clock's reading; null if it knows neither leases nor the checks for a restore
+   */
+  record Fenced(String store, long highestSequence, long reservations, @Nullable ReceiverTime time)
+      implements OfFence {}
+
+  /**
+   * One page of taken effects, in rising order.
+   *
+   * @param more whether others may follow the last of these, up to the sequence asked for
+   */
+  record Page(List<Taken> effects, boolean more) implements OfTaken {}
+
+  /** An effect that a receiver took. Its answer is null while it is in progress. */
+  record Taken(long sequence, @Nullable ServiceAnswer answer) {}
+
+  /**
+   * No outcome; the call may be tried again as far as its destination's kind allows.
+   *
+   * @param maybeTaken false only if this attempt certainly did nothing, as when it was never sent
+   * @param retryAfterMillis what the service asked for, or 0
+   */
+  record Failed(String why, boolean maybeTaken, long retryAfterMillis) implements Failure {}
+
+  /** The receiver knows a later view of this group. */
+  record StaleView(long knownView) implements Failure {}
+
+  /** The receiver's store does not belong with this log: it is another, or has been restored. */
+  record Alarm(String why) implements Failure {
+    /** A fence or a call may be the first to find this, and an operator clears alarms by text. */
+    public static final Alarm OTHER_STORE =
+        new Alarm("the receiver's store is not the one that this group first met");
+  }
+}

@@ -1,0 +1,50 @@
+package dev.semel.primary.report;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** What a node's primaries have done since it started. Any thread may count and read. */
+public final class Counters {
+  /** The things that are counted. */
+  public enum Event {
+    COMMAND,
+    REPEATED_COMMAND,
+    QUERY,
+    OVERLOAD_REFUSAL,
+    HANDLER_FAILURE,
+    ROW_FETCHED,
+    EFFECT_EMITTED,
+    EFFECT_CLOSED,
+    CALL_SENT,
+    /** A call was for an effect of a backlog, and so could have waited. */
+    BACKLOG_CALL,
+    CALL_FAILED,
+    /** A receiver answered a call as a duplicate. */
+    CALL_DUPLICATE,
+    /** An inherited effect was closed from the receiver's record, with no call. */
+    EFFECT_RECOVERED,
+    EFFECT_SPILLED,
+    /** A service refused an effect that has no outcome handler to hear of it. */
+    UNHANDLED_REFUSAL,
+    ENTRY_BYTES
+  }
+
+  private final LongAdder[] counts = new LongAdder[Event.values().length];
+
+  public Counters() {
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = new LongAdder();
+    }
+  }
+
+  public void count(Event event) {
+    add(event, 1);
+  }
+
+  public void add(Event event, long amount) {
+    counts[event.ordinal()].add(amount);
+  }
+
+  public long get(Event event) {
+    return counts[event.ordinal()].sum();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.semel.primary.report;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.format.EffectId;
+import java.util.Locale;
+
+/**
+ * An open effect, a pending outcome or a kept refusal. It leaves out the body, which may be
+ * personal. Its components are the fields of the HTTP API's JSON.
+ *
+ * @param attempts those made in this view, and an estimate of earlier ones that the log shows
+ * @param repeats how often an operator has had it sent again while it was unknown
+ * @param mayHaveActed false only if the service has certainly not done what it asks
+ * @param detail the last error, or why it waits; may be empty
+ */
+public record EffectReport(
+    EffectId id,
+    String destination,
+    String app,
+    String key,
+    String path,
+    State state,
+    long ageSeconds,
+    int attempts,
+    int repeats,
+    boolean mayHaveActed,
+    String detail) {
+  /** The detail for as long as an earlier primary's call may still change the service's records. */
+  public static final String UNDER_WAY =
+      "an earlier primary's call may still be under way, so do not go by the service's records yet";
+
+  public EffectReport withMayHaveActed(boolean may) {
+    return new EffectReport(
+        id, destination, app, key, path, state, ageSeconds, attempts, repeats, may, detail);
+  }
+
+  /** Where an effect stands. */
+  public enum State {
+    WAITING,
+    IN_FLIGHT,
+    BACKING_OFF,
+    /**
+     * It waits or backs off after an attempt that may have acted. As a state of its own, that keeps
+     * an operator who saw the effect before that attempt from resolving it unawares.
+     */
+    IN_DOUBT,
+    /** It may have happened and cannot safely be sent again. An operator must decide. */
+    UNKNOWN,
+    /** It is closed, but its outcome handler has not yet run without failing. */
+    OUTCOME_PENDING,
+    /** The service refused it, and it has no outcome handler. It is kept only to be seen. */
+    REFUSED,
+    /** The operation that this report answers has closed it. */
+    CLOSED;
+
+    /** The name that operators read and type. */
+    @JsonValue
+    public String label() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+}

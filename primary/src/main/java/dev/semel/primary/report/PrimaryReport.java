@@ -1,0 +1,18 @@
+package dev.semel.primary.report;
+
+import java.util.List;
+
+/**
+ * A primary at one moment.
+ *
+ * @param opened whether the view is open; until it is, no status may show it
+ * @param commands those run in this view, by which load can be compared
+ */
+public record PrimaryReport(
+    int group,
+    long view,
+    boolean opened,
+    long commands,
+    int waitingRequests,
+    long pendingOutcomes,
+    List<DestinationReport> destinations) {}

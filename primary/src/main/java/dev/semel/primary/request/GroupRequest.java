@@ -1,0 +1,86 @@
+package dev.semel.primary.request;
+
+import dev.semel.format.EffectId;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.report.EffectReport;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Something asked of one group's primary. Any of these may end in a {@link GroupReply.Failure}. */
+public sealed interface GroupRequest {
+  /** The application that holds the cluster's map. No client can call it, or use its name. */
+  String MAP_APP = "semel";
+
+  /**
+   * Answered by {@link GroupReply.Done}.
+   *
+   * @param body JSON; never modified
+   * @param settleMillis how long to wait for the command's effects and those that follow, or 0
+   */
+  record Command(
+      String app, String key, String name, String idempotencyKey, byte[] body, long settleMillis)
+      implements GroupRequest {}
+
+  /** Answered by {@link GroupReply.Done}. The parameters are those of the URL's query string. */
+  record Query(String app, String key, String name, Map<String, String> parameters)
+      implements GroupRequest {}
+
+  /** What only an operator may ask. Answered by {@link GroupReply.Effects}. */
+  sealed interface Operation extends GroupRequest {}
+
+  /**
+   * Open effects and pending outcomes, in order of destination number and sequence.
+   *
+   * @param destination null for all
+   * @param stuckOnly only those that are unknown, have failed, were refused or have a pending
+   *     outcome
+   * @param after the last ID of the page before, or null
+   */
+  record ListEffects(
+      @Nullable String destination, boolean stuckOnly, @Nullable EffectId after, int limit)
+      implements Operation {}
+
+  record ShowEffect(EffectId id) implements Operation {}
+
+  /**
+   * An operation that changes one effect. It fails unless the effect is as the operator expects.
+   */
+  sealed interface EffectChange extends Operation {
+    EffectId id();
+  }
+
+  /** Ends an effect's back-off, or reruns its pending outcome. This can repeat no action. */
+  record RetryEffect(EffectId id) implements EffectChange {}
+
+  /**
+   * Sends an unknown effect again, at the risk that it happens twice.
+   *
+   * @param repeats how often the operator knows it to have been repeated before
+   */
+  record RepeatEffect(EffectId id, int repeats) implements EffectChange {}
+
+  /**
+   * Closes an open effect as if the service had given this answer.
+   *
+   * @param expected its state as the operator saw it; if null, a success needs it to be unknown,
+   *     and a refusal needs every attempt to have been turned away
+   * @param repeats how often the operator knows it to have been repeated
+   */
+  record ResolveEffect(
+      EffectId id, ServiceAnswer answer, EffectReport.@Nullable State expected, int repeats)
+      implements EffectChange {}
+
+  /** Drops a pending outcome without running its handler, or forgets a kept refusal. */
+  record DiscardEffect(EffectId id, EffectReport.State expected) implements EffectChange {}
+
+  /** Stops or restarts this group's calls to a destination. An alarm stays as it is. */
+  record SetPaused(String destination, boolean paused) implements Operation {}
+
+  /**
+   * Takes a halted destination's receiver as it is now, at the risk that actions are lost or
+   * repeated. A destination that is not halted is left alone.
+   *
+   * @param alarm the alarm that the operator saw, or its beginning
+   */
+  record ClearAlarm(String destination, String alarm) implements Operation {}
+}

@@ -1,0 +1,319 @@
+package dev.semel.primary.state;
+
+import dev.semel.base.Invariant;
+import dev.semel.format.EntryWriter;
+import dev.semel.format.GroupMetadata;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.Urgency;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.rows.BlockCompressor;
+import dev.semel.rows.RowHash;
+import dev.semel.vsr.port.PrimaryLog;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers decisions into entries, and holds each answer back until the decisions that it depends on
+ * have committed and the view is confirmed.
+ */
+public final class DecisionLog {
+  private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+  /** An entry this large gains little from more company, and a drain must not wait for ticks. */
+  private static final int PROMPT_ENTRY_BYTES = 8 << 10;
+
+  /**
+   * A group that has appended nothing for a whole period appends an empty entry, to log its clock.
+   * A view change therefore loses at most two periods of its running time. A node's groups have the
+   * same periods, so their entries share a sync.
+   */
+  private static final long IDLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
+  /** However small its part of the memory, a primary may decide this much between checkpoints. */
+  private static final long LEAST_UNSTORED_BYTES = 4 << 20;
+
+  /** A commit is late once it takes this much longer than the view's quickest did. */
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  private static final long NO_ROUND = Long.MIN_VALUE;
+
+  /** Waiters for an entry of their own, or for the entry before them and a confirmation round. */
+  private record Sealed(long op, long round, long nanos, List<Waiter> waiters) {}
+
+  private final PrimaryLog primaryLog;
+  private final PrimaryPorts ports;
+  private final Limits limits;
+  private final Counters counters;
+  private final MemoryBudget memory;
+  private final GroupClock clock;
+  private final EntryWriter writer;
+  private final Dictionaries dictionaries;
+  private final ArrayDeque<Sealed> sealed = new ArrayDeque<>();
+
+  private List<Waiter> unsealed = new ArrayList<>();
+  private int waiting;
+
+  /** The plain size of each of the last entries that no checkpoint has stored, and their sum. */
+  private final IntArrayFIFOQueue unstored = new IntArrayFIFOQueue();
+
+  private long unstoredBytes;
+
+  /** The log's uncommitted bytes. Every decision asks, and they change only twice an entry. */
+  private long appendedBytes;
+
+  private long quickestCommitNanos = Long.MAX_VALUE;
+
+  private boolean entryOpen;
+
+  /** The most urgent request for a flush since the last one, or null if there was none. */
+  private @Nullable Urgency requested;
+
+  private boolean outcomesAwaited;
+  private boolean stopped;
+  private int featureLevel;
+  private long period;
+  private long periodStartOp = -1;
+
+  public DecisionLog(
+      PrimaryLog primaryLog,
+      PrimaryPorts ports,
+      Limits limits,
+      Counters counters,
+      MemoryBudget memory,
+      AtomicReference<BlockCompressor> compressor,
+      GroupClock clock,
+      GroupMetadata metadata) {
+    this.primaryLog = primaryLog;
+    this.ports = ports;
+    this.limits = limits;
+    this.counters = counters;
+    this.memory = memory;
+    this.clock = clock;
+    this.featureLevel = metadata.featureLevel();
+    this.writer = new EntryWriter(metadata, rowHash(metadata));
+    this.dictionaries = new Dictionaries(ports, compressor, metadata.dictionary());
+  }
+
+  /** A group's first primary draws the secret, and all later ones keep it. */
+  private RowHash rowHash(GroupMetadata metadata) {
+    return metadata.rowHash().equals(RowHash.UNKEYED)
+        ? new RowHash(ports.random().nextLong(), limits.hashMask())
+        : metadata.rowHash();
+  }
+
+  /** The open entry, to add to. Unless somebody waits for it, it is sealed lazily. */
+  public EntryWriter entry() {
+    Invariant.check(!stopped, "nothing is decided after a primary has stopped");
+    entryOpen = true;
+    requestWork(writer.size() >= PROMPT_ENTRY_BYTES ? Urgency.PROMPT : Urgency.LAZY);
+    return writer;
+  }
+
+  /** As of the last decision. See {@link GroupMetadata#featureLevel}. */
+  public int featureLevel() {
+    return featureLevel;
+  }
+
+  /** Logs a higher feature level. A lower one changes nothing, since the log may need this one. */
+  public void raiseFeatureLevel(int level) {
+    if (level > featureLevel && !stopped) {
+      featureLevel = level;
+      entry().featureLevel(level);
+    }
+  }
+
+  /** The op that covers everything decided so far. */
+  public long tipOp() {
+    return primaryLog.lastOp() + (entryOpen ? 1 : 0);
+  }
+
+  public boolean isCommitted(long op) {
+    return op <= primaryLog.commit();
+  }
+
+  /** See {@link PrimaryLog#requestJumpAbove}. */
+  public void requestJumpAbove(long lostView) {
+    primaryLog.requestJumpAbove(lostView);
+  }
+
+  /** Once true, work that comes back from the disk or from a destination is dropped. */
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  public void await(Waiter waiter) {
+    Invariant.check(
+        !stopped, "nothing is answered from the pending state after a primary has stopped");
+    unsealed.add(waiter);
+    waiting++;
+    requestFlush();
+  }
+
+  public int waiting() {
+    return waiting;
+  }
+
+  public long uncommittedBytes() {
+    return appendedBytes + writer.size();
+  }
+
+  /** Whether an outcome may be decided. */
+  public boolean hasRoom() {
+    return !isAheadOfBackups() && !isAheadOfCheckpoints() && fits(ports.diskRoom().forOutcomes());
+  }
+
+  /** Whether a deletion or a longer lifetime may be decided. They lead to more room. */
+  public boolean hasRoomForFreeing() {
+    return !isAheadOfBackups() && !isAheadOfCheckpoints() && fits(ports.diskRoom().forFreeing());
+  }
+
+  private boolean fits(long roomBytes) {
+    return DiskRoom.allows(roomBytes, ports.loggedBytes() + uncommittedBytes());
+  }
+
+  /** Whether work queues anywhere on the way to a commit: here, at the backups, or at a disk. */
+  public boolean isCommitLate(long nowNanos) {
+    return !sealed.isEmpty()
+        && nowNanos - sealed.getFirst().nanos() - LATE_NANOS > quickestCommitNanos;
+  }
+
+  public boolean isAheadOfBackups() {
+    return uncommittedBytes() >= limits.uncommittedBytes();
+  }
+
+  /** Whether the node's memory is spent, and a checkpoint would free much of this primary's. */
+  public boolean isAheadOfCheckpoints() {
+    return unstoredBytes >= LEAST_UNSTORED_BYTES
+        && memory.isSpent()
+        && unstoredBytes >= memory.partBytes();
+  }
+
+  public void onCheckpoint(long op) {
+    while (unstored.size() > Math.max(0, primaryLog.lastOp() - op)) {
+      unstoredBytes -= unstored.dequeueInt();
+    }
+  }
+
+  /** Says whether any client waits for effects to settle, and so for every entry. */
+  public void setOutcomesAwaited(boolean awaited) {
+    outcomesAwaited = awaited;
+    if (awaited && requested != null) {
+      requestFlush();
+    }
+  }
+
+  public void requestFlush() {
+    requested = Urgency.PROMPT;
+  }
+
+  /** Asks for a flush for work that no client waits for, unless one waits for effects to settle. */
+  public void requestWork(Urgency urgency) {
+    if (requested != Urgency.PROMPT) {
+      requested = outcomesAwaited ? Urgency.PROMPT : urgency;
+    }
+  }
+
+  public void tick() {
+    clock.setRunning(primaryLog.inContact());
+    long current = Math.floorDiv(ports.nanos(), IDLE_PERIOD_NANOS);
+    if (current != period && primaryLog.inContact()) {
+      boolean idle = tipOp() == periodStartOp;
+      period = current;
+      periodStartOp = tipOp();
+      if (idle) {
+        entry();
+      }
+    }
+  }
+
+  public @Nullable Urgency flushWanted() {
+    return requested;
+  }
+
+  /** Seals the open entry. The host calls this when it sees {@link #flushWanted}. */
+  public void flush() {
+    requested = null;
+    seal();
+  }
+
+  /** Keeps entries and blocks small. Call it only between two decisions: each must commit whole. */
+  public void sealIfFull() {
+    if (writer.size() >= FULL_ENTRY_BYTES) {
+      seal();
+    } else if (!stopped) {
+      writer.endDecision();
+    }
+  }
+
+  private void seal() {
+    if (stopped || (!entryOpen && unsealed.isEmpty())) {
+      return;
+    }
+    List<Waiter> waiters = unsealed;
+    unsealed = new ArrayList<>();
+    long op = tipOp();
+    if (entryOpen) {
+      entryOpen = false;
+      dictionaries.beforeSeal(writer);
+      int plainBytes = writer.size();
+      byte[] body = writer.seal(clock.millis(), clock.advanceWatermark());
+      unstored.enqueue(plainBytes);
+      unstoredBytes += plainBytes;
+      dictionaries.onSealed(plainBytes, body.length);
+      counters.add(Event.ENTRY_BYTES, body.length);
+      sealed.add(new Sealed(op, NO_ROUND, ports.nanos(), waiters));
+      Invariant.check(primaryLog.append(body) == op, "only the engine appends while it runs");
+      appendedBytes = primaryLog.uncommittedBytes();
+    } else {
+      sealed.add(new Sealed(op, primaryLog.requestRound(), ports.nanos(), waiters));
+    }
+  }
+
+  /** Sends the answers that have become certain. */
+  public void release() {
+    appendedBytes = primaryLog.uncommittedBytes();
+    while (!sealed.isEmpty() && isCertain(sealed.getFirst())) {
+      Sealed batch = sealed.removeFirst();
+      if (batch.round() == NO_ROUND) {
+        quickestCommitNanos = Math.min(quickestCommitNanos, ports.nanos() - batch.nanos());
+      }
+      List<Waiter> waiters = batch.waiters();
+      waiting -= waiters.size();
+      waiters.forEach(Waiter::release);
+    }
+  }
+
+  private boolean isCertain(Sealed batch) {
+    // A later entry was appended after these requests arrived, so it confirms the view as well.
+    long commit = primaryLog.commit();
+    return commit > batch.op()
+        || (commit == batch.op() && primaryLog.confirmedRound() >= batch.round());
+  }
+
+  /** Decides nothing more. An entry that is still open is thrown away. */
+  public void stop() {
+    stopped = true;
+  }
+
+  /**
+   * Abandons every waiter. Appended entries may still commit, and so may the open one unless the
+   * log has stopped.
+   */
+  public void abandonWaiters() {
+    List<Sealed> appended = List.copyOf(sealed);
+    List<Waiter> open = unsealed;
+    sealed.clear();
+    unsealed = new ArrayList<>();
+    waiting = 0;
+    appended.forEach(batch -> batch.waiters().forEach(waiter -> waiter.abandon(true)));
+    open.forEach(waiter -> waiter.abandon(!stopped));
+  }
+}

@@ -1,0 +1,301 @@
+package dev.semel.primary.state;
+
+import dev.semel.base.Invariant;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.report.Counters;
+import dev.semel.primary.report.Counters.Event;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupReply.Problem;
+import dev.semel.rows.Row;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows from the disk into the index, in batches, and runs the work that waited for them. It
+ * reads only while the index has room.
+ */
+final class RowFetcher {
+  private static final int BATCHES_IN_FLIGHT = 4;
+  private static final int ROWS_PER_BATCH = 256;
+
+  /** A row's size is unknown until it is read, so a batch ends with the row that reaches this. */
+  private static final int BYTES_PER_BATCH = 256 << 10;
+
+  /**
+   * Waking a reader thread costs as much as a read. So while a batch is being read, fewer rows than
+   * this wait for it to end, or for the next tick.
+   */
+  private static final int ROWS_WORTH_A_BATCH = 32;
+
+  /** Beyond this many, a row is read only once some work waits for it. */
+  private static final int MOST_ROWS_AHEAD = 16_384;
+
+  private static final GroupReply NO_ROOM =
+      new GroupReply.Failure(
+          Problem.OVERLOADED, "the primary has no memory for the records that this request uses");
+
+  /** Finds a row that the index lacks. It may wait for a disk. */
+  interface Source {
+    @Nullable Row get(byte[] key);
+  }
+
+  /** Work that starts afresh once its row is loaded. Only a client's can be given up. */
+  private record Wait(Runnable again, RowIndex.Pin pin, @Nullable Consumer<GroupReply> client) {}
+
+  /** A row on its way from the disk, which nothing writes until the fetch has ended. */
+  private static final class Fetch {
+    final RowRef ref;
+    final List<Wait> waits = new ArrayList<>(2);
+    boolean started;
+    boolean ended;
+
+    Fetch(RowRef wanted) {
+      ref = new RowRef(wanted.key, wanted.hash);
+    }
+  }
+
+  private final Supplier<Source> source;
+  private final PrimaryPorts ports;
+  private final Counters counters;
+  private final DecisionLog log;
+  private final RowIndex index;
+
+  /** The rows that have been read, and are not in the index yet. */
+  private final MemoryAccount inTransit;
+
+  private final Map<RowRef, Fetch> fetching = new LinkedHashMap<>();
+
+  // A fetch may be in both queues, and is passed over once it has started or ended.
+  private final ArrayDeque<Fetch> awaited = new ArrayDeque<>();
+  private final ArrayDeque<Fetch> ahead = new ArrayDeque<>();
+
+  /** The work whose row has come. */
+  private final ArrayDeque<Wait> ready = new ArrayDeque<>();
+
+  private int batches;
+  private int waitingClients;
+  private boolean resuming;
+
+  RowFetcher(
+      Supplier<Source> source,
+      PrimaryPorts ports,
+      Counters counters,
+      MemoryBudget memory,
+      DecisionLog log,
+      RowIndex index) {
+    this.source = source;
+    this.ports = ports;
+    this.counters = counters;
+    this.log = log;
+    this.index = index;
+    inTransit = new MemoryAccount(memory);
+  }
+
+  boolean isFetching(RowRef ref) {
+    return !fetching.isEmpty() && fetching.containsKey(ref);
+  }
+
+  /** Only queues the row, so that all the rows that one run lacks are read together. */
+  void readAhead(RowRef ref) {
+    if (ahead.size() < MOST_ROWS_AHEAD && !isFetching(ref)) {
+      ahead.add(fetchOf(ref));
+    }
+  }
+
+  /** A row is in the index. Any fetch of it ends, since the row may be written from now on. */
+  void onLoaded(RowRef ref) {
+    Fetch fetch = fetching.remove(ref);
+    if (fetch != null) {
+      fetch.ended = true;
+      fetch.waits.forEach(wait -> index.extend(wait.pin, ref));
+      ready.addAll(fetch.waits);
+    }
+  }
+
+  int waitingClients() {
+    return waitingClients;
+  }
+
+  void await(RowRef ref, List<RowRef> keep, Runnable again, @Nullable Consumer<GroupReply> client) {
+    Fetch fetch = fetchOf(ref);
+    fetch.waits.add(new Wait(again, index.pin(keep), client));
+    waitingClients += client == null ? 0 : 1;
+    if (resuming) {
+      // Work that has begun goes first, so that few runs hold rows at once.
+      awaited.addFirst(fetch);
+      return;
+    }
+    awaited.addLast(fetch);
+    if (batches == 0 || Math.max(awaited.size(), ahead.size()) >= ROWS_WORTH_A_BATCH) {
+      startBatches();
+    }
+  }
+
+  boolean hasReady() {
+    return !ready.isEmpty();
+  }
+
+  /** Runs the work whose rows have come. Thousands may wait for one row, so it keeps to a time. */
+  void resume(BooleanSupplier hasTime) {
+    if (ready.isEmpty()) {
+      return;
+    }
+    resuming = true;
+    do {
+      Wait wait = ready.remove();
+      waitingClients -= wait.client == null ? 0 : 1;
+      runAgain(wait);
+      wait.pin.release();
+    } while (!ready.isEmpty() && !log.isStopped() && hasTime.getAsBoolean());
+    resuming = false;
+    startBatches();
+  }
+
+  private static void runAgain(Wait wait) {
+    try {
+      wait.again.run();
+    } catch (RuntimeException failure) {
+      if (wait.client != null) {
+        wait.client.accept(ViewFailures.FAILED);
+      }
+      throw failure;
+    }
+  }
+
+  /** Refuses the clients that wait. Other work keeps waiting. */
+  void refuseClients() {
+    List<Wait> refused = new ArrayList<>();
+    ready.removeIf(wait -> wait.client != null && refused.add(wait));
+    for (Fetch fetch : fetching.values()) {
+      fetch.waits.removeIf(wait -> wait.client != null && refused.add(wait));
+    }
+    refused.forEach(wait -> giveUp(wait, ViewFailures.NOT_PRIMARY));
+  }
+
+  /** Whether rows are awaited, and none can be read until waiting work lets go of its own. */
+  boolean isBlocked() {
+    return batches == 0 && ready.isEmpty() && !awaited.isEmpty() && !index.hasRoomForStored();
+  }
+
+  /**
+   * Takes their rows from all the waiting runs but the one that has come furthest, or else from
+   * that one. Clients are refused. Other work starts afresh when its row has come.
+   */
+  void shed() {
+    List<Wait> holders =
+        fetching.values().stream()
+            .flatMap(fetch -> fetch.waits.stream())
+            .filter(wait -> wait.pin.bytes() > 0)
+            .sorted(Comparator.comparingLong((Wait wait) -> wait.pin.bytes()).reversed())
+            .toList();
+    List<Wait> losers = holders.size() > 1 ? holders.subList(1, holders.size()) : holders;
+    Set<Wait> lost = new HashSet<>(losers);
+    for (Fetch fetch : fetching.values()) {
+      fetch.waits.removeIf(wait -> wait.client != null && lost.contains(wait));
+    }
+    for (Wait wait : losers) {
+      counters.add(Event.OVERLOAD_REFUSAL, wait.client == null ? 0 : 1);
+      giveUp(wait, NO_ROOM);
+    }
+  }
+
+  void startBatches() {
+    while (batches < BATCHES_IN_FLIGHT && !log.isStopped() && index.hasRoomForStored()) {
+      List<Fetch> batch = new ArrayList<>();
+      take(awaited, batch);
+      take(ahead, batch);
+      if (batch.isEmpty()) {
+        return;
+      }
+      batches++;
+      Source rows = source.get();
+      ports.background(() -> read(batch, rows), found -> onFetched(batch, found));
+    }
+  }
+
+  void close() {
+    inTransit.close();
+  }
+
+  private Fetch fetchOf(RowRef ref) {
+    Fetch fetch = fetching.get(ref);
+    if (fetch == null) {
+      fetch = new Fetch(ref);
+      fetching.put(fetch.ref, fetch);
+      counters.count(Event.ROW_FETCHED);
+    }
+    return fetch;
+  }
+
+  private static void take(ArrayDeque<Fetch> queue, List<Fetch> batch) {
+    while (!queue.isEmpty() && batch.size() < ROWS_PER_BATCH) {
+      Fetch fetch = queue.remove();
+      if (!fetch.started && !fetch.ended) {
+        fetch.started = true;
+        batch.add(fetch);
+      }
+    }
+  }
+
+  /** Reads the first rows of a batch, in the background. */
+  private List<@Nullable Row> read(List<Fetch> batch, Source rows) {
+    List<@Nullable Row> found = new ArrayList<>(batch.size());
+    long bytes = 0;
+    while (found.size() < batch.size() && bytes < BYTES_PER_BATCH) {
+      Row row = rows.get(batch.get(found.size()).ref.key);
+      found.add(row);
+      bytes += bytesOf(row);
+    }
+    inTransit.add(bytes);
+    return found;
+  }
+
+  private void onFetched(List<Fetch> batch, List<@Nullable Row> rows) {
+    if (log.isStopped()) {
+      return;
+    }
+    batches--;
+    long bytes = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      Fetch fetch = batch.get(i);
+      bytes += bytesOf(rows.get(i));
+      if (!fetch.ended) {
+        Invariant.check(!index.find(fetch.ref), "nothing sets a row while it is being fetched");
+        index.putStored(fetch.ref, rows.get(i));
+        onLoaded(fetch.ref);
+      }
+    }
+    inTransit.release(bytes);
+    for (Fetch unread : batch.subList(rows.size(), batch.size()).reversed()) {
+      unread.started = false;
+      (unread.waits.isEmpty() ? ahead : awaited).addFirst(unread);
+    }
+    if (ready.isEmpty()) {
+      startBatches();
+    } else {
+      log.requestFlush();
+    }
+  }
+
+  private void giveUp(Wait wait, GroupReply refusal) {
+    wait.pin.release();
+    if (wait.client != null) {
+      waitingClients--;
+      wait.client.accept(refusal);
+    }
+  }
+
+  private static long bytesOf(@Nullable Row row) {
+    return row == null ? 0 : row.value().length;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.semel.primary.state;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows packed end to end in one array, which gives the collector nothing to trace.
+ *
+ * <pre>keyLength:4 valueLength:4 bucket:8 key value</pre>
+ */
+final class RowPage {
+  /** Rows start at multiples of this, so that an offset takes few bits. */
+  static final int UNIT = 8;
+
+  static final int OFFSET_BITS = 15;
+
+  /** The most that offsets can reach. A larger row gets a page of its own. */
+  static final int FULL_BYTES = UNIT << OFFSET_BITS;
+
+  /** The value length of a row that is known to be absent. */
+  static final int ABSENT = -1;
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int VALUE_LENGTH = 4;
+  private static final int BUCKET = 8;
+  private static final int KEY = 16;
+
+  /** What the index's cells call it. An ID is used again once its page has been dropped. */
+  final int id;
+
+  final byte[] bytes;
+
+  /** How many bytes of pages its queue had been given before it, which orders the pages. */
+  final long position;
+
+  /** When its queue began the next page. */
+  long endedNanos;
+
+  /** The hash of each row that was added, to find the rows' cells when the page is dropped. */
+  final IntArrayList hashes = new IntArrayList();
+
+  /** The last op that wrote to it. It may be dropped only when the store has that op. */
+  long lastOp;
+
+  /** How many waiting handlers need this page to stay. */
+  int pins;
+
+  private int used;
+
+  RowPage(int id, byte[] bytes, long position) {
+    this.id = id;
+    this.bytes = bytes;
+    this.position = position;
+  }
+
+  static int rowBytes(byte[] key, byte @Nullable [] value) {
+    return (KEY + key.length + (value == null ? 0 : value.length) + UNIT - 1) & -UNIT;
+  }
+
+  // These take the array, so that a look-up need not wait for the page object to reach the cache.
+
+  static boolean hasKey(byte[] page, int row, byte[] key) {
+    return (int) INT.get(page, row) == key.length
+        && Arrays.equals(page, row + KEY, row + KEY + key.length, key, 0, key.length);
+  }
+
+  static int valueStart(int row, byte[] key) {
+    return row + KEY + key.length;
+  }
+
+  static int valueLength(byte[] page, int row) {
+    return (int) INT.get(page, row + VALUE_LENGTH);
+  }
+
+  static long bucket(byte[] page, int row) {
+    return (long) LONG.get(page, row + BUCKET);
+  }
+
+  boolean isEmpty() {
+    return used == 0;
+  }
+
+  boolean hasRoomFor(int rowBytes) {
+    return rowBytes <= bytes.length - used;
+  }
+
+  /** Adds a row, and returns its offset. A null value says that the row is absent. */
+  int add(byte[] key, int hash, byte @Nullable [] value, long bucket) {
+    int row = used;
+    used += rowBytes(key, value);
+    hashes.add(hash);
+    INT.set(bytes, row, key.length);
+    INT.set(bytes, row + VALUE_LENGTH, value == null ? ABSENT : value.length);
+    LONG.set(bytes, row + BUCKET, bucket);
+    System.arraycopy(key, 0, bytes, row + KEY, key.length);
+    if (value != null) {
+      System.arraycopy(value, 0, bytes, valueStart(row, key), value.length);
+    }
+    return row;
+  }
+}

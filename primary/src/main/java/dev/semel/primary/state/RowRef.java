@@ -1,0 +1,86 @@
+package dev.semel.primary.state;
+
+import dev.semel.rows.Change;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of the pending state as it was found, which may be absent. It points into the index's
+ * memory, so it is valid only until the primary's next tick, and until the row is written through
+ * another reference.
+ */
+public final class RowRef {
+  /** The page ID of a row that the index does not hold. */
+  static final int NO_PAGE = 0;
+
+  final byte[] key;
+  final long hash;
+
+  /** The bucket that holds the row, expired or not; {@link Change#NOTHING} if none does. */
+  long bucket = Change.NOTHING;
+
+  int pageId = NO_PAGE;
+
+  /** False while the row is being fetched. Until then nothing reads or writes it. */
+  boolean loaded = true;
+
+  /** What holds the value, or null if the row is absent. */
+  private byte @Nullable [] source;
+
+  private int valueStart;
+  private int valueLength;
+
+  RowRef(byte[] key, long hash) {
+    this.key = key;
+    this.hash = hash;
+  }
+
+  public boolean isLoaded() {
+    return loaded;
+  }
+
+  public long bucket() {
+    return bucket;
+  }
+
+  /** The size of the value, or 0 if the row is absent or not loaded. */
+  public int valueBytes() {
+    return source == null ? 0 : valueLength;
+  }
+
+  /** Whether both refer to the same row. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RowRef ref && Arrays.equals(key, ref.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
+  boolean exists() {
+    return source != null;
+  }
+
+  byte @Nullable [] copyValue() {
+    return source == null ? null : Arrays.copyOfRange(source, valueStart, valueStart + valueLength);
+  }
+
+  /** Replaces the value in its page, if the new one has the same length. */
+  boolean tryOverwrite(byte[] value) {
+    if (source == null || value.length != valueLength) {
+      return false;
+    }
+    System.arraycopy(value, 0, source, valueStart, valueLength);
+    return true;
+  }
+
+  void pointAt(int id, byte[] page, int row) {
+    pageId = id;
+    valueStart = RowPage.valueStart(row, key);
+    valueLength = RowPage.valueLength(page, row);
+    source = valueLength == RowPage.ABSENT ? null : page;
+    bucket = RowPage.bucket(page, row);
+  }
+}
