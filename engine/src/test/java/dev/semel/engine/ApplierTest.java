@@ -93,11 +93,11 @@ class ApplierTest {
   @Test
   void effectsHaveARowEachUntilTheThirdLevelAndDrainBesidePages() {
     TestGroup group = new TestGroup(1);
-    group.featureLevel = FeatureLevel.FIRST;
+    group.featureLevel = FeatureLevel.BLOCKS;
     gatherCharges(group.newView(), 0, 50);
     assertThat(effectRows(group.rows)).hasSize(50);
 
-    group.featureLevel = FeatureLevel.THIRD;
+    group.featureLevel = FeatureLevel.EFFECT_PAGES;
     gatherCharges(group.newView(), 50, 100);
     assertThat(effectRows(group.rows)).hasSize(51);
 

@@ -85,7 +85,7 @@ class ChosenKeyTest {
 
   @Test
   void aGroupThatIsBeingUpgradedAsksForARetryAndWritesNothingNew() {
-    group.featureLevel = FeatureLevel.FIRST;
+    group.featureLevel = FeatureLevel.BLOCKS;
     start();
     GroupReply.Failure early = (GroupReply.Failure) group.ask(ORDER);
     assertThat(early.problem()).isEqualTo(Problem.OVERLOADED);
@@ -95,14 +95,14 @@ class ChosenKeyTest {
     assertThat(group.log)
         .filteredOn(entry -> entry.kind() == Entry.Kind.DECISIONS)
         .isNotEmpty()
-        .allMatch(entry -> entry.body()[0] == FeatureLevel.FIRST);
+        .allMatch(entry -> entry.body()[0] == FeatureLevel.BLOCKS);
 
-    group.featureLevel = FeatureLevel.THIRD;
+    group.featureLevel = FeatureLevel.EFFECT_PAGES;
     group.runSeconds(1);
     group.ask(ORDER);
     group.runSeconds(1);
     assertThat(keys()).containsExactly("order%207");
-    assertThat(group.log.getLast().body()[0]).isEqualTo((byte) FeatureLevel.THIRD);
+    assertThat(group.log.getLast().body()[0]).isEqualTo((byte) FeatureLevel.EFFECT_PAGES);
   }
 
   @Test

@@ -71,8 +71,8 @@ class CommandsTest {
 
   @Test
   void aFingerprintBeginsWithTheHashThatEveryReleaseAccepts() {
-    assertThat(storedFingerprint(FeatureLevel.FIRST)).isEqualTo("25d5042de6bdb028");
-    assertThat(storedFingerprint(FeatureLevel.THIRD)).isEqualTo("25d5042de6bdb028");
+    assertThat(storedFingerprint(FeatureLevel.BLOCKS)).isEqualTo("25d5042de6bdb028");
+    assertThat(storedFingerprint(FeatureLevel.EFFECT_PAGES)).isEqualTo("25d5042de6bdb028");
   }
 
   private static String storedFingerprint(int featureLevel) {

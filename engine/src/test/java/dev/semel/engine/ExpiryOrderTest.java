@@ -163,7 +163,7 @@ class ExpiryOrderTest {
   @Test
   void whileAnEarlierReleaseMayTakeOverARecordThatACommandReadOutlastsThatCommand() {
     Series papers = new Series("ann", 1);
-    group.featureLevel = FeatureLevel.THIRD;
+    group.featureLevel = FeatureLevel.EFFECT_PAGES;
     group.newView();
     delayExpiry();
     papers.write();

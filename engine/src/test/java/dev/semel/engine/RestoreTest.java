@@ -141,14 +141,14 @@ class RestoreTest {
 
   @Test
   void aRestoredGroupThatIsBeingUpgradedSendsItsOpenEffectsAndTakesNewOnesAfterwards() {
-    group.featureLevel = FeatureLevel.FIRST;
+    group.featureLevel = FeatureLevel.BLOCKS;
     restoreBehindTheReceiver();
     pay.down = false;
     group.runSeconds(2);
     assertThat(pay.actions).endsWith("open");
     assertThat(problem(group.order("early"))).isEqualTo(Problem.OVERLOADED);
 
-    group.featureLevel = FeatureLevel.THIRD;
+    group.featureLevel = FeatureLevel.EFFECT_PAGES;
     group.runSeconds(1);
     group.order("new");
     assertThat(pay.actions).endsWith("open", "new");
@@ -187,7 +187,7 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.THIRD, FeatureLevel.FOURTH})
+  @ValueSource(ints = {FeatureLevel.EFFECT_PAGES, FeatureLevel.LOGGED_CALLS})
   void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce(int level) {
     group.featureLevel = level;
     group.startWithPay(DestinationKind.FENCED);
@@ -265,7 +265,7 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.THIRD, FeatureLevel.FOURTH})
+  @ValueSource(ints = {FeatureLevel.EFFECT_PAGES, FeatureLevel.LOGGED_CALLS})
   void aDestinationThatIsNewerThanTheCopyGoesOnToo(int level) {
     group.featureLevel = level;
     group.destinations = List.of();
@@ -296,7 +296,7 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aKeyedEffectOfACopyThatNamesNoAddressIsUnknown(boolean upgraded) {
-    group.featureLevel = FeatureLevel.THIRD;
+    group.featureLevel = FeatureLevel.EFFECT_PAGES;
     group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
     pay.down = true;
     group.order("o");
@@ -308,7 +308,7 @@ class RestoreTest {
 
     Destination moved = group.destinations.getFirst().withAddresses(List.of("elsewhere"));
     group.destinations = List.of(moved, Destination.fenced("ship"));
-    group.featureLevel = upgraded ? FeatureLevel.FOURTH : FeatureLevel.THIRD;
+    group.featureLevel = upgraded ? FeatureLevel.LOGGED_CALLS : FeatureLevel.EFFECT_PAGES;
     group.restore(copy);
     group.newView().runSeconds(5);
 

@@ -130,7 +130,7 @@ public final class AppliedDestination {
 
   /** Before the third level the log names no excused sequences, so all that are forgiven count. */
   void excuseForgivenBelow(int level) {
-    if (level < FeatureLevel.THIRD) {
+    if (level < FeatureLevel.EFFECT_PAGES) {
       sequences.setExcused(new Range(1, record.receiver().forgivenThrough()), true);
     }
   }

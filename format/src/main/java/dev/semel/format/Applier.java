@@ -72,7 +72,8 @@ public final class Applier {
     if (!follow(entries, effects, fits)) {
       return null;
     }
-    byte[] packed = metadata.featureLevel < FeatureLevel.THIRD ? null : recentEffects(effects);
+    byte[] packed =
+        metadata.featureLevel < FeatureLevel.EFFECT_PAGES ? null : recentEffects(effects);
     if (!unpack(effects, packed == null, fits)) {
       return null;
     }

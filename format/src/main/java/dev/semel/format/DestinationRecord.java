@@ -123,10 +123,10 @@ public record DestinationRecord(
     out.text(receiver.store()).bool(paused).text(alarm).varint(receiver.forgivenThrough());
     out.varint(receiver.highest()).varint(calls.leaseMillis()).varint(restore.through() + 1);
     out.varint(stuck.unknown()).varint(stuck.pendingOutcomes());
-    if (level >= FeatureLevel.THIRD) {
+    if (level >= FeatureLevel.EFFECT_PAGES) {
       out.varint(receiver.reservations());
     }
-    if (level >= FeatureLevel.FOURTH) {
+    if (level >= FeatureLevel.LOGGED_CALLS) {
       out.varint(calls.timeoutMillis()).text(calls.address());
       boolean countsRefusals = stuck.refusals() > 0;
       out.text(restore.address());
@@ -150,11 +150,11 @@ public record DestinationRecord(
     long leaseMillis = level == 1 ? FORMAT_1_WAIT_MILLIS : in.varint();
     long restoredThrough = level == 1 ? RestoreRecord.NOT_RESTORED : in.varint() - 1;
     Stuck stuck = level == 1 ? Stuck.NONE : new Stuck(in.varint(), in.varint(), 0);
-    long reservations = level >= FeatureLevel.THIRD ? in.varint() : 0;
+    long reservations = level >= FeatureLevel.EFFECT_PAGES ? in.varint() : 0;
     ReceiverRecord receiver = new ReceiverRecord(store, forgivenThrough, highest, reservations);
     CallRecord calls = new CallRecord(leaseMillis, 0, "");
     RestoreRecord restore = new RestoreRecord(restoredThrough, "", false, List.of());
-    if (level >= FeatureLevel.FOURTH) {
+    if (level >= FeatureLevel.LOGGED_CALLS) {
       calls = new CallRecord(leaseMillis, in.varint(), in.text());
       String address = in.text();
       int flags = in.int8();

@@ -85,7 +85,7 @@ public sealed interface EffectProgress {
     };
   }
 
-  /** Whether it needs {@link FeatureLevel#FOURTH}. */
+  /** Whether it needs {@link FeatureLevel#LOGGED_CALLS}. */
   static boolean isExtended(EffectProgress progress) {
     return dueMillisOf(progress) != 0
         || (progress instanceof Marked mark

@@ -112,14 +112,14 @@ public final class EntryWriter {
   }
 
   public void setExcused(int destination, Range range, boolean excused) {
-    require(FeatureLevel.THIRD);
+    require(FeatureLevel.EFFECT_PAGES);
     SequenceSet.writeRange(range, begin(Step.EXCUSE, destination));
     steps.bool(excused);
   }
 
   /** Makes the destination's next sequence the one after {@code sequence}. */
   public void skipThrough(int destination, long sequence) {
-    require(FeatureLevel.THIRD);
+    require(FeatureLevel.EFFECT_PAGES);
     begin(Step.SKIP, destination).varint(sequence);
     issued.set(destination - 1, sequence);
   }
@@ -182,9 +182,9 @@ public final class EntryWriter {
 
   private void requireLevelOf(EffectRow effect) {
     if (EffectProgress.isExtended(effect.progress())) {
-      require(FeatureLevel.FOURTH);
+      require(FeatureLevel.LOGGED_CALLS);
     } else if (effect.intent().hasOptions()) {
-      require(FeatureLevel.THIRD);
+      require(FeatureLevel.EFFECT_PAGES);
     }
   }
 

@@ -9,19 +9,22 @@ import dev.semel.base.ByteReader;
  */
 public final class FeatureLevel {
   /** The level of a new group, and of one that release 1.0.0 wrote. */
-  public static final int FIRST = 2;
+  public static final int BLOCKS = 2;
 
   /**
    * Pages of effects, effects' options, excused and skipped sequences, and a receiver's count of
    * reservations.
    */
-  public static final int THIRD = 3;
+  public static final int EFFECT_PAGES = 3;
 
   /** All that decides an effect's fate is in the log. */
-  public static final int FOURTH = 4;
+  public static final int LOGGED_CALLS = 4;
+
+  /** Tagged optional fields, system tables, and the wall time and hybrid clock of each entry. */
+  public static final int TAGGED_FIELDS = 5;
 
   /** The highest that this release supports. */
-  public static final int HIGHEST = FOURTH;
+  public static final int HIGHEST = TAGGED_FIELDS;
 
   private FeatureLevel() {}
 

@@ -23,7 +23,7 @@ public final class GroupMetadata {
   long restoredCommandId;
   byte[] dictionary = new byte[0];
   RowHash rowHash = RowHash.UNKEYED;
-  int featureLevel = FeatureLevel.FIRST;
+  int featureLevel = FeatureLevel.BLOCKS;
 
   /** Destination number n is at index n - 1. None is ever removed, so no number is used twice. */
   final List<AppliedDestination> destinations = new ArrayList<>();

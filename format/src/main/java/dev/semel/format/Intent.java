@@ -25,7 +25,7 @@ public record Intent(
     return !idempotencyKey.isEmpty();
   }
 
-  /** Whether it needs {@link FeatureLevel#THIRD}. */
+  /** Whether it needs {@link FeatureLevel#EFFECT_PAGES}. */
   boolean hasOptions() {
     return hasChosenKey();
   }

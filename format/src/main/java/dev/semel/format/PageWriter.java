@@ -26,7 +26,7 @@ final class PageWriter {
   /** It adds its pages to {@code changes}, in key order. */
   PageWriter(int destination, int featureLevel, List<Change> changes) {
     this.destination = destination;
-    this.hasPages = featureLevel >= FeatureLevel.THIRD;
+    this.hasPages = featureLevel >= FeatureLevel.EFFECT_PAGES;
     this.changes = changes;
   }
 

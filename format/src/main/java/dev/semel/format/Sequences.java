@@ -121,7 +121,7 @@ public final class Sequences {
 
   void writeTo(ByteWriter out, int level) {
     out.varint(issued).varint(highestClosed).varint(open).varint(lastWithHandler);
-    if (level >= FeatureLevel.THIRD) {
+    if (level >= FeatureLevel.EFFECT_PAGES) {
       excused.writeTo(out);
     }
   }
@@ -132,7 +132,7 @@ public final class Sequences {
     sequences.highestClosed = in.varint();
     sequences.open = in.varint();
     sequences.lastWithHandler = in.varint();
-    if (level >= FeatureLevel.THIRD) {
+    if (level >= FeatureLevel.EFFECT_PAGES) {
       sequences.excused.addFrom(in);
     }
     return sequences;

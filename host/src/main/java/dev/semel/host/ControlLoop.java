@@ -207,7 +207,8 @@ final class ControlLoop {
   private boolean isUpgraded(GroupStatus group) {
     return group.members().contains(cluster.self)
         && group.members().stream()
-            .allMatch(member -> cluster.health().featureLevelOf(member) >= FeatureLevel.FOURTH);
+            .allMatch(
+                member -> cluster.health().featureLevelOf(member) >= FeatureLevel.LOGGED_CALLS);
   }
 
   private void measureLoad() {

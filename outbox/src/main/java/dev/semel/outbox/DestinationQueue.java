@@ -74,7 +74,7 @@ public final class DestinationQueue extends QueueParts {
 
   /** Why an effect cannot be emitted for the time being, or null. */
   public @Nullable String whyNotReady(boolean choosesKey) {
-    boolean upgrading = log.featureLevel() < FeatureLevel.THIRD;
+    boolean upgrading = log.featureLevel() < FeatureLevel.EFFECT_PAGES;
     if (fence != null && fence.mayReuseIds()) {
       return "the cluster was restored, and this group has yet to learn which effects "
           + name()

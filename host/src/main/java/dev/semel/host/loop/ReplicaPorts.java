@@ -83,7 +83,7 @@ record ReplicaPorts(
   public void send(Member to, Message message) {
     // A node that does not know a message drops the rest of its frame too.
     boolean isNew = message instanceof Message.Vouch || message instanceof Message.CopyReport;
-    if (!isNew || cluster.health().featureLevelOf(to) >= FeatureLevel.THIRD) {
+    if (!isNew || cluster.health().featureLevelOf(to) >= FeatureLevel.EFFECT_PAGES) {
       executor.send(to, message);
     }
   }

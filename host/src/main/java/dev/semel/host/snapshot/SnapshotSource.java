@@ -153,7 +153,8 @@ public final class SnapshotSource {
       this.first = first;
       queue = queueByUrgency.apply(first.urgent());
       boolean follows =
-          !first.filesOnly() && cluster.health().featureLevelOf(receiver) >= FeatureLevel.FOURTH;
+          !first.filesOnly()
+              && cluster.health().featureLevelOf(receiver) >= FeatureLevel.LOGGED_CALLS;
       opening = follows ? executor.random().nextLong() | 1 : 0;
     }
 

@@ -88,7 +88,7 @@ public final class DestinationState {
 
   /** Does the same for the count of kept refusals, if the group can log it. */
   public void updateRefusals(long kept) {
-    if (log.featureLevel() >= FeatureLevel.FOURTH) {
+    if (log.featureLevel() >= FeatureLevel.LOGGED_CALLS) {
       Stuck stuck = record.stuck();
       note(record.withStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept)));
     }

@@ -88,7 +88,7 @@ public final class ProgressLog {
   }
 
   private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
-    boolean extended = log.featureLevel() >= FeatureLevel.FOURTH;
+    boolean extended = log.featureLevel() >= FeatureLevel.LOGGED_CALLS;
     if (effect.isInDoubt() && effect.row.progress() instanceof EffectProgress.Marked mark) {
       boolean rejected = effect.doubt == OpenEffect.Doubt.REJECTED;
       return extended ? mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis) : mark;

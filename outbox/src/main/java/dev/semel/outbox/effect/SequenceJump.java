@@ -47,7 +47,7 @@ public final class SequenceJump {
 
   /** Whether the destination's record can list a gap. */
   public boolean recordsGaps() {
-    return log.featureLevel() >= FeatureLevel.FOURTH;
+    return log.featureLevel() >= FeatureLevel.LOGGED_CALLS;
   }
 
   /** Jumps, if that is still owed since the last restore. */
@@ -71,7 +71,7 @@ public final class SequenceJump {
       return wasRestored && !record.restore().jumped();
     }
     // A fenced destination jumps when its receiver has answered, and must excuse the gap.
-    return log.featureLevel() >= FeatureLevel.THIRD
+    return log.featureLevel() >= FeatureLevel.EFFECT_PAGES
         && record.kind() != DestinationKind.FENCED
         && record.restore().through() == sequences.issued();
   }

@@ -205,7 +205,7 @@ public final class FencedProtocol implements CallProtocol {
   private void logTimeout(long nowNanos) {
     long millis = timeoutMillis();
     long loggedMillis = destinationState.record().calls().timeoutMillis();
-    if (log.featureLevel() >= FeatureLevel.FOURTH
+    if (log.featureLevel() >= FeatureLevel.LOGGED_CALLS
         && (millis > loggedMillis || (millis < loggedMillis && haveEarlierCallsEnded(nowNanos)))) {
       destinationState.update(destinationState.record().withTimeout(millis));
     }

@@ -100,7 +100,7 @@ final class RestoreCheck {
     highest = acknowledged();
     long forgivenThrough = Math.max(receiver().forgivenThrough(), range.last());
     logReceiver(receiver().store(), forgivenThrough);
-    if (log.featureLevel() >= FeatureLevel.THIRD) {
+    if (log.featureLevel() >= FeatureLevel.EFFECT_PAGES) {
       setExcused(range, true);
     } else {
       sequences.setExcused(new Range(1, forgivenThrough), true);
@@ -109,7 +109,7 @@ final class RestoreCheck {
 
   /** The receiver has closed these excused sequences, so it must know them from now on. */
   void endExcuse(Range range) {
-    if (log.featureLevel() >= FeatureLevel.THIRD) {
+    if (log.featureLevel() >= FeatureLevel.EFFECT_PAGES) {
       setExcused(range, false);
     }
   }
@@ -188,7 +188,7 @@ final class RestoreCheck {
   /** Ends a restore, unless there are sequences to skip and the group cannot log that yet. */
   private void goOnAbove(long shown) {
     Range lost = new Range(sequences.issued() + 1, shown);
-    if (log.featureLevel() >= FeatureLevel.THIRD) {
+    if (log.featureLevel() >= FeatureLevel.EFFECT_PAGES) {
       Range gap = jump.jumpAbove(shown);
       if (!jump.recordsGaps()) {
         excuse(gap);

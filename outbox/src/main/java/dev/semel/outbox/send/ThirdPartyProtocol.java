@@ -98,7 +98,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
       destinationState.update(destinationState.record().withLease(leaseMillis));
     }
     String address = destinationState.channel().address();
-    if (log.featureLevel() >= FeatureLevel.FOURTH
+    if (log.featureLevel() >= FeatureLevel.LOGGED_CALLS
         && !address.equals(destinationState.record().calls().address())) {
       destinationState.update(destinationState.record().withAddress(address));
     }
@@ -124,7 +124,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public EffectProgress.Marked mark() {
     long lifetimeMillis =
-        log.featureLevel() >= FeatureLevel.FOURTH ? destination.keyLifetime().toMillis() : 0;
+        log.featureLevel() >= FeatureLevel.LOGGED_CALLS ? destination.keyLifetime().toMillis() : 0;
     String address = destinationState.channel().address();
     return new EffectProgress.Marked(
         ports.wallMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);

@@ -137,7 +137,7 @@ public final class ExpiryWatermark {
    * later round takes it into account.
    */
   public long reachSeconds(long commandId) {
-    if (log.featureLevel() < FeatureLevel.FOURTH) {
+    if (log.featureLevel() < FeatureLevel.LOGGED_CALLS) {
       // The next primary may be of a release that has no rounds, and goes as far as the command.
       return CommandId.seconds(commandId);
     }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** What an earlier release would find on a disk during and after a rolling upgrade. */
 class UpgradeScriptsTest {
   private final ScriptedCluster semel =
-      new ScriptedCluster(3, 1, HostSettings.DEFAULTS.withFeatureLevel(FeatureLevel.THIRD));
+      new ScriptedCluster(3, 1, HostSettings.DEFAULTS.withFeatureLevel(FeatureLevel.EFFECT_PAGES));
 
   @Test
   void theLogsVersionRisesWithTheLastUpgradeAndBeforeAnyNewKindOfRecord() throws Exception {
@@ -47,7 +47,7 @@ class UpgradeScriptsTest {
   void anUpgradeRollsOnDisksThatHaveNoRoomForCommands() throws Exception {
     ScriptedCluster full =
         new ScriptedCluster(
-            3, 1, FullDiskScriptsTest.SETTINGS.withFeatureLevel(FeatureLevel.THIRD));
+            3, 1, FullDiskScriptsTest.SETTINGS.withFeatureLevel(FeatureLevel.EFFECT_PAGES));
     List<Machine> all = full.cluster.machines();
     full.count(0, "once");
     all.forEach(machine -> machine.drive().fill(FullDiskScriptsTest.RESERVE_BYTES / 100));

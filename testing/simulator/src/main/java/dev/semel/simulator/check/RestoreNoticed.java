@@ -70,7 +70,7 @@ public final class RestoreNoticed implements Checker {
       case Event.Acted acted -> onActed(acted.call());
       case Event.Deciding(int _, GroupRequest.ResolveEffect resolve) -> {
         resolved.add(resolve.id());
-        if (featureLevelOfGroup.applyAsInt(resolve.id().group()) < FeatureLevel.THIRD) {
+        if (featureLevelOfGroup.applyAsInt(resolve.id().group()) < FeatureLevel.EFFECT_PAGES) {
           resolvedAtFirstLevel.add(resolve.id());
         }
       }

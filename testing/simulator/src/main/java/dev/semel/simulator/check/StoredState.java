@@ -69,7 +69,7 @@ public final class StoredState implements Checker {
         }
         through.put(page.destination(), page.through());
         byte[] plainKey = RowKey.ofEffect(page.destination(), page.through());
-        if (level < FeatureLevel.THIRD && !Arrays.equals(row.key(), plainKey)) {
+        if (level < FeatureLevel.EFFECT_PAGES && !Arrays.equals(row.key(), plainKey)) {
           throw new Violation(
               "no page is stored below the third feature level",
               stored + " has " + GroupImage.describe(row));

@@ -17,7 +17,7 @@ final class RollingUpgrade {
 
   /** Must run before any machine starts. */
   void prepare() {
-    int level = context.prng.between(FeatureLevel.FIRST, FeatureLevel.HIGHEST - 1);
+    int level = context.prng.between(FeatureLevel.BLOCKS, FeatureLevel.HIGHEST - 1);
     context.cluster.machines().forEach(machine -> machine.startOnEarlierRelease(level));
   }
 

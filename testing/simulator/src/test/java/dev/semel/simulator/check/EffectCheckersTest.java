@@ -130,7 +130,7 @@ class EffectCheckersTest {
 
   @Test
   void aLostEffectMustBeFollowedByAnAlarmInItsOwnGroup() {
-    Checker checker = new RestoreNoticed(world, _ -> FeatureLevel.THIRD);
+    Checker checker = new RestoreNoticed(world, _ -> FeatureLevel.EFFECT_PAGES);
     checker.observe(new Event.Restored(Provider.PAYMENT, List.of(FENCED)));
     checker.observe(new Event.Alarmed(Provider.PAYMENT, 1, "restored"));
     assertThat(checker.unfinished()).contains("no alarm");
