@@ -35,6 +35,7 @@
       <groupId>dev.semel</groupId>
       <artifactId>semel-larkfield</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <!-- Only has its jar built first. The tests' nodes load that jar, so it must stay off the class path. -->
     <dependency>
@@ -65,7 +66,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <larkfield.plain-jar>${project.basedir}/../../examples/larkfield-plain/target/larkfield.jar</larkfield.plain-jar>
+            <larkfield.examples>${project.basedir}/../../examples</larkfield.examples>
           </systemPropertyVariables>
         </configuration>
       </plugin>

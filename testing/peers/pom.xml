@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.semel</groupId>
+      <artifactId>semel-larkfield</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.semel</groupId>
       <artifactId>semel-lab</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -12,8 +12,7 @@ import picocli.CommandLine.ScopeType;
     name = "larkfield",
     description =
         "Runs Larkfield Grocer on Semel, under load and faults, and audits it from outside.",
-    footer =
-        "%n`larkfield node [--sync-delay TIME] ...` is `semel node ...` with Larkfield loaded.",
+    footer = "%n`larkfield node [--sync-delay TIME] ...` is `semel node ...` with slower syncs.",
     mixinStandardHelpOptions = true,
     versionProvider = Semel.Version.class,
     scope = ScopeType.INHERIT,
@@ -22,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ServeCommand.class,
       BenchCommand.class,
+      AblateCommand.class,
       ChaosCommand.class,
       InterfaceBenchCommand.class,
       ServicesCommand.class,

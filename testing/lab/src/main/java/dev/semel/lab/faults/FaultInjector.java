@@ -127,12 +127,14 @@ public final class FaultInjector implements Ports {
   }
 
   private void follow() {
+    Knobs knobs = new Knobs();
     try {
       while (true) {
         counts.put(FaultCounts.CHANGES_SEEN, faults.changes);
         report();
         LockSupport.parkNanos(POLL_NANOS);
         faults = faultFiles.faults();
+        knobs.set(faults.knobs);
         long untilCutNanos =
             MILLISECONDS.toNanos(faults.powerCutAtMillis - System.currentTimeMillis());
         if (faults.powerCutAtMillis != 0 && untilCutNanos < 2 * POLL_NANOS) {

@@ -1,5 +1,6 @@
 package dev.semel.lab.faults;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -45,4 +46,7 @@ public final class Faults {
   public long callCostMicros;
 
   public long wallClockAheadMillis;
+
+  /** The {@link Knobs} of an experiment that differ from their original values. */
+  public Map<String, String> knobs = Map.of();
 }

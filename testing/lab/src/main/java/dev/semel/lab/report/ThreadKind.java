@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** What a thread of a node does, told by the start of its name. Linux keeps 15 characters of it. */
-enum ThreadKind {
+public enum ThreadKind {
   LOOPS("loop"),
   LOG_WRITER("log-"),
   STORE_READERS("store-read"),

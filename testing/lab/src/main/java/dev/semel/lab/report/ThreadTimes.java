@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * Adds up the CPU time of some processes on this machine by kind of thread, from Linux's /proc. A
  * thread that ends keeps what it had used when it was last read.
  */
-final class ThreadTimes {
+public final class ThreadTimes {
   /** Linux counts in hundredths of a second, whatever its own tick is. */
   private static final long MICROS_A_TICK = 10_000;
 
@@ -31,13 +31,13 @@ final class ThreadTimes {
   private final Map<ThreadKind, Long> micros = new EnumMap<>(ThreadKind.class);
   private Map<Path, Long> lastTicks = new HashMap<>();
 
-  ThreadTimes(Path proc, Supplier<LongStream> processIds) {
+  public ThreadTimes(Path proc, Supplier<LongStream> processIds) {
     this.proc = proc;
     this.processIds = processIds;
   }
 
   /** The microseconds used so far. It is empty on a system without /proc. */
-  Map<ThreadKind, Long> read() {
+  public Map<ThreadKind, Long> read() {
     Map<Path, Long> ticks = new HashMap<>();
     for (long id : processIds.get().toArray()) {
       try (DirectoryStream<Path> threads = Files.newDirectoryStream(proc.resolve(id + "/task"))) {

@@ -8,38 +8,37 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Which of the two Larkfields the nodes run. */
+/** Which of the two Larkfields the nodes run. They load either from a jar, as they do a user's. */
 public enum App {
-  /** The one on the lab's class path, which writes its JSON and its records by hand. */
-  TUNED,
-  /** The one that is written as a user would write it, and loaded from a jar. */
-  PLAIN;
+  /** The one that is written as a user would write it. */
+  PLAIN("larkfield-plain"),
+  /** The one that writes its JSON and its records by hand. */
+  TUNED("larkfield");
 
-  /** The launcher sets this to the jar of the plain application. */
-  private static final String JAR_PROPERTY = "larkfield.plain-jar";
+  /** The launcher sets this to the folder in which it has built both. */
+  private static final String EXAMPLES_PROPERTY = "larkfield.examples";
+
+  private final String module;
+
+  App(String module) {
+    this.module = module;
+  }
 
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Top-level lines for the cluster file. */
-  List<String> clusterSettings() {
-    if (this == TUNED) {
-      return List.of();
+  public Path jar() {
+    String examples = System.getProperty(EXAMPLES_PROPERTY);
+    if (examples == null) {
+      throw new IllegalArgumentException("the lab needs -D" + EXAMPLES_PROPERTY + "=FOLDER");
     }
-    String jar = System.getProperty(JAR_PROPERTY);
-    if (jar == null) {
-      throw new IllegalArgumentException("--app plain needs -D" + JAR_PROPERTY + "=JAR");
-    }
-    return List.of("applications = ['" + jar + "']");
+    return Path.of(examples, module, "target", "larkfield.jar");
   }
 
-  /** The two have the same name, so a node that loads the jar must not find the other. */
-  List<String> nodeOptions() {
-    if (this == TUNED) {
-      return List.of();
-    }
+  /** JVM options that hide the tuned Larkfield, which the lab's tests have on their class path. */
+  public static List<String> classPathWithoutLarkfield() {
     return List.of(
         "-cp",
         Pattern.compile(File.pathSeparator)

@@ -25,8 +25,8 @@ public final class Setup {
   @Option(
       names = "--app",
       paramLabel = "WHICH",
-      description = "Which Larkfield: tuned, or plain, a jar as a user would write it (tuned).")
-  public App app = App.TUNED;
+      description = "Which jar of Larkfield: plain, as a user would write it, or tuned (plain).")
+  public App app = App.PLAIN;
 
   @Option(
       names = "--sync-delay",

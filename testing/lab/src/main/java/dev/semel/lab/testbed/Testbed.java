@@ -60,7 +60,9 @@ public final class Testbed implements AutoCloseable {
     folder = setup.folder == null ? Files.createTempDirectory("larkfield-") : fresh(setup.folder);
     List<String> nodeOptions = new ArrayList<>(jvmOptions(JavaProcess.NODE_OPTIONS));
     nodeOptions.add("-D" + LabNode.SYNC_DELAY_PROPERTY + "=" + setup.syncDelay.toMillis() + "ms");
-    nodeOptions.addAll(setup.app.nodeOptions());
+    if (setup.nodeMain == LabNode.class) {
+      nodeOptions.addAll(App.classPathWithoutLarkfield());
+    }
     cluster = new LocalCluster(folder, setup.nodeMain, nodeOptions);
     services = new ServiceProcesses(folder, setup.light, setup.thirdParty);
     Runtime.getRuntime().addShutdownHook(onExit);
@@ -98,7 +100,7 @@ public final class Testbed implements AutoCloseable {
   }
 
   /** This JVM's children, apart from the services and the load. */
-  LongStream nodeProcessIds() {
+  public LongStream nodeProcessIds() {
     Set<Long> lab =
         Stream.concat(others.stream(), Stream.of(Service.values()).map(services::process))
             .map(child -> child.process().pid())
@@ -197,7 +199,9 @@ public final class Testbed implements AutoCloseable {
       Workload workload, Map<Service, ServiceProcesses.Addresses> addresses) {
     String retention = '"' + Long.toString(workload.retention.toSeconds()) + "s\"";
     List<String> lines = new ArrayList<>(setup.settings);
-    lines.addAll(setup.app.clusterSettings());
+    if (setup.nodeMain == LabNode.class) {
+      lines.add("applications = ['" + setup.app.jar() + "']");
+    }
     lines.add("groups = " + workload.groups);
     lines.add("idempotency-retention = " + retention);
     lines.add("\n[settings.larkfield]\nretention = " + retention);

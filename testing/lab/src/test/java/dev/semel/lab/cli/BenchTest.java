@@ -10,8 +10,11 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class BenchTest {
@@ -50,15 +53,57 @@ class BenchTest {
 
     assertThat(report.at("/view_changes").intValue()).isPositive();
     assertThat(clusterFile())
+        .containsPattern("applications = .*/larkfield-plain/target/larkfield.jar")
         .containsPattern("\\[destinations.payment]\\s+url = \\S+\\s+kind = \"idempotency-key\"")
         .containsPattern("\\[destinations.courier]\\s+url = \\S+\\s+kind = \"idempotency-key\"");
   }
 
   @Test
-  void runOfThePlainApplicationIsClean() throws IOException {
-    cleanShortRun("--app=plain", "--data=" + data());
+  void runOfTheTunedApplicationIsClean() throws IOException {
+    cleanShortRun("--app=tuned", "--data=" + data());
 
-    assertThat(clusterFile()).containsPattern("applications = .*larkfield.jar");
+    assertThat(clusterFile()).containsPattern("applications = .*/larkfield/target/larkfield.jar");
+  }
+
+  /** An experiment whose change costs a whole core, on a thread that counts as a loop. */
+  static final class Waste {
+    static volatile boolean on;
+
+    static {
+      Thread.ofPlatform().name("loop-waste").daemon().start(Waste::run);
+    }
+
+    private Waste() {}
+
+    private static void run() {
+      while (true) {
+        LockSupport.parkNanos(on ? 0 : 10_000_000);
+      }
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void ablationChargesWorkToTheSettingThatCausesIt() {
+    int exit =
+        larkfield(
+            "ablate --light --nodes=1 --groups=1 --rate=100 --warm-up=2 --duration=8 --customers=500 --setting=base:",
+            "--setting=waste:" + Waste.class.getName() + ".on=true");
+
+    assertThat(exit).as(output.toString()).isZero();
+    assertThat(loopMicros("waste")).as(output.toString()).isGreaterThan(2 * loopMicros("base"));
+  }
+
+  private double loopMicros(String setting) {
+    String row =
+        output.toString().lines().filter(it -> it.startsWith(setting)).findAny().orElseThrow();
+    return Double.parseDouble(row.split(" +", 3)[1]);
+  }
+
+  @Test
+  void ablationNamesAFieldThatDoesNotExist() {
+    assertThat(larkfield("ablate --setting=typo:dev.semel.app.WriteSet.leen=true")).isEqualTo(2);
+    assertThat(output.toString()).contains("NoSuchFieldException: leen");
   }
 
   @Test

@@ -1,10 +1,24 @@
+package dev.semel.lab.cost;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
-import dev.semel.engine.port.*;
-import dev.semel.http.*;
-import dev.semel.http.server.*;
-import dev.semel.server.destinations.*;
+import dev.semel.format.DestinationKind;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.Transport;
+import dev.semel.http.server.HttpHandler;
+import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.ServerOptions;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
+import dev.semel.server.destinations.DestinationSettings;
+import dev.semel.server.destinations.Destinations;
 import dev.semel.server.settings.SettingsTable;
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
@@ -14,17 +28,25 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.*;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 
 /**
  * One event loop's calls at the peak, through the real sender and sockets, to services that answer
- * after 30 to 300 ms. Other work spoils the loop's caches in each turn. It prints the µs of the loop
- * for one call, less those of the same turns with no calls, which take turns with them.
+ * after 30 to 300 ms. Other work spoils the loop's caches in each turn. It prints the µs of the
+ * loop for one call, less those of the same turns with no calls, which take turns with them.
  *
- * <pre>java -cp 'cli/target/lib/*' testing/call-cost/CallCost.java fenced 20</pre>
+ * <pre>
+ * java -cp 'testing/lab/target/*:testing/lab/target/lib/*' dev.semel.lab.cost.CallCost fenced 20
+ * </pre>
  *
- * <p>The arguments are the kind of destination and the seconds to measure, after as many to warm up.
+ * <p>The arguments are the kind of destination and the seconds to measure, after as many to warm
+ * up.
  */
 final class CallCost implements CallListener {
   private static final Duration TURN = Duration.ofNanos(1_500_000);
@@ -69,7 +91,8 @@ final class CallCost implements CallListener {
           "[destinations.d%d]\nurl = 'http://127.0.0.1:%d'\nkind = '%s'\n%s"
               .formatted(number, serve(services, number < 2 ? 300 : 30), arguments[0], lifetime));
     }
-    SettingsTable file = new SettingsTable(new TomlMapper().readTree(toml.toString()), Path.of("."));
+    SettingsTable file =
+        new SettingsTable(new TomlMapper().readTree(toml.toString()), Path.of("."));
     List<DestinationSettings> settings = DestinationSettings.readAll(file.table("destinations"));
     EventLoop loop = Transport.loops("calls", 1, TURN).next();
     CallCost cost = new CallCost(new Destinations(settings, Path.of("."), Map.of()), loop);
@@ -143,7 +166,8 @@ final class CallCost implements CallListener {
     Random random = new Random(1);
     HttpHandler handler =
         (request, out) -> {
-          Headers headers = Headers.of(RESULT, ACCEPTED, EFFECT, request.headers().get(EFFECT));
+          Headers headers =
+              Headers.of(RESULT, ACCEPTED, EFFECT, String.valueOf(request.headers().get(EFFECT)));
           loop.schedule(
               () -> out.respond(new HttpResponse(200, headers, ANSWER)),
               random.nextInt(2 * meanMillis),

@@ -1,9 +1,24 @@
+package dev.semel.lab.cost;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import dev.semel.engine.Engine;
 import dev.semel.engine.GroupEngine;
-import dev.semel.engine.port.*;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.Range;
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.port.CallListener;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.port.DiskRoom;
+import dev.semel.primary.port.EffectCall;
+import dev.semel.primary.port.GroupId;
+import dev.semel.primary.port.Limits;
+import dev.semel.primary.port.PrimaryPorts;
+import dev.semel.primary.port.ReceiverTime;
+import dev.semel.primary.port.Result;
+import dev.semel.primary.port.Sender;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.KeyPage;
@@ -16,18 +31,25 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.*;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The primaries of one event loop at the peak, in simulated time, with the real engine, guard and
  * Larkfield. It times {@link GroupEngine#flush}. The store is empty and free, so its reads are
  * counted instead. For each line of input it runs one slice, and prints an order's µs, allocated
- * bytes, logged bytes and reads of the store, and its µs in starting calls, their replies and ticks.
- * With {@code -DthirdParty=true}, payment and courier take idempotency keys.
+ * bytes, logged bytes and reads of the store, and its µs in starting calls, their replies and
+ * ticks. With {@code -DthirdParty=true}, payment and courier take idempotency keys.
  */
 final class PrimaryCost {
   private static final int GROUPS = 4;
@@ -107,7 +129,11 @@ final class PrimaryCost {
     double orders = placed - placedBefore;
     return "%f %f %f %f %f"
         .formatted(
-            nanos / 1e3 / orders, allocatedBytes / orders, loggedBytes / orders, storeReads / orders, otherNanos / 1e3 / orders);
+            nanos / 1e3 / orders,
+            allocatedBytes / orders,
+            loggedBytes / orders,
+            storeReads / orders,
+            otherNanos / 1e3 / orders);
   }
 
   private void later(double millis, Runnable task) {
@@ -165,7 +191,9 @@ final class PrimaryCost {
     private final long[] highestSequences = new long[8];
 
     Group(Engine engine, int number) {
-      primary = engine.lead(new GroupId(1, number, GROUPS), this, engine.newRecoveredState(this, this), this);
+      primary =
+          engine.lead(
+              new GroupId(1, number, GROUPS), this, engine.newRecoveredState(this, this), this);
     }
 
     void beforeFlush() {
@@ -223,7 +251,8 @@ final class PrimaryCost {
     }
 
     @Override
-    public void fence(DestinationChannel channel, ReceiverTime lease, Consumer<Result.OfFence> then) {
+    public void fence(
+        DestinationChannel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
       ReceiverTime time = new ReceiverTime("clock", wallMillis());
       long highest = highestSequences[channel.number()];
       later(0, () -> then.accept(new Result.Fenced("store", highest, 0, time)));
@@ -231,7 +260,11 @@ final class PrimaryCost {
 
     @Override
     public void taken(
-        DestinationChannel channel, long after, long upTo, int limit, Consumer<Result.OfTaken> then) {
+        DestinationChannel channel,
+        long after,
+        long upTo,
+        int limit,
+        Consumer<Result.OfTaken> then) {
       later(0, () -> then.accept(new Result.Page(List.of(), false)));
     }
 
@@ -331,18 +364,18 @@ final class PrimaryCost {
     }
 
     @Override
-    public void warn(String message, Throwable cause) {
+    public void warn(String message, @Nullable Throwable cause) {
       throw new IllegalStateException(message, cause);
     }
 
     @Override
-    public Row peek(byte[] key) {
+    public @Nullable Row peek(byte[] key) {
       storeReads++;
       return null;
     }
 
     @Override
-    public Row get(byte[] key) {
+    public @Nullable Row get(byte[] key) {
       return null;
     }
 
