@@ -116,9 +116,7 @@ public final class RecoveredState {
       unpacked.set(0);
       return Optional.empty();
     }
-    // The blocks are indexed and the store is read here, and not on the loop.
-    extended.records();
-    extended.heldKeys();
+    extended.preload();
     return Optional.of(extended);
   }
 

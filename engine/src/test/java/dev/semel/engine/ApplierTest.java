@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectPage;
+import dev.semel.format.EntryTime;
 import dev.semel.format.EntryWriter;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.GroupMetadata;
+import dev.semel.format.Intent;
 import dev.semel.format.PageCursor;
 import dev.semel.format.RecentEffects;
 import dev.semel.format.RowKey;
+import dev.semel.format.StoredEffect;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.Change;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,13 +95,12 @@ class ApplierTest {
   }
 
   @Test
-  void effectsHaveARowEachUntilTheThirdLevelAndDrainBesidePages() {
+  void effectsThatTheSecondLevelStoredInARowEachDrainBesidePages() {
     TestGroup group = new TestGroup(1);
-    group.featureLevel = FeatureLevel.BLOCKS;
     gatherCharges(group.newView(), 0, 50);
+    storeInARowEach(group.rows);
     assertThat(effectRows(group.rows)).hasSize(50);
 
-    group.featureLevel = FeatureLevel.EFFECT_PAGES;
     gatherCharges(group.newView(), 50, 100);
     assertThat(effectRows(group.rows)).hasSize(51);
 
@@ -112,6 +115,39 @@ class ApplierTest {
     group.checkpoint();
     assertThat(group.services.get("ship").actions).hasSize(100).doesNotHaveDuplicates();
     assertThat(effectRows(group.rows)).isEmpty();
+  }
+
+  private static void storeInARowEach(MemoryRows store) {
+    for (Row page : effectRows(store)) {
+      store.rows.values().remove(page);
+      for (StoredEffect effect : new EffectPage(page).effects()) {
+        Intent intent = effect.row().intent();
+        byte[] key = new ByteWriter().raw(page.key(), 0, 5).int64(effect.sequence()).toArray();
+        ByteWriter value =
+            new ByteWriter().varint(effect.row().commandId()).bytes(effect.row().appKey().prefix());
+        value.text(intent.handler()).text(intent.context()).text(intent.path());
+        store.rows.put(
+            key, new Row(key, value.bytes(intent.body()).int8(0).toArray(), Row.PERMANENT));
+      }
+    }
+  }
+
+  @Test
+  void theHybridClockRisesThroughViewsAndCheckpointsWhileWallClocksGoBack() {
+    TestGroup group = new TestGroup(1);
+    long startMillis = group.wallMillis;
+    for (int view = 0; view < 4; view++) {
+      group.newView().order("o" + view);
+      if (view == 1) {
+        group.checkpoint();
+      }
+      group.wallMillis -= 60_000;
+    }
+    List<EntryTime> times = group.log.stream().map(EntryTime::of).filter(Objects::nonNull).toList();
+
+    assertThat(times).map(EntryTime::hybrid).isSorted().doesNotHaveDuplicates();
+    assertThat(times.getLast().wallMillis()).isLessThan(startMillis - 120_000);
+    assertThat(times.getLast().hybridMillis()).isBetween(startMillis, startMillis + 10_000);
   }
 
   /** Leaves the charges of the last three of many orders open. */
@@ -197,7 +233,7 @@ class ApplierTest {
       keys.add(key);
       writer.put(key, key, Row.PERMANENT, Row.PERMANENT);
     }
-    Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, writer.seal(0, 0));
+    Entry entry = new Entry(1, 1, 0, Entry.Kind.DECISIONS, writer.seal(0, 0, 0));
     List<Change> changes = Engine.apply(rows, List.of(entry)).changes().permanent();
     assertThat(changes.stream().skip(1).map(Change::key).toArray()).isEqualTo(keys.toArray());
   }

@@ -7,18 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
 import dev.semel.primary.port.ReplyRules.Rule;
-import dev.semel.primary.report.Counters.Event;
-import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
-import dev.semel.vsr.log.Entry;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,28 +77,6 @@ class ChosenKeyTest {
     group.runSeconds(1);
     assertThat(keys()).containsExactly("order%207", "order%207");
     assertThat(group.read("7")).isEqualTo("\"paid\"");
-  }
-
-  @Test
-  void aGroupThatIsBeingUpgradedAsksForARetryAndWritesNothingNew() {
-    group.featureLevel = FeatureLevel.BLOCKS;
-    start();
-    GroupReply.Failure early = (GroupReply.Failure) group.ask(ORDER);
-    assertThat(early.problem()).isEqualTo(Problem.OVERLOADED);
-    assertThat(early.detail()).contains("upgraded");
-    assertThat(group.read("7")).isNull();
-    assertThat(group.engine.counters().get(Event.HANDLER_FAILURE)).isZero();
-    assertThat(group.log)
-        .filteredOn(entry -> entry.kind() == Entry.Kind.DECISIONS)
-        .isNotEmpty()
-        .allMatch(entry -> entry.body()[0] == FeatureLevel.BLOCKS);
-
-    group.featureLevel = FeatureLevel.EFFECT_PAGES;
-    group.runSeconds(1);
-    group.ask(ORDER);
-    group.runSeconds(1);
-    assertThat(keys()).containsExactly("order%207");
-    assertThat(group.log.getLast().body()[0]).isEqualTo((byte) FeatureLevel.EFFECT_PAGES);
   }
 
   @Test

@@ -10,7 +10,6 @@ import dev.semel.api.Application;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
@@ -71,13 +70,11 @@ class CommandsTest {
 
   @Test
   void aFingerprintBeginsWithTheHashThatEveryReleaseAccepts() {
-    assertThat(storedFingerprint(FeatureLevel.BLOCKS)).isEqualTo("25d5042de6bdb028");
-    assertThat(storedFingerprint(FeatureLevel.EFFECT_PAGES)).isEqualTo("25d5042de6bdb028");
+    assertThat(storedFingerprint()).isEqualTo("25d5042de6bdb028");
   }
 
-  private static String storedFingerprint(int featureLevel) {
+  private static String storedFingerprint() {
     TestGroup group = new TestGroup(1);
-    group.featureLevel = featureLevel;
     group.newView().ask(command("key", "add", "5", 0));
     group.checkpoint();
     byte[] value = group.rows.get(AppKey.of("shop", "ann").idempotencyRecord("key")).value();

@@ -113,7 +113,7 @@ class EntrySizeTest {
     EntryWriter writer = new EntryWriter(GroupMetadata.read(group.rows), RowHash.UNKEYED);
     byte[] value = new byte[EntryWriter.MOST_BYTES];
     writer.put(ANN.record("a"), value, Row.PERMANENT, Change.NOTHING);
-    assertThatThrownBy(() -> writer.seal(0, 0)).hasMessageContaining("small enough");
+    assertThatThrownBy(() -> writer.seal(0, 0, 0)).hasMessageContaining("small enough");
   }
 
   @Test
@@ -163,7 +163,7 @@ class EntrySizeTest {
     for (int op = 1; op <= 200; op++) {
       writer.put(ANN.record("page"), new byte[PAGE_BYTES + op], Row.PERMANENT, Row.PERMANENT);
       writer.put(ANN.record("lease"), new byte[PAGE_BYTES + op], 64, 64);
-      log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
+      log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0, 0)));
     }
     Applier applier = new Applier(group.rows);
     assertThat(applier.add(log, bytes -> bytes <= 2L * PAGE_BYTES)).isTrue();

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.api.Effect;
 import dev.semel.api.Records;
-import dev.semel.format.AppKey;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.RowKey;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;
@@ -157,21 +155,6 @@ class ExpiryOrderTest {
     group.runSeconds(100);
     group.checkpoint();
     assertThat(group.rows.get(RowKey.ofHeldKeys())).isNull();
-  }
-
-  /** Such a release lets the watermark go as far as the oldest open effect's command. */
-  @Test
-  void whileAnEarlierReleaseMayTakeOverARecordThatACommandReadOutlastsThatCommand() {
-    Series papers = new Series("ann", 1);
-    group.featureLevel = FeatureLevel.EFFECT_PAGES;
-    group.newView();
-    delayExpiry();
-    papers.write();
-    group.runSeconds(10);
-    readAndCall("ann", List.of(papers.name(0)));
-    group.checkpoint();
-    assertThat(group.rows.get(AppKey.of("shop", "ann").record(papers.name(0))).bucket())
-        .isGreaterThan(10);
   }
 
   /** A short retention makes rounds scan the effects, and a long one makes them wait. */

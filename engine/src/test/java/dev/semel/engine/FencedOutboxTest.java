@@ -303,7 +303,7 @@ class FencedOutboxTest {
     writer.destination(
         3,
         DestinationRecord.of(unused.name(), unused.kind(), unused.keyLifetime()).withPaused(true));
-    byte[] body = writer.seal(metadata.clockMillis(), metadata.watermarkSeconds());
+    byte[] body = writer.seal(0, metadata.clockMillis(), metadata.watermarkSeconds());
     group.log.add(new Entry(metadata.op() + 1, group.view, group.view, Entry.Kind.DECISIONS, body));
     group.commit++;
 

@@ -34,7 +34,7 @@ class InheritedRowsTest {
         for (int changes = random.nextInt(20); changes > 0; changes--) {
           change(writer, model, random);
         }
-        log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0)));
+        log.add(new Entry(op, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0, 0)));
       }
 
       store.apply(log.subList(0, random.nextInt(log.size())));

@@ -98,7 +98,7 @@ class PageRewriteTest {
     GroupMetadata metadata = GroupMetadata.read(rows);
     EntryWriter writer = new EntryWriter(metadata, metadata.rowHash());
     decide.accept(writer);
-    return new Entry(metadata.op() + 1, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0));
+    return new Entry(metadata.op() + 1, 1, 1, Entry.Kind.DECISIONS, writer.seal(0, 0, 0));
   }
 
   private List<String> contents() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
@@ -139,38 +138,13 @@ class RestoreTest {
         .anyMatch(line -> line.contains("c0ffee-0-1-2 to 000000c0ffee-0-1-4"));
   }
 
-  @Test
-  void aRestoredGroupThatIsBeingUpgradedSendsItsOpenEffectsAndTakesNewOnesAfterwards() {
-    group.featureLevel = FeatureLevel.BLOCKS;
-    restoreBehindTheReceiver();
-    pay.down = false;
-    group.runSeconds(2);
-    assertThat(pay.actions).endsWith("open");
-    assertThat(problem(group.order("early"))).isEqualTo(Problem.OVERLOADED);
-
-    group.featureLevel = FeatureLevel.EFFECT_PAGES;
-    group.runSeconds(1);
-    group.order("new");
-    assertThat(pay.actions).endsWith("open", "new");
-    assertThat(group.report("pay").alarm()).isNull();
-  }
-
   private EffectId idOfOrder(String id) {
     return ((GroupReply.Done) group.order(id)).effects().getFirst();
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "FENCED, 60, 4",
-    "FENCED, -60, 4",
-    "AT_MOST_ONCE, 60, 4",
-    "IDEMPOTENCY_KEY, -60, 4",
-    "AT_MOST_ONCE, 60, 3",
-    "IDEMPOTENCY_KEY, -60, 3"
-  })
-  void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(
-      DestinationKind kind, int clockStepSeconds, int level) {
-    group.featureLevel = level;
+  @CsvSource({"FENCED, 60", "FENCED, -60", "AT_MOST_ONCE, 60", "IDEMPOTENCY_KEY, -60"})
+  void noIdIsIssuedTwiceThoughNoServiceHasSeenIt(DestinationKind kind, int clockStepSeconds) {
     group.startWithPay(kind);
     group.ask(new GroupRequest.SetPaused("pay", true));
     int copy = group.commit;
@@ -186,10 +160,8 @@ class RestoreTest {
     assertThat(issued).doesNotHaveDuplicates();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.EFFECT_PAGES, FeatureLevel.LOGGED_CALLS})
-  void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce(int level) {
-    group.featureLevel = level;
+  @Test
+  void theUnsentEffectsOfALogThatIsKeptAfterARestoreAreMadeOnce() {
     group.startWithPay(DestinationKind.FENCED);
     int copy = group.commit;
     pay.down = true;
@@ -264,10 +236,8 @@ class RestoreTest {
     assertThat(group.report("pay").alarm()).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevel.EFFECT_PAGES, FeatureLevel.LOGGED_CALLS})
-  void aDestinationThatIsNewerThanTheCopyGoesOnToo(int level) {
-    group.featureLevel = level;
+  @Test
+  void aDestinationThatIsNewerThanTheCopyGoesOnToo() {
     group.destinations = List.of();
     int copy = group.newView().commit;
     group.startWithPay(DestinationKind.FENCED);
@@ -288,29 +258,6 @@ class RestoreTest {
     group.destinations = List.of(moved, Destination.fenced("ship"));
     sendAfterACopyAndRestore(Duration.ZERO);
     group.runSeconds(5);
-
-    assertThat(pay.calls).isEmpty();
-    assertThat(group.report("pay").unknown()).isEqualTo(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aKeyedEffectOfACopyThatNamesNoAddressIsUnknown(boolean upgraded) {
-    group.featureLevel = FeatureLevel.EFFECT_PAGES;
-    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
-    pay.down = true;
-    group.order("o");
-    int copy = group.commit;
-    pay.down = false;
-    group.runSeconds(1);
-    assertThat(pay.actions).containsExactly("o");
-    pay.calls.clear();
-
-    Destination moved = group.destinations.getFirst().withAddresses(List.of("elsewhere"));
-    group.destinations = List.of(moved, Destination.fenced("ship"));
-    group.featureLevel = upgraded ? FeatureLevel.LOGGED_CALLS : FeatureLevel.EFFECT_PAGES;
-    group.restore(copy);
-    group.newView().runSeconds(5);
 
     assertThat(pay.calls).isEmpty();
     assertThat(group.report("pay").unknown()).isEqualTo(1);

@@ -217,9 +217,8 @@ class UncertainEffectsTest {
 
   /** A checkpoint may end anywhere, and the first primary may go before it has read an effect. */
   @ParameterizedTest
-  @CsvSource({"3, 0", "3, 1", "4, 0", "4, 1", "4, 2"})
-  void onlyTheEffectsAfterTheCommonEntryAreUnknown(int level, int entriesStored) {
-    group.featureLevel = level;
+  @CsvSource({"0", "1", "2"})
+  void onlyTheEffectsAfterTheCommonEntryAreUnknown(int entriesStored) {
     group.startWithPay(DestinationKind.FENCED);
     pay.down = true;
     group.order("common");
@@ -308,30 +307,6 @@ class UncertainEffectsTest {
     group.runSeconds(20);
 
     assertThat(ship.actions).containsExactly("o");
-  }
-
-  @Test
-  void norDoesACopyOfTheSecondLevelBeforeItCanJump() {
-    group.featureLevel = 2;
-    group.newView();
-    int earlier = group.commit;
-    copyWithAnOpenOrder();
-    pay.down = false;
-    group.featureLevel = Engine.FEATURE_LEVEL;
-    group.restore(earlier);
-    group.runSeconds(3);
-    group.order("o");
-    assertThat(pay.actions).containsExactly("o");
-
-    group.featureLevel = 2;
-    restoreTheCopy();
-    group.runSeconds(20);
-    assertThat(pay.actions).containsExactly("o");
-
-    group.featureLevel = Engine.FEATURE_LEVEL;
-    group.runSeconds(3);
-    assertThat(pay.actions).containsExactly("o");
-    assertThat(group.report("pay").unknown()).isEqualTo(1);
   }
 
   /** The history that sends first issues nothing, so its receiver sees no jump. */

@@ -188,9 +188,9 @@ public final class AppliedDestination {
     return new ByteReader.Malformed("effect " + sequence + " of " + record.name() + " is not open");
   }
 
-  void writeTo(ByteWriter out, int level) {
-    record.writeTo(out, level);
-    sequences.writeTo(out, level);
+  void writeTo(ByteWriter out) {
+    record.writeTo(out);
+    sequences.writeTo(out);
   }
 
   static AppliedDestination readFrom(ByteReader in, int level) {

@@ -19,7 +19,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Applier {
   private static final Step[] STEPS = Step.values();
+  private static final int ROWS_PER_SCAN = 1024;
 
   private final Rows rows;
   private final GroupMetadata metadata;
@@ -40,6 +43,10 @@ public final class Applier {
   private final InheritedRows inherited = new InheritedRows(permanent, blocks);
   private long effectBytes;
   private byte @Nullable [] storedHeldKeys;
+  private final Map<SystemTable, List<Row>> storedTables = new EnumMap<>(SystemTable.class);
+
+  /** Whether the entry that is being read has today's layout, and not that of the group's level. */
+  private boolean isTagged;
 
   /** Starts from what the rows reflect. */
   public Applier(Rows rows) {
@@ -72,8 +79,7 @@ public final class Applier {
     if (!follow(entries, effects, fits)) {
       return null;
     }
-    byte[] packed =
-        metadata.featureLevel < FeatureLevel.EFFECT_PAGES ? null : recentEffects(effects);
+    byte[] packed = recentEffects(effects);
     if (!unpack(effects, packed == null, fits)) {
       return null;
     }
@@ -111,10 +117,7 @@ public final class Applier {
 
   private List<PageChanges> pageChanges(RecentEffects recent, List<Change> changes) {
     return IntStream.rangeClosed(1, metadata.destinations.size())
-        .mapToObj(
-            number ->
-                new PageChanges(
-                    rows, number, destination(number), recent, metadata.featureLevel, changes))
+        .mapToObj(number -> new PageChanges(rows, number, destination(number), recent, changes))
         .toList();
   }
 
@@ -122,7 +125,9 @@ public final class Applier {
     return metadata;
   }
 
-  /** What the entries did to applications' rows. It indexes those added since the last call. */
+  /**
+   * What the entries did to records and system tables. It indexes those added since the last call.
+   */
   public InheritedRows records() {
     inherited.index();
     return inherited;
@@ -136,6 +141,32 @@ public final class Applier {
     }
     Change logged = permanent.find(RowKey.ofHeldKeys());
     return Objects.requireNonNullElse(logged == null ? null : logged.value(), storedHeldKeys);
+  }
+
+  /** Does what a new primary must not do on its loop: it indexes blocks and reads the store. */
+  public void preload() {
+    records();
+    heldKeys();
+    Arrays.stream(SystemTable.values()).filter(SystemTable::isLoadedWhole).forEach(this::stored);
+  }
+
+  /** The rows of a table that is loaded whole, in key order. */
+  public List<Row> table(SystemTable table) {
+    Invariant.check(table.isLoadedWhole(), "only a small table is loaded whole");
+    return permanent.over(stored(table), table.key().toArray());
+  }
+
+  private List<Row> stored(SystemTable table) {
+    return storedTables.computeIfAbsent(table, this::scan);
+  }
+
+  private List<Row> scan(SystemTable table) {
+    List<Row> all = new ArrayList<>();
+    byte[] from = table.key().toArray();
+    while (all.addAll(rows.scan(from, table.endKey(), ROWS_PER_SCAN))) {
+      from = RowKey.after(all.getLast().key());
+    }
+    return all;
   }
 
   private byte @Nullable [] recentEffects(PackedEffects effects) {
@@ -223,7 +254,11 @@ public final class Applier {
   }
 
   private void read(byte[] body, PackedEffects effects) {
-    ByteReader in = new ByteReader(body, 1, body.length - 1);
+    ByteReader in = new ByteReader(body);
+    isTagged = in.int8() >= FeatureLevel.TAGGED_FIELDS;
+    if (isTagged) {
+      metadata.time = EntryTime.readFrom(in);
+    }
     metadata.clockMillis = in.varint();
     metadata.watermarkSeconds = in.varint();
     metadata.lastCommandId += in.varint();
@@ -251,8 +286,11 @@ public final class Applier {
   /** How much larger an entry's steps are unpacked. It reads only the start of the entry. */
   public static long packedStepsGrowth(byte[] body) {
     ByteReader in = new ByteReader(body);
-    if (FeatureLevel.read(in, "an entry") == 1) {
+    int level = FeatureLevel.read(in, "an entry");
+    if (level == 1) {
       return 0;
+    } else if (level >= FeatureLevel.TAGGED_FIELDS) {
+      EntryTime.readFrom(in);
     }
     in.varint(); // The clock.
     in.varint(); // The expiry watermark.
@@ -288,13 +326,18 @@ public final class Applier {
         case EMIT_WITH_HANDLER -> destination(number).emit(effects.claim(), true);
         case AMEND -> destination(number).amend(sequence(number, in), effects.claim());
         case CLOSE -> destination(number).close(sequence(number, in));
-        case DESTINATION -> declare(number, DestinationRecord.readFrom(in, metadata.featureLevel));
+        case DESTINATION ->
+            declare(
+                number,
+                DestinationRecord.readFrom(
+                    in, isTagged ? FeatureLevel.TAGGED_FIELDS : metadata.featureLevel));
         case FEATURE_LEVEL -> metadata.featureLevel = number;
         case DICTIONARY -> metadata.dictionary = in.bytes();
         case ROW_HASH -> metadata.rowHash = new RowHash(in.int64(), in.int64());
         case EXCUSE ->
             destination(number).sequences().setExcused(SequenceSet.readRange(in), in.bool());
         case SKIP -> destination(number).skipThrough(in.varint());
+        case GROUP_FIELD -> metadata.fields = metadata.fields.with(number, in.bytes());
       }
     }
   }
@@ -307,8 +350,8 @@ public final class Applier {
     }
     byte[] key = Arrays.copyOf(last, shared + rest);
     System.arraycopy(steps, start, key, shared, rest);
-    if (key.length == 0 || key[0] != RowKey.APP_KEY) {
-      throw new ByteReader.Malformed("a row's key does not start as an app key does");
+    if (key.length == 0 || (key[0] != RowKey.APP_KEY && key[0] != RowKey.SYSTEM)) {
+      throw new ByteReader.Malformed("a row belongs to no app key and no system table");
     }
     return key;
   }

@@ -23,7 +23,8 @@ public record DestinationRecord(
     ReceiverRecord receiver,
     CallRecord calls,
     RestoreRecord restore,
-    Stuck stuck) {
+    Stuck stuck,
+    Fields<DestinationField> fields) {
 
   /**
    * How many open effects are unknown, how many have an answer that a handler has yet to take, and
@@ -52,7 +53,8 @@ public record DestinationRecord(
         ReceiverRecord.NONE,
         CallRecord.NONE,
         RestoreRecord.NONE,
-        Stuck.NONE);
+        Stuck.NONE,
+        Fields.none());
   }
 
   public boolean halted() {
@@ -65,22 +67,22 @@ public record DestinationRecord(
 
   public DestinationRecord withKeyLifetime(long millis) {
     return new DestinationRecord(
-        name, kind, millis, paused, alarm, receiver, calls, restore, stuck);
+        name, kind, millis, paused, alarm, receiver, calls, restore, stuck, fields);
   }
 
   public DestinationRecord withPaused(boolean pause) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, pause, alarm, receiver, calls, restore, stuck);
+        name, kind, keyLifetimeMillis, pause, alarm, receiver, calls, restore, stuck, fields);
   }
 
   public DestinationRecord withAlarm(String why) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, why, receiver, calls, restore, stuck);
+        name, kind, keyLifetimeMillis, paused, why, receiver, calls, restore, stuck, fields);
   }
 
   public DestinationRecord withReceiver(ReceiverRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, next, calls, restore, stuck);
+        name, kind, keyLifetimeMillis, paused, alarm, next, calls, restore, stuck, fields);
   }
 
   public DestinationRecord withLease(long millis) {
@@ -97,17 +99,22 @@ public record DestinationRecord(
 
   private DestinationRecord withCalls(CallRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, next, restore, stuck);
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, next, restore, stuck, fields);
   }
 
   public DestinationRecord withRestore(RestoreRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, next, stuck);
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, next, stuck, fields);
   }
 
   public DestinationRecord withStuck(Stuck counts) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, counts);
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, counts, fields);
+  }
+
+  public DestinationRecord withFields(Fields<DestinationField> next) {
+    return new DestinationRecord(
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck, next);
   }
 
   /** The record once a copy of the log that had issued these sequences has been restored. */
@@ -118,24 +125,15 @@ public record DestinationRecord(
     return withRestore(restore.begun(unchecked ? restore.through() : issued, calls.address()));
   }
 
-  void writeTo(ByteWriter out, int level) {
+  void writeTo(ByteWriter out) {
     out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis);
     out.text(receiver.store()).bool(paused).text(alarm).varint(receiver.forgivenThrough());
     out.varint(receiver.highest()).varint(calls.leaseMillis()).varint(restore.through() + 1);
-    out.varint(stuck.unknown()).varint(stuck.pendingOutcomes());
-    if (level >= FeatureLevel.EFFECT_PAGES) {
-      out.varint(receiver.reservations());
-    }
-    if (level >= FeatureLevel.LOGGED_CALLS) {
-      out.varint(calls.timeoutMillis()).text(calls.address());
-      boolean countsRefusals = stuck.refusals() > 0;
-      out.text(restore.address());
-      out.int8((restore.jumped() ? JUMPED : 0) | (countsRefusals ? COUNTS_REFUSALS : 0));
-      out.list(restore.gaps(), SequenceSet::writeRange);
-      if (countsRefusals) {
-        out.varint(stuck.refusals());
-      }
-    }
+    out.varint(stuck.unknown()).varint(stuck.pendingOutcomes()).varint(receiver.reservations());
+    out.varint(calls.timeoutMillis()).text(calls.address()).text(restore.address());
+    out.int8((restore.jumped() ? JUMPED : 0) | COUNTS_REFUSALS);
+    out.list(restore.gaps(), SequenceSet::writeRange).varint(stuck.refusals());
+    fields.writeTo(out);
   }
 
   static DestinationRecord readFrom(ByteReader in, int level) {
@@ -164,7 +162,9 @@ public record DestinationRecord(
         stuck = new Stuck(stuck.unknown(), stuck.pendingOutcomes(), in.varint());
       }
     }
+    Fields<DestinationField> fields =
+        level >= FeatureLevel.TAGGED_FIELDS ? Fields.readFrom(in) : Fields.none();
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck);
+        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck, fields);
   }
 }

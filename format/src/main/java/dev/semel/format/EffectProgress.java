@@ -85,8 +85,8 @@ public sealed interface EffectProgress {
     };
   }
 
-  /** Whether it needs {@link FeatureLevel#LOGGED_CALLS}. */
-  static boolean isExtended(EffectProgress progress) {
+  /** Whether it needs the longer of its two layouts. */
+  private static boolean isExtended(EffectProgress progress) {
     return dueMillisOf(progress) != 0
         || (progress instanceof Marked mark
             && (mark.rejected()

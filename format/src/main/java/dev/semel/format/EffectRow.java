@@ -1,7 +1,6 @@
 package dev.semel.format;
 
 import dev.semel.base.ByteReader;
-import dev.semel.base.ByteWriter;
 
 /**
  * An effect from its emission until its outcome has been handled, which deletes the row.
@@ -16,22 +15,28 @@ public record EffectRow(
     Intent intent,
     EffectProgress progress,
     long nonce,
-    int repeats) {
+    int repeats,
+    Fields<EffectField> fields) {
   public EffectRow(long commandId, AppKey appKey, Intent intent, EffectProgress progress) {
-    this(commandId, appKey, intent, progress, Nonce.NONE, 0);
+    this(commandId, appKey, intent, progress, Nonce.NONE, 0, Fields.none());
   }
 
   public EffectRow with(EffectProgress next) {
-    return new EffectRow(commandId, appKey, intent, next, nonce, repeats);
+    return new EffectRow(commandId, appKey, intent, next, nonce, repeats, fields);
+  }
+
+  public EffectRow withFields(Fields<EffectField> next) {
+    return new EffectRow(commandId, appKey, intent, progress, nonce, repeats, next);
   }
 
   public EffectRow withNonce(long drawn) {
-    return new EffectRow(commandId, appKey, intent, progress, drawn, repeats);
+    return new EffectRow(commandId, appKey, intent, progress, drawn, repeats, fields);
   }
 
   /** The row of an unknown effect that an operator wants sent once more. */
   public EffectRow repeated() {
-    return new EffectRow(commandId, appKey, intent, EffectProgress.PLAIN, nonce, repeats + 1);
+    return new EffectRow(
+        commandId, appKey, intent, EffectProgress.PLAIN, nonce, repeats + 1, fields);
   }
 
   /** Whether a fenced effect has been repeated since it last became uncertain, if it ever did. */
@@ -44,7 +49,7 @@ public record EffectRow(
     byte[] none = new byte[0];
     Intent call = new Intent("", "", intent.path(), none);
     EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
-    return new EffectRow(commandId, appKey, call, refusal, nonce, repeats);
+    return new EffectRow(commandId, appKey, call, refusal, nonce, repeats, fields);
   }
 
   /** Whether this is such a row: closed, and kept only for an operator to see. */
@@ -62,20 +67,8 @@ public record EffectRow(
         + intent.path().length()
         + intent.idempotencyKey().length()
         + intent.body().length
+        + fields.encodedBytes()
         + (progress instanceof EffectProgress.Answered done ? done.answer().body().length : 0);
-  }
-
-  byte[] encode() {
-    ByteWriter out = new ByteWriter(128 + intent.body().length);
-    intent.writeHead(out.varint(commandId).bytes(appKey.prefix()));
-    EffectProgress.write(progress, out.bytes(intent.body()));
-    if (nonce != Nonce.NONE || repeats > 0 || intent.hasOptions()) {
-      out.int64(nonce).varint(repeats);
-    }
-    if (intent.hasOptions()) {
-      intent.writeOptions(out);
-    }
-    return out.toArray();
   }
 
   static EffectRow decode(byte[] value) {
@@ -87,6 +80,6 @@ public record EffectRow(
     long nonce = in.hasMore() ? in.int64() : Nonce.NONE;
     int repeats = in.hasMore() ? in.varint32() : 0;
     Intent whole = in.hasMore() ? intent.withOptionsFrom(in) : intent;
-    return new EffectRow(commandId, appKey, whole, progress, nonce, repeats);
+    return new EffectRow(commandId, appKey, whole, progress, nonce, repeats, Fields.none());
   }
 }

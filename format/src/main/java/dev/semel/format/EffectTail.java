@@ -16,6 +16,7 @@ final class EffectTail {
   private static final int HAS_NONCE = 8;
   private static final int HAS_PROGRESS = 16;
   private static final int HAS_OPTIONS = 32;
+  private static final int HAS_FIELDS = 64;
 
   private EffectTail() {}
 
@@ -40,7 +41,8 @@ final class EffectTail {
               | (newBody ? NEW_BODY : 0)
               | (row.nonce() != Nonce.NONE ? HAS_NONCE : 0)
               | (hasProgress ? HAS_PROGRESS : 0)
-              | (intent.hasOptions() ? HAS_OPTIONS : 0));
+              | (intent.hasOptions() ? HAS_OPTIONS : 0)
+              | (row.fields().isEmpty() ? 0 : HAS_FIELDS));
       if (newAppKey) {
         appKey = row.appKey().prefix();
         out.bytes(appKey);
@@ -63,6 +65,9 @@ final class EffectTail {
       }
       if (intent.hasOptions()) {
         intent.writeOptions(out);
+      }
+      if (!row.fields().isEmpty()) {
+        row.fields().writeTo(out);
       }
       count++;
       return out.size() - start + (newBody ? 0 : intent.body().length);
@@ -102,6 +107,7 @@ final class EffectTail {
     private EffectProgress progress = EffectProgress.PLAIN;
     private int repeats;
     private int optionsOffset = NOWHERE;
+    private int fieldsOffset = NOWHERE;
 
     Reader(byte[] bytes) {
       this.bytes = bytes;
@@ -123,7 +129,9 @@ final class EffectTail {
       if (optionsOffset != NOWHERE) {
         intent = intent.withOptionsFrom(from(optionsOffset));
       }
-      return new EffectRow(commandId, appKey, intent, progress, nonce, repeats);
+      Fields<EffectField> fields =
+          fieldsOffset == NOWHERE ? Fields.none() : Fields.readFrom(from(fieldsOffset));
+      return new EffectRow(commandId, appKey, intent, progress, nonce, repeats, fields);
     }
 
     private void pass() {
@@ -147,6 +155,7 @@ final class EffectTail {
       if (optionsOffset != NOWHERE) {
         Intent.skipOptions(in);
       }
+      fieldsOffset = (flags & HAS_FIELDS) != 0 ? skipBytes() : NOWHERE;
     }
 
     private int skipBytes() {

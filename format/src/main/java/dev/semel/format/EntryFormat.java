@@ -33,7 +33,9 @@ final class EntryFormat {
     /** Adds a range to a destination's {@link Sequences#excused} sequences, or removes one. */
     EXCUSE,
     /** Passes over a destination's next sequences, which a lost part of the log had issued. */
-    SKIP
+    SKIP,
+    /** Sets the {@link GroupField} whose tag is the number. */
+    GROUP_FIELD
   }
 
   private EntryFormat() {}

@@ -40,6 +40,7 @@ public final class EntryWriter {
   private final LongArrayList issued = new LongArrayList();
 
   private int featureLevel;
+  private EntryTime time;
   private long loggedCommandId;
   private long lastCommandId;
   private byte[] lastPermanentKey = NO_KEY;
@@ -57,6 +58,7 @@ public final class EntryWriter {
     nextCompressor = new BlockCompressor(metadata.dictionary);
     blocks = new OpenBlocks(rowHash, nextCompressor);
     featureLevel = metadata.featureLevel;
+    time = metadata.time;
     loggedCommandId = metadata.lastCommandId;
     metadata.destinations.forEach(destination -> issued.add(destination.sequences().issued()));
     if (!rowHash.equals(metadata.rowHash)) {
@@ -87,7 +89,6 @@ public final class EntryWriter {
 
   /** Logs the whole row, progress included, under the destination's next sequence. */
   public void emit(int destination, EffectRow effect) {
-    requireLevelOf(effect);
     begin(effect.intent().hasHandler() ? Step.EMIT_WITH_HANDLER : Step.EMIT, destination);
     issued.elements()[destination - 1]++;
     lastCommandId = Math.max(lastCommandId, effect.commandId());
@@ -100,7 +101,6 @@ public final class EntryWriter {
 
   /** Replaces an effect's whole row, since the applier never reads one from the store. */
   public void amend(int destination, long sequence, EffectRow effect) {
-    requireLevelOf(effect);
     begin(Step.AMEND, destination).varint(distanceTo(destination, sequence));
     blocks.add(effect);
   }
@@ -108,18 +108,16 @@ public final class EntryWriter {
   /** Sets a destination's record. A new destination takes the next number. */
   public void destination(int number, DestinationRecord record) {
     issued.size(Math.max(number, issued.size()));
-    record.writeTo(begin(Step.DESTINATION, number), featureLevel);
+    record.writeTo(begin(Step.DESTINATION, number));
   }
 
   public void setExcused(int destination, Range range, boolean excused) {
-    require(FeatureLevel.EFFECT_PAGES);
     SequenceSet.writeRange(range, begin(Step.EXCUSE, destination));
     steps.bool(excused);
   }
 
   /** Makes the destination's next sequence the one after {@code sequence}. */
   public void skipThrough(int destination, long sequence) {
-    require(FeatureLevel.EFFECT_PAGES);
     begin(Step.SKIP, destination).varint(sequence);
     issued.set(destination - 1, sequence);
   }
@@ -130,6 +128,11 @@ public final class EntryWriter {
       begin(Step.DICTIONARY, 0).bytes(next.dictionary());
     }
     nextCompressor = next;
+  }
+
+  /** An empty value removes the field. */
+  public void groupField(GroupField field, byte[] value) {
+    begin(Step.GROUP_FIELD, field.tag()).bytes(value);
   }
 
   public void featureLevel(int level) {
@@ -158,15 +161,18 @@ public final class EntryWriter {
   }
 
   /** Returns the entry's body, and starts the next. */
-  public byte[] seal(long clockMillis, long watermarkSeconds) {
+  public byte[] seal(long wallMillis, long clockMillis, long watermarkSeconds) {
     // Halting here loses one uncommitted entry. Appending it could halt every replica for good.
     Invariant.check(size() <= MOST_BYTES, "an entry is small enough to be stored and sent");
+    time = time.next(wallMillis);
     return sealAtAnySize(clockMillis, watermarkSeconds);
   }
 
   byte[] sealAtAnySize(long clockMillis, long watermarkSeconds) {
     body.truncate(0);
-    body.int8(featureLevel).varint(clockMillis).varint(watermarkSeconds);
+    FeatureLevel.write(featureLevel, body);
+    time.writeTo(body);
+    body.varint(clockMillis).varint(watermarkSeconds);
     body.varint(Math.max(0, lastCommandId - loggedCommandId));
     loggedCommandId = Math.max(loggedCommandId, lastCommandId);
     if (compressesSteps()) {
@@ -178,18 +184,6 @@ public final class EntryWriter {
     steps.truncate(0);
     lastPermanentKey = NO_KEY;
     return body.toArray();
-  }
-
-  private void requireLevelOf(EffectRow effect) {
-    if (EffectProgress.isExtended(effect.progress())) {
-      require(FeatureLevel.LOGGED_CALLS);
-    } else if (effect.intent().hasOptions()) {
-      require(FeatureLevel.EFFECT_PAGES);
-    }
-  }
-
-  private void require(int level) {
-    Invariant.check(featureLevel >= level, "an entry holds only what every member can read");
   }
 
   private boolean compressesSteps() {

@@ -1,6 +1,7 @@
 package dev.semel.format;
 
 import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
 
 /**
  * The levels of a group's stored format. Every entry and the group metadata row start with the
@@ -8,7 +9,7 @@ import dev.semel.base.ByteReader;
  * level brought only once its group has reached that level, which all members then support.
  */
 public final class FeatureLevel {
-  /** The level of a new group, and of one that release 1.0.0 wrote. */
+  /** The level of an empty log, and of one that release 1.0.0 wrote. */
   public static final int BLOCKS = 2;
 
   /**
@@ -23,6 +24,9 @@ public final class FeatureLevel {
   /** Tagged optional fields, system tables, and the wall time and hybrid clock of each entry. */
   public static final int TAGGED_FIELDS = 5;
 
+  /** The lowest that this release writes. A primary's first entry raises its group to it. */
+  public static final int LOWEST_WRITTEN = TAGGED_FIELDS;
+
   /** The highest that this release supports. */
   public static final int HIGHEST = TAGGED_FIELDS;
 
@@ -36,5 +40,10 @@ public final class FeatureLevel {
           what + " has format " + level + ", and this Semel reads only formats 1 to " + HIGHEST);
     }
     return level;
+  }
+
+  /** Writes that byte: the highest level of which this release may use anything in that group. */
+  static void write(int groupLevel, ByteWriter out) {
+    out.int8(Math.clamp(groupLevel, LOWEST_WRITTEN, HIGHEST));
   }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupMetadata {
 
   long op;
+  EntryTime time = EntryTime.NONE;
+  Fields<GroupField> fields = Fields.none();
   long clockMillis;
   long watermarkSeconds;
   long lastCommandId;
@@ -56,6 +58,10 @@ public final class GroupMetadata {
         metadata.rowHash = new RowHash(in.int64(), in.int64());
         metadata.featureLevel = in.varint32();
       }
+      if (version >= FeatureLevel.TAGGED_FIELDS) {
+        metadata.time = EntryTime.readFrom(in);
+        metadata.fields = Fields.readFrom(in);
+      }
       if (in.hasMore()) {
         metadata.destinations.forEach(
             it -> it.sequences().uncertain.addAll(in.list(SequenceSet::readRange)));
@@ -65,15 +71,18 @@ public final class GroupMetadata {
   }
 
   Change toChange() {
-    ByteWriter out = new ByteWriter().int8(featureLevel);
+    ByteWriter out = new ByteWriter();
+    FeatureLevel.write(featureLevel, out);
     out.varint(op)
         .varint(clockMillis)
         .varint(watermarkSeconds)
         .varint(lastCommandId)
         .bytes(dictionary);
-    out.list(destinations, (each, item) -> each.writeTo(item, featureLevel));
+    out.list(destinations, AppliedDestination::writeTo);
     out.varint(restoredCommandId);
     out.int64(rowHash.secret()).int64(rowHash.mask()).varint(featureLevel);
+    time.writeTo(out);
+    fields.writeTo(out);
     if (destinations.stream().anyMatch(each -> !each.sequences().uncertain.isEmpty())) {
       destinations.forEach(each -> out.list(each.sequences().uncertain, SequenceSet::writeRange));
     }
@@ -83,6 +92,15 @@ public final class GroupMetadata {
   /** The last entry that this reflects. */
   public long op() {
     return op;
+  }
+
+  /** The time of the last entry that has one. */
+  public EntryTime time() {
+    return time;
+  }
+
+  public Fields<GroupField> fields() {
+    return fields;
   }
 
   /** How long the group has had a primary, in all. */

@@ -12,8 +12,8 @@ import dev.semel.base.ByteWriter;
 public record Intent(
     String handler, String context, String path, byte[] body, String idempotencyKey) {
   /**
-   * An intent's options are a varint of flags, and then a field for each flag that is set. A later
-   * feature level can give the other flags a meaning, such as a method, headers or a deadline.
+   * An intent's options are a varint of flags, and then a field for each flag that is set. There is
+   * only this flag, since all later fields are {@link EffectField}s.
    */
   private static final int HAS_IDEMPOTENCY_KEY = 1;
 
@@ -25,7 +25,6 @@ public record Intent(
     return !idempotencyKey.isEmpty();
   }
 
-  /** Whether it needs {@link FeatureLevel#EFFECT_PAGES}. */
   boolean hasOptions() {
     return hasChosenKey();
   }

@@ -26,12 +26,11 @@ final class PageChanges {
       int number,
       AppliedDestination applied,
       RecentEffects recent,
-      int featureLevel,
       List<Change> changes) {
     this.applied = applied;
     this.pages = new PageCursor(rows, number);
     this.recent = recent.pageOf(number);
-    this.writer = new PageWriter(number, featureLevel, changes);
+    this.writer = new PageWriter(number, changes);
   }
 
   /** The bytes that the entries' own size does not bound. */
@@ -89,13 +88,8 @@ final class PageChanges {
 
   /** A page whose effects have all closed is deleted unopened. */
   private void rewrite(EffectPage page) {
-    EffectRow plain = RowKey.isPage(page.key()) ? null : applied.update(page, 0);
-    if (plain != null) {
-      writer.replacePlainRow(page, plain);
-    } else {
-      addLeftOf(page);
-      writer.endInPlaceOf(page);
-    }
+    addLeftOf(page);
+    writer.endInPlaceOf(page);
   }
 
   private void addLeftOf(EffectPage page) {

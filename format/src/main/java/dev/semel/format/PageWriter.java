@@ -16,7 +16,6 @@ final class PageWriter {
   private static final int FULL_BYTES = 32 << 10;
 
   private final int destination;
-  private final boolean hasPages;
   private final List<Change> changes;
   private final EffectTail.Writer tail = new EffectTail.Writer();
   private final LongArrayList sequences = new LongArrayList();
@@ -24,10 +23,15 @@ final class PageWriter {
   private long writtenBytes;
 
   /** It adds its pages to {@code changes}, in key order. */
-  PageWriter(int destination, int featureLevel, List<Change> changes) {
+  PageWriter(int destination, List<Change> changes) {
     this.destination = destination;
-    this.hasPages = featureLevel >= FeatureLevel.EFFECT_PAGES;
     this.changes = changes;
+  }
+
+  static Row pageOfOne(int destination, StoredEffect effect) {
+    PageWriter writer = new PageWriter(destination, List.of());
+    writer.add(effect.sequence(), effect.row());
+    return new Row(RowKey.ofPage(destination, effect.sequence()), writer.takePage(), Row.PERMANENT);
   }
 
   /** The size of all the pages that it has ended. */
@@ -36,10 +40,6 @@ final class PageWriter {
   }
 
   void add(long sequence, EffectRow row) {
-    if (!hasPages) {
-      put(RowKey.ofEffect(destination, sequence), row.encode());
-      return;
-    }
     if (plainBytes >= FULL_BYTES || row.heapBytes() >= FULL_BYTES) {
       endPage();
     }
@@ -54,18 +54,14 @@ final class PageWriter {
     }
   }
 
-  /** Ends the open page under a stored page's key, or deletes that page if none is open. */
+  /** Ends the open page in the place of a stored one, or deletes that page if none is open. */
   void endInPlaceOf(EffectPage stored) {
-    if (sequences.isEmpty()) {
+    if (sequences.isEmpty() || !RowKey.isPage(stored.key())) {
       changes.add(new Change(stored.key(), null, Row.PERMANENT));
-    } else {
-      put(stored.key(), takePage());
     }
-  }
-
-  /** Replaces a stored row of one effect, which an earlier feature level wrote. */
-  void replacePlainRow(EffectPage stored, EffectRow row) {
-    put(stored.key(), row.encode());
+    if (!sequences.isEmpty()) {
+      put(RowKey.ofPage(destination, stored.through()), takePage());
+    }
   }
 
   private byte[] takePage() {

@@ -6,9 +6,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The last change to each of applications' permanent rows. */
+/** The last change to each permanent row that entries put or delete. */
 final class PermanentChanges {
   private static final int OBJECT_BYTES = 96;
 
@@ -30,6 +32,22 @@ final class PermanentChanges {
     Change[] all = changes.values().toArray(Change[]::new);
     Arrays.sort(all, (a, b) -> Arrays.compareUnsigned(a.key(), b.key()));
     return Arrays.asList(all);
+  }
+
+  /** What has become of the stored rows whose keys start with a prefix, in key order. */
+  List<Row> over(List<Row> stored, byte[] prefix) {
+    SortedMap<RowKey, Row> rows = new TreeMap<>();
+    stored.forEach(row -> rows.put(new RowKey(row.key()), row));
+    changes.forEach(
+        (key, change) -> {
+          byte[] value = change.value();
+          if (value == null) {
+            rows.remove(key);
+          } else if (key.startsWith(prefix)) {
+            rows.put(key, new Row(change.key(), value, Row.PERMANENT));
+          }
+        });
+    return List.copyOf(rows.values());
   }
 
   long heapBytes() {

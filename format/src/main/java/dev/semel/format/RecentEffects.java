@@ -65,7 +65,7 @@ public final class RecentEffects {
     return row.key()[0] == RowKey.EFFECT ? List.of(new EffectPage(row)) : List.of();
   }
 
-  /** The same effects with a row each, which does not depend on where checkpoints have fallen. */
+  /** The same effects with a page each, which does not depend on where checkpoints have fallen. */
   public static List<Row> withPagesSplit(List<Row> rows) {
     List<Row> split = new ArrayList<>();
     for (Row row : rows) {
@@ -75,8 +75,7 @@ public final class RecentEffects {
       }
       for (EffectPage page : pages) {
         for (StoredEffect effect : page.effects()) {
-          byte[] key = RowKey.ofEffect(page.destination(), effect.sequence());
-          split.add(new Row(key, effect.row().encode(), row.bucket()));
+          split.add(PageWriter.pageOfOne(page.destination(), effect));
         }
       }
     }

@@ -8,6 +8,7 @@ public final class RowKey implements Comparable<RowKey> {
   static final byte METADATA = 0;
   static final byte EFFECT = 1;
   static final byte APP_KEY = 2;
+  static final byte SYSTEM = 3;
 
   private static final int EFFECT_LENGTH = 1 + Integer.BYTES + Long.BYTES;
 
@@ -27,7 +28,7 @@ public final class RowKey implements Comparable<RowKey> {
     return new byte[] {METADATA, EFFECT};
   }
 
-  /** It has the prefix of an empty app key, since an entry may put no other kind of row. */
+  /** This row is older than the {@link SystemTable}s, and has the prefix of an empty app key. */
   public static byte[] ofHeldKeys() {
     return new byte[] {APP_KEY, 0, 0, 'h'};
   }
@@ -61,6 +62,10 @@ public final class RowKey implements Comparable<RowKey> {
   /** The least key above this one. */
   public static byte[] after(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);
+  }
+
+  boolean startsWith(byte[] prefix) {
+    return Arrays.equals(bytes, 0, Math.min(bytes.length, prefix.length), prefix, 0, prefix.length);
   }
 
   /** Never modified. */

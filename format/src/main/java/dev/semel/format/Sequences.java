@@ -53,7 +53,7 @@ public final class Sequences {
   }
 
   /** Whether a receiver seems to have served a history that another restore began. */
-  public boolean showsAnotherRestore(ReceiverRecord receiver) {
+  private boolean showsAnotherRestore(ReceiverRecord receiver) {
     return receiver.highest() - issued >= SIGN_OF_A_JUMP;
   }
 
@@ -119,11 +119,9 @@ public final class Sequences {
     return lastWithHandler;
   }
 
-  void writeTo(ByteWriter out, int level) {
+  void writeTo(ByteWriter out) {
     out.varint(issued).varint(highestClosed).varint(open).varint(lastWithHandler);
-    if (level >= FeatureLevel.EFFECT_PAGES) {
-      excused.writeTo(out);
-    }
+    excused.writeTo(out);
   }
 
   static Sequences readFrom(ByteReader in, int level) {

@@ -7,7 +7,6 @@ import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
 import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Nonce;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.effect.OpenEffect;
@@ -74,15 +73,10 @@ public final class DestinationQueue extends QueueParts {
 
   /** Why an effect cannot be emitted for the time being, or null. */
   public @Nullable String whyNotReady(boolean choosesKey) {
-    boolean upgrading = log.featureLevel() < FeatureLevel.EFFECT_PAGES;
-    if (fence != null && fence.mayReuseIds()) {
-      return "the cluster was restored, and this group has yet to learn which effects "
-          + name()
-          + " has seen"
-          + (upgrading ? "; that may need all of its members to be up and upgraded" : "");
-    }
-    return upgrading && choosesKey
-        ? "an effect's own idempotency key needs all of this group's members to be up and upgraded"
+    return fence != null && fence.mayReuseIds()
+        ? "the cluster was restored, and this group has yet to learn which effects "
+            + name()
+            + " has seen"
         : null;
   }
 

@@ -137,7 +137,7 @@ final class EffectLoader {
     if (kind != DestinationKind.FENCED
         && destinationState.record().restore().isPending()
         && inherited.isSurveyed()) {
-      jump.endRestore(); // Every effect of the copy has its mark by now.
+      destinationState.endRestore(); // Every effect of the copy has its mark by now.
     }
     if (trials.isDue(nowNanos)) {
       chooseTrial(trials.nextPlace(nowNanos));

@@ -103,7 +103,7 @@ final class QueueDriver {
     boolean paused = destinationState.record().paused();
     protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
     boolean fenced = fence == null || fence.isConfirmed();
-    if (fenced && destinationState.allowsCalls() && (fence == null || !fence.holdsTakeOver())) {
+    if (fenced && destinationState.allowsCalls()) {
       takeOver.ask(nowNanos);
     }
     if (paused

@@ -2,7 +2,6 @@ package dev.semel.outbox.effect;
 
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.DestinationRecord.Stuck;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.ReceiverRecord;
 import dev.semel.outbox.limit.AddressState;
 import dev.semel.primary.port.DestinationChannel;
@@ -86,12 +85,10 @@ public final class DestinationState {
     note(record.withStuck(new Stuck(unknown, pendingOutcomes, record.stuck().refusals())));
   }
 
-  /** Does the same for the count of kept refusals, if the group can log it. */
+  /** Does the same for the count of kept refusals. */
   public void updateRefusals(long kept) {
-    if (log.featureLevel() >= FeatureLevel.LOGGED_CALLS) {
-      Stuck stuck = record.stuck();
-      note(record.withStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept)));
-    }
+    Stuck stuck = record.stuck();
+    note(record.withStuck(new Stuck(stuck.unknown(), stuck.pendingOutcomes(), kept)));
   }
 
   /** Logs how much the receiver's store has shown. Calls do not wait for that either. */

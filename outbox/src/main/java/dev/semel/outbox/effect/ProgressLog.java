@@ -2,7 +2,6 @@ package dev.semel.outbox.effect;
 
 import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import java.util.concurrent.TimeUnit;
@@ -88,12 +87,11 @@ public final class ProgressLog {
   }
 
   private EffectProgress afterAttempts(OpenEffect effect, long dueMillis) {
-    boolean extended = log.featureLevel() >= FeatureLevel.LOGGED_CALLS;
     if (effect.isInDoubt() && effect.row.progress() instanceof EffectProgress.Marked mark) {
       boolean rejected = effect.doubt == OpenEffect.Doubt.REJECTED;
-      return extended ? mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis) : mark;
+      return mark.withAttempts(rejected, effect.firstRefusalMillis, dueMillis);
     }
-    return new EffectProgress.Plain(extended ? dueMillis : 0);
+    return new EffectProgress.Plain(dueMillis);
   }
 
   /** What is left of the wait that the effect's service has asked for. */

@@ -1,9 +1,7 @@
 package dev.semel.outbox.effect;
 
 import dev.semel.format.CommandId;
-import dev.semel.format.DestinationKind;
 import dev.semel.format.DestinationRecord;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.Sequences;
 import dev.semel.primary.port.PrimaryPorts;
@@ -45,35 +43,11 @@ public final class SequenceJump {
     this.wasRestored = restoredCommandId != CommandId.NONE;
   }
 
-  /** Whether the destination's record can list a gap. */
-  public boolean recordsGaps() {
-    return log.featureLevel() >= FeatureLevel.LOGGED_CALLS;
-  }
-
   /** Jumps, if that is still owed since the last restore. */
   public void beforeIssue() {
-    if (isOwed()) {
+    if (wasRestored && !destinationState.record().restore().jumped()) {
       jumpAbove(0);
     }
-  }
-
-  /** Ends a third party's restore. Below the fourth level, nothing would then show an owed jump. */
-  public void endRestore() {
-    if (!recordsGaps()) {
-      beforeIssue();
-    }
-    destinationState.endRestore();
-  }
-
-  private boolean isOwed() {
-    DestinationRecord record = destinationState.record();
-    if (recordsGaps()) {
-      return wasRestored && !record.restore().jumped();
-    }
-    // A fenced destination jumps when its receiver has answered, and must excuse the gap.
-    return log.featureLevel() >= FeatureLevel.EFFECT_PAGES
-        && record.kind() != DestinationKind.FENCED
-        && record.restore().through() == sequences.issued();
   }
 
   /**
@@ -85,10 +59,8 @@ public final class SequenceJump {
     // If the clock has gone back, or the last jump was recent, chance must keep two restores apart.
     long last = byTime >= least ? byTime : least + ports.random().nextLong(LEAST_GAP << 8);
     Range gap = new Range(sequences.issued() + 1, last);
-    if (recordsGaps()) {
-      DestinationRecord record = destinationState.record();
-      destinationState.update(record.withRestore(record.restore().jumpedOver(gap)));
-    }
+    DestinationRecord record = destinationState.record();
+    destinationState.update(record.withRestore(record.restore().jumpedOver(gap)));
     log.entry().skipThrough(destinationState.channel().number(), last);
     sequences.skipThrough(last, destinationState.record().receiver());
     return gap;

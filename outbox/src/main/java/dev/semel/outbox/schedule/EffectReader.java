@@ -116,6 +116,6 @@ public final class EffectReader {
                 new ServiceAnswer(answer.succeeded(), answer.status(), none))
             : row.progress();
     return new EffectRow(
-        row.commandId(), row.appKey(), intent, progress, row.nonce(), row.repeats());
+        row.commandId(), row.appKey(), intent, progress, row.nonce(), row.repeats(), row.fields());
   }
 }

@@ -2,7 +2,6 @@ package dev.semel.outbox.send;
 
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.EffectProgress;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.Sequences;
 import dev.semel.outbox.close.ClosedReports;
@@ -129,11 +128,6 @@ public final class FencedProtocol implements CallProtocol {
     return restoreCheck.isLogRestored();
   }
 
-  /** Whether inherited effects must wait, because it is not yet logged that they are uncertain. */
-  public boolean holdsTakeOver() {
-    return restoreCheck.awaitsJump();
-  }
-
   /** An operator closes this effect, which the receiver may never have taken. */
   public void onGivenUp(long sequence) {
     restoreCheck.excuse(new Range(sequence, sequence));
@@ -205,8 +199,7 @@ public final class FencedProtocol implements CallProtocol {
   private void logTimeout(long nowNanos) {
     long millis = timeoutMillis();
     long loggedMillis = destinationState.record().calls().timeoutMillis();
-    if (log.featureLevel() >= FeatureLevel.LOGGED_CALLS
-        && (millis > loggedMillis || (millis < loggedMillis && haveEarlierCallsEnded(nowNanos)))) {
+    if (millis > loggedMillis || (millis < loggedMillis && haveEarlierCallsEnded(nowNanos))) {
       destinationState.update(destinationState.record().withTimeout(millis));
     }
   }

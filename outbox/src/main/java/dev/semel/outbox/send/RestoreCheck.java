@@ -1,6 +1,5 @@
 package dev.semel.outbox.send;
 
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Range;
 import dev.semel.format.ReceiverRecord;
 import dev.semel.format.Sequences;
@@ -90,28 +89,17 @@ final class RestoreCheck {
     return destinationState.record().restore().isPending();
   }
 
-  /** Whether the open effects will become uncertain at a jump that the group cannot log yet. */
-  boolean awaitsJump() {
-    return isLogRestored() && sequences.showsAnotherRestore(receiver());
-  }
-
   /** Logs that the receiver need not know these sequences when they are reported closed. */
   void excuse(Range range) {
     highest = acknowledged();
     long forgivenThrough = Math.max(receiver().forgivenThrough(), range.last());
     logReceiver(receiver().store(), forgivenThrough);
-    if (log.featureLevel() >= FeatureLevel.EFFECT_PAGES) {
-      setExcused(range, true);
-    } else {
-      sequences.setExcused(new Range(1, forgivenThrough), true);
-    }
+    setExcused(range, true);
   }
 
   /** The receiver has closed these excused sequences, so it must know them from now on. */
   void endExcuse(Range range) {
-    if (log.featureLevel() >= FeatureLevel.EFFECT_PAGES) {
-      setExcused(range, false);
-    }
+    setExcused(range, false);
   }
 
   /** Accepts whatever store the receiver has now. */
@@ -185,17 +173,10 @@ final class RestoreCheck {
     return sequences.issued() > restoredThrough ? restoredThrough : HIGHEST_TO_SKIP;
   }
 
-  /** Ends a restore, unless there are sequences to skip and the group cannot log that yet. */
+  /** Ends a restore, and skips the sequences that the lost log may have issued. */
   private void goOnAbove(long shown) {
     Range lost = new Range(sequences.issued() + 1, shown);
-    if (log.featureLevel() >= FeatureLevel.EFFECT_PAGES) {
-      Range gap = jump.jumpAbove(shown);
-      if (!jump.recordsGaps()) {
-        excuse(gap);
-      }
-    } else if (lost.size() > 0) {
-      return;
-    }
+    jump.jumpAbove(shown);
     if (lost.size() > 0) {
       ports.warn(
           "the restored log lacks the effects from %s to %s, which %s may have taken"

@@ -3,7 +3,6 @@ package dev.semel.outbox.send;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
 import dev.semel.format.EffectProgress;
-import dev.semel.format.FeatureLevel;
 import dev.semel.format.Intent;
 import dev.semel.format.Nonce;
 import dev.semel.format.ServiceAnswer;
@@ -98,8 +97,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
       destinationState.update(destinationState.record().withLease(leaseMillis));
     }
     String address = destinationState.channel().address();
-    if (log.featureLevel() >= FeatureLevel.LOGGED_CALLS
-        && !address.equals(destinationState.record().calls().address())) {
+    if (!address.equals(destinationState.record().calls().address())) {
       destinationState.update(destinationState.record().withAddress(address));
     }
     if (asked != null && primaryLog.confirmedRound() >= asked.number()) {
@@ -123,8 +121,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   @Override
   public EffectProgress.Marked mark() {
-    long lifetimeMillis =
-        log.featureLevel() >= FeatureLevel.LOGGED_CALLS ? destination.keyLifetime().toMillis() : 0;
+    long lifetimeMillis = destination.keyLifetime().toMillis();
     String address = destinationState.channel().address();
     return new EffectProgress.Marked(
         ports.wallMillis(), clock.millis(), address, lifetimeMillis, false, 0, 0);

@@ -3,7 +3,6 @@ package dev.semel.primary.expiry;
 import dev.semel.format.AppKey;
 import dev.semel.format.CommandId;
 import dev.semel.format.EffectRow;
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.state.DecisionLog;
@@ -137,10 +136,6 @@ public final class ExpiryWatermark {
    * later round takes it into account.
    */
   public long reachSeconds(long commandId) {
-    if (log.featureLevel() < FeatureLevel.LOGGED_CALLS) {
-      // The next primary may be of a release that has no rounds, and goes as far as the command.
-      return CommandId.seconds(commandId);
-    }
     long goalSeconds = round != null && commandId > round.lastCommandId ? round.goalSeconds : 0;
     return Math.max(goalSeconds, clock.nextWatermarkSeconds());
   }

@@ -2,6 +2,9 @@ package dev.semel.primary.state;
 
 import dev.semel.base.Invariant;
 import dev.semel.format.EntryWriter;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.Fields;
+import dev.semel.format.GroupField;
 import dev.semel.format.GroupMetadata;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.Limits;
@@ -15,6 +18,7 @@ import dev.semel.vsr.port.PrimaryLog;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -79,6 +83,7 @@ public final class DecisionLog {
   private boolean outcomesAwaited;
   private boolean stopped;
   private int featureLevel;
+  private Fields<GroupField> groupFields;
   private long period;
   private long periodStartOp = -1;
 
@@ -100,6 +105,8 @@ public final class DecisionLog {
     this.featureLevel = metadata.featureLevel();
     this.writer = new EntryWriter(metadata, rowHash(metadata));
     this.dictionaries = new Dictionaries(ports, compressor, metadata.dictionary());
+    this.groupFields = metadata.fields();
+    raiseFeatureLevel(FeatureLevel.LOWEST_WRITTEN);
   }
 
   /** A group's first primary draws the secret, and all later ones keep it. */
@@ -128,6 +135,21 @@ public final class DecisionLog {
       featureLevel = level;
       entry().featureLevel(level);
     }
+  }
+
+  /** As of the last decision. */
+  public Fields<GroupField> groupFields() {
+    return groupFields;
+  }
+
+  /** Logs those of the group's fields that differ. */
+  public void setGroupFields(Fields<GroupField> next) {
+    for (GroupField field : GroupField.values()) {
+      if (!Arrays.equals(groupFields.bytes(field), next.bytes(field))) {
+        entry().groupField(field, next.bytes(field));
+      }
+    }
+    groupFields = next;
   }
 
   /** The op that covers everything decided so far. */
@@ -264,7 +286,7 @@ public final class DecisionLog {
       entryOpen = false;
       dictionaries.beforeSeal(writer);
       int plainBytes = writer.size();
-      byte[] body = writer.seal(clock.millis(), clock.advanceWatermark());
+      byte[] body = writer.seal(ports.wallMillis(), clock.millis(), clock.advanceWatermark());
       unstored.enqueue(plainBytes);
       unstoredBytes += plainBytes;
       dictionaries.onSealed(plainBytes, body.length);

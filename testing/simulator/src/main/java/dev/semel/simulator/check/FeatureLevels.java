@@ -38,7 +38,7 @@ public final class FeatureLevels implements Checker {
       throw new Violation(
           "a group uses only what all its members support",
           "node %d has op %d of group %d, at level %d".formatted(node, op, group, level));
-    } else if (level > FeatureLevel.BLOCKS) {
+    } else if (level > FeatureLevel.LOWEST_WRITTEN) {
       world.reached(Rare.FEATURE_LEVEL_RAISED);
     }
   }

@@ -1,8 +1,6 @@
 package dev.semel.simulator.check;
 
 import dev.semel.format.EffectPage;
-import dev.semel.format.FeatureLevel;
-import dev.semel.format.GroupMetadata;
 import dev.semel.format.RecentEffects;
 import dev.semel.format.RowKey;
 import dev.semel.rows.Row;
@@ -52,7 +50,6 @@ public final class StoredState implements Checker {
 
   /** Splitting hides where pages end, and an empty page, so they are checked here. */
   private static void checkPages(Event.Stored stored) {
-    int level = GroupMetadata.read(stored.image()).featureLevel();
     Map<Integer, Long> through = new HashMap<>();
     // The recent effects come last, since they must lie above their destinations' pages.
     List<Row> rows = new ArrayList<>(stored.image().rows());
@@ -68,12 +65,6 @@ public final class StoredState implements Checker {
               stored + " has " + GroupImage.describe(row));
         }
         through.put(page.destination(), page.through());
-        byte[] plainKey = RowKey.ofEffect(page.destination(), page.through());
-        if (level < FeatureLevel.EFFECT_PAGES && !Arrays.equals(row.key(), plainKey)) {
-          throw new Violation(
-              "no page is stored below the third feature level",
-              stored + " has " + GroupImage.describe(row));
-        }
       }
     }
   }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine: its drive, its data, its wall clock, and the process that it may be running. */
 public final class Machine implements FakeClient.NodeEndpoint {
+  /** The level of a release that brings nothing, so that upgrades to it can be simulated. */
+  private static final int NEXT_RELEASE = Engine.FEATURE_LEVEL + 1;
+
   private static final long WALL_ORIGIN_MILLIS = 1_800_000_000_000L;
 
   final Cluster cluster;
@@ -41,7 +44,7 @@ public final class Machine implements FakeClient.NodeEndpoint {
   private boolean copied;
 
   private boolean destroyed;
-  private int featureLevel = Engine.FEATURE_LEVEL;
+  private int featureLevel = NEXT_RELEASE;
 
   Machine(Cluster cluster, Member founder, ClusterMap first) {
     this.cluster = cluster;
@@ -97,9 +100,9 @@ public final class Machine implements FakeClient.NodeEndpoint {
     featureLevel = level;
   }
 
-  /** Has its next process be of this release. */
+  /** Has its next process be of the next release. */
   public void upgrade() {
-    featureLevel = Engine.FEATURE_LEVEL;
+    featureLevel = NEXT_RELEASE;
   }
 
   /** Starts a process, unless one is running. */

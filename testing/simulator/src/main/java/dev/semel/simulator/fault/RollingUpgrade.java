@@ -4,7 +4,7 @@ import dev.semel.format.FeatureLevel;
 import dev.semel.simulator.cluster.Machine;
 import java.util.function.BooleanSupplier;
 
-/** Starts the machines at an earlier feature level, and upgrades each at a time of its own. */
+/** Starts the machines at this release's level, and upgrades each at a time of its own. */
 final class RollingUpgrade {
   private final FaultContext context;
   private final BooleanSupplier needsCalm;
@@ -17,8 +17,10 @@ final class RollingUpgrade {
 
   /** Must run before any machine starts. */
   void prepare() {
-    int level = context.prng.between(FeatureLevel.BLOCKS, FeatureLevel.HIGHEST - 1);
-    context.cluster.machines().forEach(machine -> machine.startOnEarlierRelease(level));
+    context
+        .cluster
+        .machines()
+        .forEach(machine -> machine.startOnEarlierRelease(FeatureLevel.HIGHEST));
   }
 
   void begin() {

@@ -1,0 +1,119 @@
+package dev.semel.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * The optional fields of a stored value, so that a new feature needs a tag and no new layout. They
+ * are immutable, and stay encoded: each is its tag and its value as bytes, in order of tag. A field
+ * that is empty, or the number 0, is absent and takes no space.
+ *
+ * @param <F> the registry of the fields that this kind of value can have
+ */
+public final class Fields<F extends Fields.Field> {
+  /** One entry of a registry. A tag that a release has stored never gets another meaning. */
+  public interface Field {
+    int tag();
+  }
+
+  private static final byte[] EMPTY = new byte[0];
+  private static final Fields<?> NONE = new Fields<>(EMPTY);
+
+  private final byte[] encoded;
+
+  private Fields(byte[] encoded) {
+    this.encoded = encoded;
+  }
+
+  @SuppressWarnings("unchecked")
+  public static <F extends Field> Fields<F> none() {
+    return (Fields<F>) NONE;
+  }
+
+  public boolean isEmpty() {
+    return encoded.length == 0;
+  }
+
+  /** A copy of the field's value, which is empty if the field is absent. */
+  public byte[] bytes(F field) {
+    for (ByteReader in = new ByteReader(encoded); in.hasMore(); in.skip(in.varint32())) {
+      if (in.varint32() == field.tag()) {
+        return in.bytes();
+      }
+    }
+    return EMPTY;
+  }
+
+  public String text(F field) {
+    return new String(bytes(field), UTF_8);
+  }
+
+  public long number(F field) {
+    byte[] value = bytes(field);
+    return value.length == 0 ? 0 : new ByteReader(value).varint();
+  }
+
+  public Fields<F> with(F field, byte[] value) {
+    return with(field.tag(), value);
+  }
+
+  public Fields<F> with(F field, String text) {
+    return with(field, text.getBytes(UTF_8));
+  }
+
+  public Fields<F> with(F field, long number) {
+    return with(field, number == 0 ? EMPTY : new ByteWriter(16).varint(number).toArray());
+  }
+
+  Fields<F> with(int tag, byte[] value) {
+    int start = offsetOf(tag);
+    int end = offsetOf(tag + 1);
+    ByteWriter out = new ByteWriter(encoded.length + value.length + 24).raw(encoded, 0, start);
+    if (value.length > 0) {
+      out.varint(tag).bytes(value);
+    }
+    return new Fields<>(out.raw(encoded, end, encoded.length - end).toArray());
+  }
+
+  /** Where the first field with this tag or a higher one starts. */
+  private int offsetOf(int tag) {
+    ByteReader in = new ByteReader(encoded);
+    int offset = 0;
+    while (in.hasMore() && in.varint32() < tag) {
+      in.skip(in.varint32());
+      offset = in.position();
+    }
+    return offset;
+  }
+
+  int encodedBytes() {
+    return encoded.length;
+  }
+
+  void writeTo(ByteWriter out) {
+    out.bytes(encoded);
+  }
+
+  static <F extends Field> Fields<F> readFrom(ByteReader in) {
+    return new Fields<>(in.bytes());
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Fields<?> fields && Arrays.equals(encoded, fields.encoded);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(encoded);
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(encoded);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.semel.format;
+
+/** The optional fields of the {@link GroupMetadata}, which every checkpoint rewrites. */
+public enum GroupField implements Fields.Field {
+  ;
+
+  private final int tag;
+
+  GroupField(int tag) {
+    this.tag = tag;
+  }
+
+  @Override
+  public int tag() {
+    return tag;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.semel.format;
+
+import dev.semel.base.ByteWriter;
+
+/**
+ * The tables of rows that belong to no application. Entries put and delete their rows as they do
+ * records, permanently or with a lifetime, and checkpoints and snapshots carry them.
+ */
+public enum SystemTable {
+  ;
+
+  /** How a primary gets at a table's rows. */
+  enum Access {
+    /** One row at a time, from its pending state. The table may have any size. */
+    BY_KEY,
+    /** All at once, from {@link Applier#table}, when it starts. The rows are few and permanent. */
+    WHOLE
+  }
+
+  private final int id;
+  private final Access access;
+
+  /** An ID is one byte. One that a release has stored never gets another meaning. */
+  SystemTable(int id, Access access) {
+    this.id = id;
+    this.access = access;
+  }
+
+  /** Starts the key of one of this table's rows. The caller appends the rest. */
+  public ByteWriter key() {
+    return new ByteWriter().int8(RowKey.SYSTEM).int8(id);
+  }
+
+  boolean isLoadedWhole() {
+    return access == Access.WHOLE;
+  }
+
+  /** The least key above all of this table's. */
+  byte[] endKey() {
+    return new byte[] {RowKey.SYSTEM, (byte) (id + 1)};
+  }
+}
