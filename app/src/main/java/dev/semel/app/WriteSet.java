@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,10 @@ import org.jspecify.annotations.Nullable;
  * What one run of a handler has decided so far, and the rules that it is held to. A primary and the
  * test kit each lay it over their own records, so a handler meets the same rules in both.
  *
- * <p>Only the thread that runs the handler may use the records. Each use holds a lock and runs none
- * of the application's code, so once {@link #decide} has returned, a run that goes on elsewhere can
- * reach neither the owner's rows nor a later run.
+ * <p>Only the thread that runs the handler may use the records. It reaches the owner's state only
+ * between {@link #enterOwner} and {@link #leaveOwner}, where none of the application's code runs.
+ * So that state is whole wherever a handler can stick, and a run that is left behind never reaches
+ * it.
  *
  * @param <R> how the owner finds a record again, when it applies the writes
  */
@@ -58,8 +60,12 @@ public abstract class WriteSet<R> implements Transaction {
       byte @Nullable [] value,
       @Nullable Duration lifetime) {}
 
-  /** The handler has this object, and could hang while it holds its monitor. */
-  private final Object lock = new Object();
+  // Where the run is.
+  private static final int IN_HANDLER = 0;
+  private static final int IN_OWNER = 1;
+  private static final int LEFT_BEHIND = 2;
+
+  private final AtomicInteger place = new AtomicInteger(IN_HANDLER);
 
   public final AppKey appKey;
   private final byte[] input;
@@ -80,10 +86,10 @@ public abstract class WriteSet<R> implements Transaction {
   private BooleanSupplier isOnOwnThread = () -> true;
 
   /** A broken rule that fails the run, even if the handler catches it. */
-  private @Nullable RuntimeException violation;
+  private volatile @Nullable RuntimeException violation;
 
   /** The handler's own copy of the input, which it may change. */
-  private byte @Nullable [] rawInput;
+  private volatile byte @Nullable [] rawInput;
 
   /**
    * Begins a run. This object is never used for another, because a handler may keep it.
@@ -114,8 +120,30 @@ public abstract class WriteSet<R> implements Transaction {
   protected void admit(String destination, boolean choosesKey) {}
 
   /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
-  public boolean isInTheStore() {
-    return false;
+  public final boolean isInTheStore() {
+    return place.get() == IN_OWNER;
+  }
+
+  /**
+   * From any thread, while the handler runs: cuts the run off from the owner for good, unless it is
+   * in the owner's code just now.
+   */
+  public final boolean tryLeaveBehind() {
+    return place.compareAndSet(IN_HANDLER, LEFT_BEHIND);
+  }
+
+  protected final boolean isLeftBehind() {
+    return place.get() == LEFT_BEHIND;
+  }
+
+  private void enterOwner() {
+    if (!place.compareAndSet(IN_HANDLER, IN_OWNER)) {
+      throw new IllegalStateException("a handler that was left behind cannot use its records");
+    }
+  }
+
+  private void leaveOwner() {
+    place.setRelease(IN_HANDLER);
   }
 
   /** Runs the handler, and returns its reply as JSON. */
@@ -134,9 +162,7 @@ public abstract class WriteSet<R> implements Transaction {
    * threads, so whoever runs an application's handler calls this first.
    */
   public final void confine(BooleanSupplier isOnHandlersThread) {
-    synchronized (lock) {
-      isOnOwnThread = isOnHandlersThread;
-    }
+    isOnOwnThread = isOnHandlersThread;
   }
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
@@ -163,9 +189,7 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   private boolean isOnOwnThread() {
-    synchronized (lock) {
-      return isOnOwnThread.getAsBoolean();
-    }
+    return isOnOwnThread.getAsBoolean();
   }
 
   public final List<Touched<R>> records() {
@@ -222,53 +246,56 @@ public abstract class WriteSet<R> implements Transaction {
 
   @Override
   public final void check(Effect effect) {
-    synchronized (lock) {
-      HandlerStack.requireRoom();
-      checkRunning();
-      String destination = effect.destination();
-      if (!hasDestination(destination)) {
-        throw new IllegalArgumentException("the cluster has no destination named " + destination);
-      }
-      if (allowedDestinations != null && !allowedDestinations.contains(destination)) {
-        throw new IllegalArgumentException(
-            "the command does not declare the destination " + destination);
-      }
-      admit(destination, effect.idempotencyKey() != null);
+    HandlerStack.requireRoom();
+    checkRunning();
+    enterOwner();
+    try {
+      checkWithOwner(effect);
+    } finally {
+      leaveOwner();
     }
   }
 
-  private void add(Effect effect, byte[] json) {
-    synchronized (lock) {
-      check(effect);
-      int most = HandlerLimits.EFFECTS_PER_HANDLER;
-      if (emitted.size() == most) {
-        throw violated(new OverLimit("a handler may emit at most " + most + " effects"));
-      }
-      String handler = Objects.requireNonNullElse(effect.handler(), "");
-      byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
-      String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
-      Intent intent = new Intent(handler, effect.context(), effect.path(), body, key);
-      spend(
-          utf8Length("an outcome handler's name", handler)
-              + utf8Length("an effect's context", intent.context())
-              + intent.path().length()
-              + key.length()
-              + intent.body().length);
-      if (emitted.isEmpty()) {
-        emitted = new ArrayList<>(USUAL_EFFECTS);
-      }
-      emitted.add(new Emitted(effect.destination(), intent));
+  private void checkWithOwner(Effect effect) {
+    String destination = effect.destination();
+    if (!hasDestination(destination)) {
+      throw new IllegalArgumentException("the cluster has no destination named " + destination);
     }
+    if (allowedDestinations != null && !allowedDestinations.contains(destination)) {
+      throw new IllegalArgumentException(
+          "the command does not declare the destination " + destination);
+    }
+    admit(destination, effect.idempotencyKey() != null);
+  }
+
+  private void add(Effect effect, byte[] json) {
+    check(effect);
+    int most = HandlerLimits.EFFECTS_PER_HANDLER;
+    if (emitted.size() == most) {
+      throw violated(new OverLimit("a handler may emit at most " + most + " effects"));
+    }
+    String handler = Objects.requireNonNullElse(effect.handler(), "");
+    byte[] body = effect.body() instanceof byte[] ? sharedCopy(json) : json;
+    String key = Objects.requireNonNullElse(effect.encodedIdempotencyKey(), "");
+    Intent intent = new Intent(handler, effect.context(), effect.path(), body, key);
+    spend(
+        utf8Length("an outcome handler's name", handler)
+            + utf8Length("an effect's context", intent.context())
+            + intent.path().length()
+            + key.length()
+            + intent.body().length);
+    if (emitted.isEmpty()) {
+      emitted = new ArrayList<>(USUAL_EFFECTS);
+    }
+    emitted.add(new Emitted(effect.destination(), intent));
   }
 
   @Override
   public final byte[] rawInput() {
-    synchronized (lock) {
-      if (rawInput == null) {
-        rawInput = input.clone();
-      }
-      return rawInput;
+    if (rawInput == null) {
+      rawInput = input.clone();
     }
+    return rawInput;
   }
 
   @Override
@@ -291,21 +318,22 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   private byte @Nullable [] copyOf(String name) {
-    synchronized (lock) {
-      Touched<R> record = records.get(touch(name));
-      if (!record.isWritten) {
-        return read(record.row);
-      }
+    Touched<R> record = records.get(touch(name));
+    if (record.isWritten) {
       return record.value == null ? null : record.value.clone();
+    }
+    enterOwner();
+    try {
+      return read(record.row);
+    } finally {
+      leaveOwner();
     }
   }
 
   private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
-    synchronized (lock) {
-      int index = touch(name);
-      spend(value == null ? 0 : value.length);
-      records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
-    }
+    int index = touch(name);
+    spend(value == null ? 0 : value.length);
+    records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
   }
 
   /** The record's place in {@link #records}, or the next one if the run has not used it. */
@@ -324,7 +352,12 @@ public abstract class WriteSet<R> implements Transaction {
     int index = placeOf(name);
     if (index == records.size()) {
       spend(appKey.prefix().length + utf8Length("a record's name", name));
-      records.add(new Touched<>(name, find(name), false, null, null));
+      enterOwner();
+      try {
+        records.add(new Touched<>(name, find(name), false, null, null));
+      } finally {
+        leaveOwner();
+      }
       if (index >= USUAL_RECORDS) {
         laterPlaces = index == USUAL_RECORDS ? new HashMap<>() : laterPlaces;
         laterPlaces.put(name, index);
@@ -356,15 +389,13 @@ public abstract class WriteSet<R> implements Transaction {
   }
 
   private void checkRunning() {
-    synchronized (lock) {
-      if (ended) {
-        throw new IllegalStateException("a handler's records cannot be used after it has returned");
-      } else if (!isOnOwnThread.getAsBoolean()) {
-        throw violated(
-            new IllegalStateException(
-                "a handler's records can be used only on its own thread, not in a parallel stream"
-                    + " or another task"));
-      }
+    if (ended) {
+      throw new IllegalStateException("a handler's records cannot be used after it has returned");
+    } else if (!isOnOwnThread.getAsBoolean()) {
+      throw violated(
+          new IllegalStateException(
+              "a handler's records can be used only on its own thread, not in a parallel stream"
+                  + " or another task"));
     }
   }
 
@@ -378,11 +409,9 @@ public abstract class WriteSet<R> implements Transaction {
 
   /** Refuses every later use of the records, on whichever thread the handler may still run. */
   private void endAndCheck() {
-    synchronized (lock) {
-      ended = true;
-      if (violation != null) {
-        throw violation;
-      }
+    ended = true;
+    if (violation != null) {
+      throw violation;
     }
   }
 }

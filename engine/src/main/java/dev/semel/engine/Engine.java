@@ -22,6 +22,7 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.Turn;
 import dev.semel.rows.BlockCompressor;
 import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
@@ -188,18 +189,31 @@ public final class Engine {
     GroupClock clock = new GroupClock(ports, metadata);
     DecisionLog log =
         new DecisionLog(primaryLog, ports, limits, counters, memory, compressor, clock, metadata);
+    Turn turn = new Turn();
     PendingState pending =
-        new PendingState(rows, ports, limits, counters, memory, log, clock, applier.records());
+        new PendingState(
+            rows, ports, limits, counters, memory, log, clock, turn, applier.records());
     Outbox outbox =
         new Outbox(
             group, primaryLog, rows, ports, limits, counters, memory, drains, log, clock, pending);
     HandlerRunner runner =
         new HandlerRunner(
-            group, primaryLog, ports, limits, counters, memory, log, clock, pending, outbox, apps);
+            group,
+            primaryLog,
+            ports,
+            limits,
+            counters,
+            memory,
+            log,
+            clock,
+            pending,
+            outbox,
+            turn,
+            apps);
     Operations operations = new Operations(group, primaryLog, ports, log, clock, outbox, runner);
     outbox.watermark().inherit(applier.heldKeys());
     outbox.start(destinations.values(), metadata);
-    return new GroupEngine.Parts(log, pending, outbox, runner, operations);
+    return new GroupEngine.Parts(log, pending, outbox, runner, operations, turn);
   }
 
   /**

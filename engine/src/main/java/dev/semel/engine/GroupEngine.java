@@ -14,6 +14,7 @@ import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.Turn;
 import dev.semel.primary.state.ViewFailures;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Outcomes and requests are only queued as they arrive. {@link #flush} runs them at the end of
  * the loop's turn, when the peers have been read: first the outcomes, which are owed already, and
  * then the requests.
+ *
+ * <p>Only {@link #flush} and {@link #quiesce} run handlers, so only they may never return. The
+ * loop's new thread then calls one of them again, which finishes the {@link Turn}.
  */
 public final class GroupEngine {
   /**
@@ -50,7 +54,8 @@ public final class GroupEngine {
       PendingState pending,
       Outbox outbox,
       HandlerRunner runner,
-      Operations operations) {}
+      Operations operations,
+      Turn turn) {}
 
   private final GroupId group;
   private final PrimaryLog primaryLog;
@@ -136,10 +141,22 @@ public final class GroupEngine {
       return;
     }
     if (!stopped) {
-      work(parts, SLICE_NANOS, SLICE_NANOS);
+      takeTurn(parts);
     }
     parts.log.flush();
     onProgress(); // A group of one confirms a round at once.
+  }
+
+  private void takeTurn(Parts parts) {
+    parts.turn.take(() -> work(parts, SLICE_NANOS, SLICE_NANOS));
+  }
+
+  /** The next primary gets the outcomes that are left from their services, or from the log. */
+  private void takeLastTurn(Parts parts) {
+    parts.turn.take(() -> work(parts, LAST_OUTCOMES_NANOS, HAND_OVER_NANOS));
+    // An outcome that is not logged now may be lost, so those whose rows have come still run.
+    parts.pending.abandonRetries();
+    parts.turn.take(() -> parts.pending.resume(() -> true));
   }
 
   private void work(Parts parts, long outcomeSliceNanos, long requestSliceNanos) {
@@ -246,11 +263,7 @@ public final class GroupEngine {
    */
   public void quiesce() {
     if (parts != null && !stopped) {
-      // The next primary gets the outcomes that are left from their services, or from the log.
-      work(parts, LAST_OUTCOMES_NANOS, HAND_OVER_NANOS);
-      // An outcome that is not logged now may be lost, so those whose rows have come still run.
-      parts.pending.abandonRetries();
-      parts.pending.resume(() -> true);
+      takeLastTurn(parts);
       parts.outbox.beforeHandOver();
       parts.log.flush();
     }
@@ -264,6 +277,9 @@ public final class GroupEngine {
 
   /** The view is over. Answers everyone who waits, and never touches the primary's log again. */
   public void close() {
+    if (parts != null) {
+      parts.turn.finish();
+    }
     closed = true;
     recovered.abandon();
     stop();

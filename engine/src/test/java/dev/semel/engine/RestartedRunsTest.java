@@ -10,8 +10,6 @@ import dev.semel.api.Transaction;
 import dev.semel.app.WriteSet;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
-import java.io.UncheckedIOException;
-import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -187,19 +185,6 @@ class RestartedRunsTest {
 
     assertThat(body(group.ask(query))).isEqualTo("false");
     assertThat(duringReads).containsOnly(true);
-  }
-
-  @Test
-  void aReadThatFailsBecauseItsHandlerWasInterruptedDoesNotFailTheNode() {
-    storeChain(100);
-    group.rows.beforeRead =
-        () -> {
-          if (walking) {
-            throw new UncheckedIOException(new ClosedByInterruptException());
-          }
-        };
-
-    assertThat(body(group.ask(app.query((records, _) -> walkChain(records))))).isEqualTo("100");
   }
 
   @Test

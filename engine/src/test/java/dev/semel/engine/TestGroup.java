@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
+import dev.semel.base.ThreadAbandoned;
 import dev.semel.format.Applier;
 import dev.semel.format.DestinationKind;
 import dev.semel.primary.port.Destination;
@@ -219,10 +220,15 @@ final class TestGroup {
       tasks.add(
           () -> {
             flushQueued = false;
-            primary.flush();
+            untilItReturns(primary::flush);
           });
     }
     return tasks;
+  }
+
+  /** Makes a call again whenever a handler sticks in it, as a loop's new thread does. */
+  static void untilItReturns(ThreadAbandoned.Work call) {
+    while (ThreadAbandoned.ends(call)) {}
   }
 
   void replicate(int throughOp) {

@@ -1,21 +1,36 @@
 package dev.semel.http;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.base.Invariant;
+import dev.semel.base.ThreadAbandoned;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An event loop that works in turns: it reads its sockets, runs its tasks, and ends the turn. The
  * busier it has lately been, the longer it sleeps before the next turn, deaf to its sockets and to
  * other threads. Each turn then handles more messages for the same system calls, and senders need
  * not wake the thread. In light traffic it reacts at once.
+ *
+ * <p>The loop can {@linkplain #replaceThread outlive its thread}, if that sticks at the end of a
+ * turn.
  */
 public final class PacedLoop extends SingleThreadIoEventLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(PacedLoop.class);
+
   /** A loop that works for less than this share of its time would save little by waiting. */
   private static final double PROMPT_SHARE = 0.25;
 
@@ -45,6 +60,15 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
   // The time spent working, when the present turn began and when the one before it did.
   private long turnBusyNanos;
   private long lastTurnBusyNanos;
+
+  /** The thread that runs the loop now; null until the one that Netty started is replaced. */
+  private volatile @Nullable Thread driver;
+
+  /** Completed when the loop has ended on a thread that Netty did not start. */
+  private final CompletableFuture<Void> endedElsewhere = new CompletableFuture<>();
+
+  /** The task at the end of the turn that is running now. */
+  private volatile @Nullable Runnable ending;
 
   private long turnStartNanos;
   private long intervalNanos;
@@ -88,11 +112,58 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
     return busyNanos() - lastTurnBusyNanos;
   }
 
+  /**
+   * From another thread: goes on in a new thread, which first calls the present task again. The old
+   * thread must be stuck in a task given to {@link #atEndOfTurn}, where none of Netty's work is
+   * half done, and must leave that task only by {@link ThreadAbandoned#raise}.
+   */
+  public void replaceThread(Thread stuck) {
+    Runnable task = ending;
+    Invariant.check(task != null && inEventLoop(stuck), "a loop sticks only at the end of a turn");
+    Runnable carryOn =
+        () -> {
+          endTurnWith(requireNonNull(task));
+          super.run();
+          endedElsewhere.complete(null);
+        };
+    Runnable body = () -> ThreadAbandoned.ends(carryOn::run);
+    Thread next = new FastThreadLocalThread(ThreadExecutorMap.apply(body, this), stuck.getName());
+    next.setDaemon(true);
+    driver = next;
+    next.start();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean inEventLoop(Thread thread) {
+    Thread present = driver;
+    return present == null ? super.inEventLoop(thread) : thread == present;
+  }
+
+  /** Netty shuts the loop down when this returns, so a thread that was replaced waits here. */
+  @Override
+  protected void run() {
+    if (ThreadAbandoned.ends(super::run)) {
+      endedElsewhere.join();
+      driver = Thread.currentThread();
+    }
+  }
+
+  private void endTurnWith(Runnable task) {
+    ending = task;
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      LOG.warn("a task at the end of a turn failed", failure);
+    }
+    ending = null;
+  }
+
   @Override
   protected int runIo() {
     if (!endOfTurn.isEmpty()) {
       for (int count = endOfTurn.size(); count > 0; count--) {
-        safeExecute(endOfTurn.remove());
+        endTurnWith(endOfTurn.remove());
       }
       runAllTasks(TASKS_NANOS);
     }
@@ -105,6 +176,7 @@ public final class PacedLoop extends SingleThreadIoEventLoop {
       windowStartNanos = now;
       windowBusyNanos = busyNanos;
     }
+    Thread.interrupted(); // An application may have kept the thread, and it could then never sleep.
     long sleepNanos = turnStartNanos + intervalNanos - now;
     if (sleepNanos > SHORTEST_SLEEP_NANOS && !hasTasks()) {
       LockSupport.parkNanos(sleepNanos);

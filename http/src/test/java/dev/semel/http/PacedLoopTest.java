@@ -1,8 +1,10 @@
 package dev.semel.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.base.ThreadAbandoned;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,7 +15,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +49,44 @@ class PacedLoopTest {
         });
 
     assertThat(done.join()).containsExactly("task", "end", "flush");
+  }
+
+  @Test
+  void theLoopGoesOnInNewThreadsAndThoseThatWakeDoNotDisturbIt() throws Exception {
+    List<String> steps = new ArrayList<>();
+    BlockingQueue<Thread> stuck = new LinkedBlockingQueue<>();
+    CompletableFuture<Void> cure = new CompletableFuture<>();
+    CompletableFuture<Thread> last = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.atEndOfTurn(
+              () -> {
+                steps.add("end");
+                if (steps.size() <= 2) {
+                  loop.execute(() -> steps.add("queued"));
+                  stuck.add(Thread.currentThread());
+                  cure.join();
+                  ThreadAbandoned.raise();
+                }
+              });
+          loop.atEndOfTurn(() -> last.complete(Thread.currentThread()));
+        });
+    Thread first = stuck.take();
+    loop.replaceThread(first);
+    Thread second = stuck.take();
+    loop.replaceThread(second);
+    Thread third = last.join();
+    cure.complete(null);
+    second.join();
+
+    assertThat(Stream.of(first, second, third).map(loop::inEventLoop))
+        .containsExactly(false, false, true);
+    assertThat(loop.schedule(() -> steps, 1, MILLISECONDS).get())
+        .containsExactly("end", "end", "end", "queued", "queued");
+    workCountsWhileASocketsHandlerIsStillRunning();
+    loops.shutdownGracefully(0, 1, SECONDS).sync();
+    first.join();
+    third.join();
   }
 
   @Test

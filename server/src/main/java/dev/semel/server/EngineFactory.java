@@ -19,12 +19,13 @@ import java.util.List;
  */
 record EngineFactory(Engine engine, List<Sender> senders) {
   static EngineFactory open(
-      NodeOptions options, Budget budget, Threads threads, Ports ports, Bars bars, Runnable halt) {
+      NodeOptions options, Budget budget, Threads threads, Ports ports, Bars bars) {
     ClusterFile file = options.file();
     Destinations destinations =
         new Destinations(file.destinations(), file.folder(), System.getenv());
     options.checkExposures(destinations.exposures());
-    Applications applications = new Applications(file.applications(), file.settings(), bars, halt);
+    Applications applications =
+        new Applications(file.applications(), file.settings(), bars, threads::replace);
     List<Application> all = new ArrayList<>(applications.all());
     all.add(new MapAuthority());
     Engine engine =

@@ -41,7 +41,7 @@ public final class Halt {
   static void unlessSucceeds(Runnable task) {
     try {
       task.run();
-    } catch (Throwable cause) {
+    } catch (Exception | Error cause) { // An abandoned thread must pass through.
       because(cause);
     }
   }

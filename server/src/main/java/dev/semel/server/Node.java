@@ -88,8 +88,7 @@ public final class Node {
     threads = Threads.start(options.file().loops());
     loops = threads.loops();
     bars = new Bars(self.id(), ports::wallMillis);
-    EngineFactory engineFactory =
-        EngineFactory.open(options, budget, threads, ports, bars, this::haltForStuckRun);
+    EngineFactory engineFactory = EngineFactory.open(options, budget, threads, ports, bars);
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
@@ -177,11 +176,6 @@ public final class Node {
   private void reloadTokens() {
     tokens.reload();
     threads.maintenance().schedule(TOKEN_RELOAD_INTERVAL.toNanos(), this::reloadTokens);
-  }
-
-  private void haltForStuckRun() {
-    barKeeper.flush();
-    Halt.with(Halt.FATAL);
   }
 
   /** Counts the groups that this node leads and that have another member to hand over to. */

@@ -61,6 +61,16 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
     return StreamSupport.stream(workers.spliterator(), false).map(EventLoop.class::cast).toList();
   }
 
+  /** Has a worker go on in a new thread. The node halts if the system gives it none. */
+  void replace(Thread stuck) {
+    Halt.unlessSucceeds(
+        () -> {
+          EventLoop loop =
+              loops().stream().filter(it -> it.inEventLoop(stuck)).findAny().orElseThrow();
+          ((PacedLoop) loop).replaceThread(stuck);
+        });
+  }
+
   PeerChannels channels() {
     return new PeerChannels(loops(), control, bulk);
   }

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A real folder. Any number of threads may use one file at once. Interrupting a thread that is
- * inside it fails that call.
+ * A real folder. Any number of threads may use one file at once. An interrupt fails no call, since
+ * event loops read here, and an application's code may interrupt those at any time.
  */
 public final class FileDisk implements Disk, Closeable {
   /**
@@ -190,14 +190,20 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   private void use(String name, Call call) throws IOException {
-    while (true) {
-      try {
-        call.on(channel(name));
-        return;
-      } catch (ClosedChannelException evicted) {
-        if (Thread.currentThread().isInterrupted()) {
-          throw evicted;
+    boolean interrupted = false;
+    try {
+      while (true) {
+        interrupted |= Thread.interrupted();
+        try {
+          call.on(channel(name));
+          return;
+        } catch (ClosedChannelException _) {
+          // The file was evicted, or an interrupt came during some thread's call. It opens again.
         }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
       }
     }
   }

@@ -173,16 +173,19 @@ final class Commands {
       log.await(Waiter.ofRead(new GroupReply.Failure(problem, detail), then));
     }
 
+    private void failRun(Throwable cause) {
+      log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
+    }
+
     private void execute(Handlers.Command<?> declared, List<RowRef> recordRefs) {
       RowRef recordRef = recordRefs.getFirst();
       HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
-      switch (run.run(declared::run)) {
+      switch (run.run(declared::run, this::failRun)) {
         case HandlerRun.NeedsRow(RowRef ref) ->
             pending.whenLoaded(ref, run.rowsWith(recordRefs), this, then);
         case HandlerRun.Threw(MalformedInput malformed) ->
             fail(Problem.MALFORMED, String.valueOf(malformed.getMessage()));
-        case HandlerRun.Threw(Throwable cause) ->
-            log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
+        case HandlerRun.Threw(Throwable cause) -> failRun(cause);
         case HandlerRun.Refused _ when lacksRoom(false) -> answers.refuse(SHORT_OF_ROOM, then);
         case HandlerRun.Returned _ when ports.shortOfRoom() && lacksRoom(run.makesRoom()) ->
             answers.refuse(SHORT_OF_ROOM, then);

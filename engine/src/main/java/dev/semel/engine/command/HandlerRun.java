@@ -6,6 +6,7 @@ import dev.semel.app.HandlerStack;
 import dev.semel.app.OverLimit;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
+import dev.semel.base.ThreadAbandoned;
 import dev.semel.format.AppKey;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectProgress;
@@ -17,14 +18,15 @@ import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
+import dev.semel.primary.state.Turn;
 import dev.semel.rows.Row;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +49,8 @@ final class HandlerRun extends WriteSet<RowRef> {
   record NeedsRow(RowRef ref) implements End {}
 
   /** What a primary's runs read from and decide into. */
-  record Factory(DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox) {
+  record Factory(
+      DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox, Turn turn) {
     /** A null {@code allowedDestinations} allows all. */
     HandlerRun begin(
         AppKey appKey,
@@ -82,7 +85,6 @@ final class HandlerRun extends WriteSet<RowRef> {
 
   private int rowsReadInPlace;
   private boolean wasAbandoned;
-  private volatile boolean inTheStore;
   private @Nullable RuntimeException storeFailure;
   private @Nullable String whyNotReady;
 
@@ -102,8 +104,12 @@ final class HandlerRun extends WriteSet<RowRef> {
     waitedBeforeNanos = primary.pending.waitedNanos();
   }
 
-  End run(Function<Transaction, Object> handler) {
-    End end = attempt(handler);
+  /** If the handler sticks, this never returns, and the loop's new thread calls {@code ifStuck}. */
+  End run(Function<Transaction, Object> handler, Consumer<Throwable> ifStuck) {
+    End end =
+        primary.turn.call(
+            () -> attempt(handler),
+            () -> ifStuck.accept(new Hung("the handler could not be stopped, and is barred")));
     if (storeFailure != null) {
       throw storeFailure;
     }
@@ -241,6 +247,15 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   private End attempt(Function<Transaction, Object> handler) {
+    End end = endOf(handler);
+    if (isLeftBehind()) {
+      ThreadAbandoned.raise();
+    }
+    return end;
+  }
+
+  /** It touches only this run, so it may go on after the run has been left behind. */
+  private End endOf(Function<Transaction, Object> handler) {
     try {
       try {
         return new Returned(decide(handler));
@@ -250,11 +265,6 @@ final class HandlerRun extends WriteSet<RowRef> {
     } catch (Throwable cause) { // Whatever an application does, it fails only this request.
       return new Threw(cause);
     }
-  }
-
-  @Override
-  public boolean isInTheStore() {
-    return inTheStore;
   }
 
   @Override
@@ -284,7 +294,8 @@ final class HandlerRun extends WriteSet<RowRef> {
       return primary.pending.read(ref);
     } else if (HandlerStack.isInInitialiser()) {
       return fromStore(() -> primary.pending.readFromStore(ref));
-    } else if (readsInPlace(rowsReadInPlace + 1) && fromStore(() -> tryLoad(ref))) {
+    } else if (readsInPlace(rowsReadInPlace + 1)
+        && fromStore(() -> primary.pending.tryLoadNow(ref))) {
       rowsReadInPlace++;
       loadedBytes += ref.valueBytes();
       return primary.pending.read(ref);
@@ -309,29 +320,14 @@ final class HandlerRun extends WriteSet<RowRef> {
     return restarts.isCheaperToWait(primary.pending.nanosLessWaits() - beganNanos, waitedNanos);
   }
 
-  /**
-   * Stopping a handler interrupts its thread, which fails a read although the disk is sound. So a
-   * failed read is left to the row's fetch, which fails the node if the disk is at fault.
-   */
-  private boolean tryLoad(RowRef ref) {
-    try {
-      return primary.pending.tryLoadNow(ref);
-    } catch (UncheckedIOException _) {
-      return false;
-    }
-  }
-
   /** A damaged store must fail the node, not the handler. So must a look-up that was cut short. */
   private <T extends @Nullable Object> T fromStore(Supplier<T> lookUp) {
-    inTheStore = true;
     try {
       return lookUp.get();
     } catch (RuntimeException failure) {
       storeFailure = failure;
     } catch (Error failure) {
       storeFailure = new IllegalStateException("a row's look-up failed", failure);
-    } finally {
-      inTheStore = false;
     }
     throw new Abandoned();
   }

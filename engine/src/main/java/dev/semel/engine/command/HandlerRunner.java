@@ -19,6 +19,7 @@ import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
+import dev.semel.primary.state.Turn;
 import dev.semel.primary.state.Waiter;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
@@ -53,13 +54,14 @@ public final class HandlerRunner {
       GroupClock clock,
       PendingState pending,
       Outbox outbox,
+      Turn turn,
       Map<String, Handlers> apps) {
     this.counters = counters;
     this.log = log;
     this.pending = pending;
     this.outbox = outbox;
     this.apps = apps;
-    runs = new HandlerRun.Factory(log, clock, pending, outbox);
+    runs = new HandlerRun.Factory(log, clock, pending, outbox, turn);
     settlements = new SettlementWaits(ports, log, outbox);
     failures = new HandlerFailures(group, ports, counters);
     answers =
@@ -79,7 +81,7 @@ public final class HandlerRunner {
             settlements,
             answers,
             failures);
-    outcomes = new Outcomes(log, pending, outbox, apps, runs, settlements, failures);
+    outcomes = new Outcomes(log, pending, outbox, turn, apps, runs, settlements, failures);
   }
 
   public void command(GroupRequest.Command request, Consumer<GroupReply> then) {
@@ -144,12 +146,14 @@ public final class HandlerRunner {
       Consumer<GroupReply> then) {
     HandlerRun run =
         runs.begin(AppKey.of(request.app(), request.key()), WriteSet.NO_INPUT, List.of(), restarts);
-    switch (run.run(handler)) {
+    Consumer<Throwable> fail =
+        cause ->
+            log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
+    switch (run.run(handler, fail)) {
       case HandlerRun.NeedsRow(RowRef ref) ->
           pending.whenLoaded(
               ref, run.rowsWith(List.of()), () -> run(request, handler, restarts, then), then);
-      case HandlerRun.Threw(Throwable cause) ->
-          log.await(Waiter.ofRead(failures.failed(request.app(), request.name(), cause), then));
+      case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
       case HandlerRun.Refused(var refusal, byte[] reply) ->
           answers.toQuery(refusal.status(), reply, then);
       case HandlerRun.Returned(byte[] reply) -> answers.toQuery(200, reply, then);

@@ -13,6 +13,7 @@ import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
+import dev.semel.primary.state.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class Outcomes {
   private final DecisionLog log;
   private final PendingState pending;
   private final Outbox outbox;
+  private final Turn turn;
   private final Map<String, Handlers> apps;
   private final HandlerRun.Factory runs;
   private final SettlementWaits settlements;
@@ -42,6 +44,7 @@ final class Outcomes {
       DecisionLog log,
       PendingState pending,
       Outbox outbox,
+      Turn turn,
       Map<String, Handlers> apps,
       HandlerRun.Factory runs,
       SettlementWaits settlements,
@@ -49,6 +52,7 @@ final class Outcomes {
     this.log = log;
     this.pending = pending;
     this.outbox = outbox;
+    this.turn = turn;
     this.apps = apps;
     this.runs = runs;
     this.settlements = settlements;
@@ -59,6 +63,10 @@ final class Outcomes {
   void run(BooleanSupplier hasTime) {
     outbox.beforeOutcomes();
     readAhead();
+    turn.run(() -> runEach(hasTime), outbox::afterOutcomes);
+  }
+
+  private void runEach(BooleanSupplier hasTime) {
     for (OpenEffect effect; log.hasRoom() && (effect = outbox.takeOutcome()) != null; ) {
       if (effect.hasHandler) {
         run(effect, new Restarts());
@@ -69,7 +77,6 @@ final class Outcomes {
         break;
       }
     }
-    outbox.afterOutcomes();
   }
 
   /**
@@ -111,7 +118,7 @@ final class Outcomes {
     }
     HandlerRun run =
         runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
-    switch (run.run(handler)) {
+    switch (run.run(handler, cause -> fail(effect, cause))) {
       case HandlerRun.NeedsRow(RowRef ref) ->
           pending.whenLoaded(ref, run.rowsWith(List.of()), () -> resume(effect, restarts), null);
       case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);
@@ -127,9 +134,9 @@ final class Outcomes {
     }
   }
 
-  /** Runs an outcome that has been taken, or queues it again if there is no room. */
+  /** Runs an outcome that has been taken, or queues it again if it cannot run now. */
   void resume(OpenEffect effect, Restarts restarts) {
-    if (log.hasRoom()) {
+    if (log.hasRoom() && turn.isUnderWay()) {
       run(effect, restarts);
     } else {
       outbox.queueOf(effect).acknowledgements.queue(effect);

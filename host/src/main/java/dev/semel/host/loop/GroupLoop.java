@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop and the groups that are on it now. Their state is touched on that loop alone, so
@@ -40,6 +41,9 @@ final class GroupLoop implements Loop {
 
   /** The groups to be sealed at the end of this turn. */
   private final ArrayDeque<Resident> unsealed = new ArrayDeque<>();
+
+  /** The group that is being sealed. Between two ends of a turn, one of its handlers has stuck. */
+  private @Nullable Resident sealing;
 
   private boolean endRequested;
 
@@ -162,11 +166,19 @@ final class GroupLoop implements Loop {
     }
   }
 
+  /** Handlers run only here. If one sticks, this is called again on the loop's new thread. */
   private void endTurn() {
-    output.releaseDurable();
-    for (int waiting = unsealed.size(); waiting > 0; waiting--) {
-      unsealed.remove().seal();
+    if (sealing != null) {
+      // The other groups keep their places for the next turn, so that the sockets are read first.
+      sealing.finishSeal();
+    } else {
+      output.releaseDurable();
+      for (int waiting = unsealed.size(); waiting > 0; waiting--) {
+        sealing = unsealed.remove();
+        sealing.seal();
+      }
     }
+    sealing = null;
     output.flush();
     endRequested = false;
     // A sync that ended before the output said what it awaits has not woken this loop.

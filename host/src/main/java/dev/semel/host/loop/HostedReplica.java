@@ -36,6 +36,8 @@ import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
 import dev.semel.vsr.recovery.RestorePoint;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -85,6 +87,14 @@ public final class HostedReplica {
 
   /** Tries again the hand-over that waits for {@link #callDrain}, if there is one. */
   private @Nullable Runnable waitingHandOver;
+
+  /**
+   * Planned ends of the view, which the next seal considers afresh. They wait for that because the
+   * engine first runs handlers, which it may do only at the end of a turn.
+   */
+  private final List<Runnable> endings = new ArrayList<>();
+
+  private boolean isEnding;
 
   private @Nullable GroupEngine engine;
   private long changeEndNanos;
@@ -215,6 +225,10 @@ public final class HostedReplica {
    * Appends the engine's open batch, and sends it. The engine may ask for the next seal meanwhile.
    */
   void seal() {
+    isEnding = true;
+    endings.forEach(Runnable::run);
+    endings.clear();
+    isEnding = false;
     if (engine != null) {
       engine.flush();
     }
@@ -243,7 +257,7 @@ public final class HostedReplica {
       engine.tick();
       if (membershipReviews.take(executor.nanos()) && primaryRole.isServing()) {
         room.renew(cluster.health(), replica.members());
-        steer(primaryRole, engine);
+        steer();
       }
       afterStep(); // The engine may have asked for a confirmation round.
     }
@@ -266,13 +280,24 @@ public final class HostedReplica {
         waitingHandOver = () -> handOver(to, reason, false);
         return;
       }
-      LOG.info("group {}: handing over to node {}: {}", group, to.node(), reason);
-      cluster.handOvers.increment();
-      changeEndNanos = executor.nanos() + CHANGE_NANOS;
-      engine.quiesce();
-      primaryRole.handOverTo(to);
-      seal();
+      if (tryQuiesce(engine, () -> handOver(to, reason, urgent))) {
+        LOG.info("group {}: handing over to node {}: {}", group, to.node(), reason);
+        cluster.handOvers.increment();
+        changeEndNanos = executor.nanos() + CHANGE_NANOS;
+        primaryRole.handOverTo(to);
+      }
     }
+  }
+
+  /** Stops the engine if a seal is under way. Otherwise the next seal runs {@code again}. */
+  private boolean tryQuiesce(GroupEngine engine, Runnable again) {
+    if (isEnding) {
+      engine.quiesce();
+    } else {
+      endings.add(again);
+      executor.requestSeal(Urgency.PROMPT);
+    }
+    return isEnding;
   }
 
   /** The store has flushed this checkpoint. */
@@ -437,14 +462,16 @@ public final class HostedReplica {
         group, primaryRole, replica.members(), cluster.assignment(), cluster.health());
   }
 
-  private void steer(Primary primaryRole, GroupEngine engine) {
+  private void steer() {
+    Primary primaryRole = replica.primaryRole();
+    if (engine == null || primaryRole == null || !primaryRole.isServing()) {
+      return;
+    }
     if (primaryRole.wantsJump()) {
-      if (callDrain.isOver(engine, executor.nanos())) {
+      if (callDrain.isOver(engine, executor.nanos()) && tryQuiesce(engine, this::steer)) {
         LOG.warn(
             "group {}: jumping above a view that a receiver knows from before the restore", group);
-        engine.quiesce();
         primaryRole.jump();
-        seal();
       }
       return;
     }
@@ -465,12 +492,12 @@ public final class HostedReplica {
   }
 
   private void carryOut(ReconfigurationPlanner.Reconfiguration change, Primary primaryRole) {
-    if (engine != null && callDrain.isOver(engine, executor.nanos())) {
+    if (engine != null
+        && callDrain.isOver(engine, executor.nanos())
+        && tryQuiesce(engine, this::steer)) {
       LOG.info("group {}: swapping {} in for {}", group, change.learner(), change.leaver());
-      engine.quiesce();
       primaryRole.replaceMember(change.leaver(), change.learner());
       changeEndNanos = executor.nanos() + CHANGE_NANOS;
-      seal();
     }
   }
 }

@@ -100,6 +100,11 @@ final class Resident {
     work.seal();
   }
 
+  /** Goes on with a seal in which a handler stuck. */
+  void finishSeal() {
+    work.seal();
+  }
+
   private static long nextMultiple(long periodNanos, long nowNanos) {
     return (nowNanos / periodNanos + 1) * periodNanos;
   }

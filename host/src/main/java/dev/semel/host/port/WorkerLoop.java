@@ -11,6 +11,9 @@ public interface WorkerLoop extends Loop {
   /**
    * Runs {@code task} once the present turn's input has been handled, or that of the next turn if
    * this one is already ending. It must be called on the loop.
+   *
+   * <p>Only such a task may run handlers. If one sticks, the loop goes on in a new thread, which
+   * calls the task again before it does anything else.
    */
   void atEndOfTurn(Runnable task);
 

@@ -71,6 +71,7 @@ public final class PendingState {
       MemoryBudget memory,
       DecisionLog log,
       GroupClock clock,
+      Turn turn,
       InheritedRows inherited) {
     this.rows = rows;
     this.ports = ports;
@@ -82,7 +83,7 @@ public final class PendingState {
     startNanos = ports.nanos();
     salt = ports.random().nextLong();
     index = new RowIndex(memory, startNanos);
-    fetcher = new RowFetcher(this::source, ports, counters, memory, log, index);
+    fetcher = new RowFetcher(this::source, ports, counters, memory, log, index, turn);
     inheritedMemory = new MemoryAccount(memory);
     inheritedMemory.add(inherited.heapBytes());
     budget = memory;

@@ -69,6 +69,7 @@ final class RowFetcher {
   private final Counters counters;
   private final DecisionLog log;
   private final RowIndex index;
+  private final Turn turn;
 
   /** The rows that have been read, and are not in the index yet. */
   private final MemoryAccount inTransit;
@@ -92,7 +93,9 @@ final class RowFetcher {
       Counters counters,
       MemoryBudget memory,
       DecisionLog log,
-      RowIndex index) {
+      RowIndex index,
+      Turn turn) {
+    this.turn = turn;
     this.source = source;
     this.ports = ports;
     this.counters = counters;
@@ -151,14 +154,18 @@ final class RowFetcher {
       return;
     }
     resuming = true;
-    do {
-      Wait wait = ready.remove();
-      waitingClients -= wait.client == null ? 0 : 1;
-      runAgain(wait);
-      wait.pin.release();
-    } while (!ready.isEmpty() && !log.isStopped() && hasTime.getAsBoolean());
-    resuming = false;
-    startBatches();
+    turn.run(
+        () -> {
+          do {
+            Wait wait = ready.remove();
+            waitingClients -= wait.client == null ? 0 : 1;
+            turn.run(() -> runAgain(wait), wait.pin::release);
+          } while (!ready.isEmpty() && !log.isStopped() && hasTime.getAsBoolean());
+        },
+        () -> {
+          resuming = false;
+          startBatches();
+        });
   }
 
   private static void runAgain(Wait wait) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The applications that a node runs: those on its class path and those in the given jars. */
 public final class Applications implements AutoCloseable {
@@ -21,19 +22,22 @@ public final class Applications implements AutoCloseable {
   private final Map<String, Settings> settings = new HashMap<>();
   private final HandlerThreads threads = new HandlerThreads();
   private final Bars bars;
-  private final Runnable halt;
+  private final Consumer<Thread> replaceThread;
 
   /**
    * Finds the applications.
    *
    * @param settings the cluster file's {@code [settings.APPLICATION]} tables
-   * @param halt ends the process, which is the only way to end a run of the node's own code
+   * @param replaceThread has the loop of a thread that is stuck in a handler go on in a new one
    * @throws BadSetting naming the jar or the setting at fault
    */
   public Applications(
-      List<Path> jars, Map<String, Map<String, String>> settings, Bars bars, Runnable halt) {
+      List<Path> jars,
+      Map<String, Map<String, String>> settings,
+      Bars bars,
+      Consumer<Thread> replaceThread) {
     this.bars = bars;
-    this.halt = halt;
+    this.replaceThread = replaceThread;
     try {
       addAll(Applications.class.getClassLoader());
       jars.forEach(this::addJar);
@@ -93,7 +97,7 @@ public final class Applications implements AutoCloseable {
     for (Application found : ServiceLoader.load(Application.class, loader)) {
       Application guarded =
           new GuardedApplication(
-              found, loader, handler -> new Guard(handler, loader, threads, bars, halt));
+              found, loader, handler -> new Guard(handler, loader, threads, bars, replaceThread));
       if (byName.putIfAbsent(guarded.name(), guarded) != null) {
         throw new BadSetting("two applications are named " + guarded.name());
       }

@@ -5,7 +5,7 @@ import dev.semel.app.WriteSet;
 import dev.semel.server.apps.bars.Bar;
 import dev.semel.server.apps.bars.Bars;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,8 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one handler for the calling event loop. A run that takes too long is stopped, and one that
  * cannot be stopped is barred on every node. Nothing can get a thread out of a monitor or of the
- * JDK's code, so a jar's handler runs on a spare thread while the loop waits, and is left behind if
- * it sticks. The node's own handlers run on the loop, and only halting the node would end one.
+ * JDK's code, so such a run is left behind with its thread, and the loop goes on in a new one.
  */
 final class Guard {
   private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
@@ -24,16 +23,21 @@ final class Guard {
   private final ClassLoader loader;
   private final HandlerThreads threads;
   private final Bars bars;
-  private final Runnable halt;
+  private final Consumer<Thread> replaceThread;
   private final Quarantine quarantine = new Quarantine(System::nanoTime);
 
   /** Guards the handler that messages and bars will call {@code handler}. */
-  Guard(String handler, ClassLoader loader, HandlerThreads threads, Bars bars, Runnable halt) {
+  Guard(
+      String handler,
+      ClassLoader loader,
+      HandlerThreads threads,
+      Bars bars,
+      Consumer<Thread> replaceThread) {
     this.handler = handler;
     this.loader = loader;
     this.threads = threads;
     this.bars = bars;
-    this.halt = halt;
+    this.replaceThread = replaceThread;
   }
 
   /**
@@ -49,14 +53,8 @@ final class Guard {
     if (quarantine.holds(key)) {
       throw failure("is not run for now, since it hung lately");
     }
-    if (!(loader instanceof JarLoader)) {
-      Run run = new Run((WriteSet<?>) records, body, null);
-      run.run();
-      return run.result();
-    }
-    CompletableFuture<Boolean> stuck = new CompletableFuture<>();
-    Run run = new Run((WriteSet<?>) records, () -> ContextLoader.with(loader, body), stuck);
-    threads.spare().run(run::run, stuck);
+    Run run = new Run((WriteSet<?>) records, body);
+    run.run();
     return run.result();
   }
 
@@ -69,11 +67,6 @@ final class Guard {
     private final String key;
     private final Supplier<Object> body;
 
-    /**
-     * Tells the waiting loop to leave the run behind; null if the run is on the loop's own thread.
-     */
-    private final @Nullable CompletableFuture<Boolean> stuck;
-
     private @Nullable Object returned;
     private @Nullable RuntimeException thrown;
 
@@ -82,11 +75,10 @@ final class Guard {
 
     private volatile @Nullable Bar bar;
 
-    Run(WriteSet<?> records, Supplier<Object> body, @Nullable CompletableFuture<Boolean> stuck) {
+    Run(WriteSet<?> records, Supplier<Object> body) {
       this.records = records;
       this.key = records.key();
       this.body = body;
-      this.stuck = stuck;
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -96,7 +88,7 @@ final class Guard {
       RunTimer timer = threads.timer();
       timer.enter(this);
       try {
-        returned = body.get();
+        returned = ContextLoader.with(loader, body);
       } catch (Throwable failure) {
         thrown = HandlerException.replacing(failure);
       } finally {
@@ -122,28 +114,21 @@ final class Guard {
     }
 
     @Override
-    public void onStage(RunTimer.Stage stage, Thread runner) {
-      switch (stage) {
-        case RUNNING -> {}
-        case TOLD_TO_STOP -> {
-          stopped = true;
-          quarantine.hung(key);
-          report("The {} hangs on the key {}, and is stopped", runner);
-        }
-        case STUCK -> {
-          bar = bars.add(handler, key);
-          if (stuck != null) {
-            report("The {} cannot be stopped on the key {}, and is left behind", runner);
-            stuck.complete(true);
-          }
-        }
-        case GIVEN_UP -> {
-          if (stuck == null) {
-            report("halting: the {} cannot be stopped on the key {}", runner);
-            halt.run();
-          }
-        }
+    public void onToldToStop(Thread runner) {
+      stopped = true;
+      quarantine.hung(key);
+      report("The {} hangs on the key {}, and is stopped", runner);
+    }
+
+    @Override
+    public boolean tryLeaveBehind(Thread runner) {
+      if (!records.tryLeaveBehind()) {
+        return false;
       }
+      bar = bars.add(handler, key);
+      report("The {} cannot be stopped on the key {}, and is left behind", runner);
+      replaceThread.accept(runner);
+      return true;
     }
 
     private void report(String format, Thread runner) {

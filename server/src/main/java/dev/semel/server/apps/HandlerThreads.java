@@ -4,12 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** The spare threads, and the watchdog that ticks the timer of every thread that runs handlers. */
+/** The watchdog that ticks the timer of every thread that runs handlers. */
 @SuppressWarnings("ThreadLocalUsage") // Each node in a process has its own watchdog.
 final class HandlerThreads implements AutoCloseable {
   private final List<RunTimer> timers = new CopyOnWriteArrayList<>();
   private final ThreadLocal<RunTimer> ownTimer = ThreadLocal.withInitial(this::watchThisThread);
-  private final ThreadLocal<SpareThread> ownSpare = ThreadLocal.withInitial(SpareThread::new);
 
   private final Thread watchdog =
       Thread.ofPlatform().daemon().name("handler-watchdog").start(this::tickAll);
@@ -17,11 +16,6 @@ final class HandlerThreads implements AutoCloseable {
   /** The timer of the calling thread. */
   RunTimer timer() {
     return ownTimer.get();
-  }
-
-  /** The spare thread of the calling event loop. */
-  SpareThread spare() {
-    return ownSpare.get();
   }
 
   @Override

@@ -19,33 +19,28 @@ final class RunTimer {
   private static final long FREE_STORE_NANOS = MILLISECONDS.toNanos(250);
 
   private static final long NOT_SEEN = Long.MIN_VALUE;
-  private static final Stage[] STAGES = Stage.values();
 
-  /** How far a run has got, in the order in which it gets there. */
-  enum Stage {
-    RUNNING(0),
-    /** Far above what a handler should take, to leave room for a first run that loads classes. */
-    TOLD_TO_STOP(1_000),
-    /** Code that can be stopped ends within microseconds of being told to. */
-    STUCK(1_250),
-    /** The loop's groups have waited long enough for a blocking call to time out by itself. */
-    GIVEN_UP(3_000);
+  /** Far above what a handler should take, to leave room for a first run that loads classes. */
+  private static final long LIMIT_NANOS = MILLISECONDS.toNanos(1_000);
 
-    final long afterNanos;
+  /** Code that can be stopped ends within microseconds of being told to. */
+  private static final long STOPPING_NANOS = MILLISECONDS.toNanos(250);
 
-    Stage(long afterMillis) {
-      afterNanos = MILLISECONDS.toNanos(afterMillis);
-    }
+  private enum Stage {
+    RUNNING,
+    TOLD_TO_STOP,
+    LEFT_BEHIND
   }
 
-  /** Hears of each stage after the first, on the watchdog's thread and before the run can end. */
+  /** A run. It is called on the watchdog's thread, and cannot end during a call that acts on it. */
   interface Listener {
-    void onStage(Stage stage, Thread runner);
+    void onToldToStop(Thread runner);
+
+    /** If this returns false, it is called again at the next tick. */
+    boolean tryLeaveBehind(Thread runner);
 
     /** Whether the run is reading the node's disk, whose delays are no fault of the handler's. */
-    default boolean isInTheStore() {
-      return false;
-    }
+    boolean isInTheStore();
   }
 
   private final Thread owner;
@@ -111,11 +106,15 @@ final class RunTimer {
       usedNanos += spentNanos - waivedNanos;
     }
     cpuNanos = cpuNow;
-    if (stage != Stage.GIVEN_UP && usedNanos >= STAGES[stage.ordinal() + 1].afterNanos) {
-      stage = STAGES[stage.ordinal() + 1];
-      // If the watchdog was late, the run must still get the whole of the next stage to end in.
-      usedNanos = stage.afterNanos;
-      sampled.onStage(stage, owner);
+    if (stage == Stage.RUNNING && usedNanos >= LIMIT_NANOS) {
+      stage = Stage.TOLD_TO_STOP;
+      // If the watchdog was late, the run must still get its whole time to stop in.
+      usedNanos = 0;
+      sampled.onToldToStop(owner);
+    } else if (stage == Stage.TOLD_TO_STOP
+        && usedNanos >= STOPPING_NANOS
+        && sampled.tryLeaveBehind(owner)) {
+      stage = Stage.LEFT_BEHIND;
     }
     if (stage != Stage.RUNNING) {
       StopPoints.cancel(owner);

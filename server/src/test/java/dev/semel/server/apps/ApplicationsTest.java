@@ -1,6 +1,5 @@
 package dev.semel.server.apps;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -53,7 +52,7 @@ class ApplicationsTest {
 
   @TempDir Path folder;
   private final Bars bars = new Bars(1, System::currentTimeMillis);
-  private final CompletableFuture<List<String>> warningsAtHalt = new CompletableFuture<>();
+  private final CompletableFuture<Thread> replaced = new CompletableFuture<>();
   private Applications applications;
 
   @AfterEach
@@ -97,7 +96,7 @@ class ApplicationsTest {
 
     assertThatThrownBy(() -> semel.command("key", command, input)).hasMessageContaining("not run");
     assertThat(semel.command("other", "greet", CALM).as(String.class)).isEqualTo("hello");
-    assertThat(warningsAtHalt).isNotDone();
+    assertThat(replaced).isNotDone();
   }
 
   @ParameterizedTest
@@ -133,7 +132,7 @@ class ApplicationsTest {
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThatThrownBy(() -> semel.command("key", "receive", "\"" + silent.getLocalPort() + '"'))
           .hasMessageContaining("ran for too long");
-      assertThat(warningsAtHalt).isNotDone();
+      assertThat(replaced).isNotDone();
       awaitNoBars();
     }
   }
@@ -143,41 +142,17 @@ class ApplicationsTest {
   void aRunThatCannotBeStoppedIsBarredAndLeftBehind(String command) throws IOException {
     Sandbox semel = blockerAfter(command, GOOD_RUNS);
 
+    CompletableFuture<?> run;
     synchronized (Blocker.LOCK) {
-      CompletableFuture<?> run =
-          CompletableFuture.runAsync(() -> semel.command("key", command, "\"late\""));
-      assertThatThrownBy(() -> run.get(1, MINUTES)).hasMessageContaining("ran for too long");
+      run = CompletableFuture.runAsync(() -> semel.command("key", command, "\"late\""));
+      replaced.join();
       assertThat(bars.find("command " + command + " of blocker", "key")).isNotNull();
     }
 
+    assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
     awaitNoBars();
-    assertThat(warningsAtHalt).isNotDone();
     assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
     assertThat(semel.command("other", "write", "\"fine\"").as(String.class)).isEqualTo("fine");
-  }
-
-  @Test
-  void aRunOfTheNodesOwnCodeThatHoldsItsLoopIsBarredBeforeTheNodeHalts() throws Exception {
-    ClassLoader own = Blocker.class.getClassLoader();
-    Runnable halt = () -> warningsAtHalt.complete(bars.warnings());
-    try (HandlerThreads threads = new HandlerThreads()) {
-      Sandbox semel =
-          new Sandbox(
-              new GuardedApplication(
-                  new Blocker(), own, handler -> new Guard(handler, own, threads, bars, halt)));
-      CompletableFuture<?> run;
-      synchronized (Blocker.LOCK) {
-        run = CompletableFuture.runAsync(() -> semel.command("key", "write", "\"late\""));
-        assertThat(warningsAtHalt.get())
-            .containsExactly(
-                "the command write of blocker is barred on one key; see `semel handlers list`");
-      }
-
-      // This halt is a pretence, so the run goes on once it has the lock.
-      assertThatThrownBy(run::join).hasMessageContaining("ran for too long");
-      assertThat(bars.warnings()).as("a run that ends takes its bar back").isEmpty();
-      assertThat(semel.query("key", "read").as(String.class)).isEqualTo("none");
-    }
   }
 
   @Test
@@ -200,7 +175,7 @@ class ApplicationsTest {
       }
       assertThatThrownBy(() -> semel.command("key", "pooled", "\"read\""))
           .hasMessageContaining("ran for too long");
-      assertThat(warningsAtHalt).isNotDone();
+      assertThat(replaced).isNotDone();
     }
   }
 
@@ -239,7 +214,6 @@ class ApplicationsTest {
         .hasMessageContaining("ran for too long");
     awaitNoBars();
     assertThat(semel.command("other", "use", input).as(Integer.class)).isEqualTo(1);
-    assertThat(warningsAtHalt).isNotDone();
   }
 
   @Test
@@ -279,7 +253,7 @@ class ApplicationsTest {
       catchThrowable(run).printStackTrace(new PrintWriter(text));
       assertThat(text.toString()).contains(expected).hasSizeLessThan(100_000);
     }
-    assertThat(warningsAtHalt).isNotDone();
+    assertThat(replaced).isNotDone();
   }
 
   @Test
@@ -353,7 +327,7 @@ class ApplicationsTest {
   }
 
   private Applications open(List<Path> jars, Map<String, Map<String, String>> settings) {
-    return new Applications(jars, settings, bars, () -> warningsAtHalt.complete(bars.warnings()));
+    return new Applications(jars, settings, bars, replaced::complete);
   }
 
   private Application load(Class<? extends Application> type, String name) throws IOException {

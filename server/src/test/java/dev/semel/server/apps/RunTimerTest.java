@@ -1,8 +1,5 @@
 package dev.semel.server.apps;
 
-import static dev.semel.server.apps.RunTimer.Stage.GIVEN_UP;
-import static dev.semel.server.apps.RunTimer.Stage.STUCK;
-import static dev.semel.server.apps.RunTimer.Stage.TOLD_TO_STOP;
 import static dev.semel.server.apps.RunTimer.TICK_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,17 +9,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class RunTimerTest implements ThreadClock {
+class RunTimerTest implements ThreadClock, RunTimer.Listener {
   private static final int TICKS_A_SECOND = 20;
+  private static final String TOLD_TO_STOP = "told to stop";
+  private static final String STUCK = "left behind";
 
   private final RunTimer timer = new RunTimer(Thread.currentThread(), this);
-  private final List<RunTimer.Stage> stages = new ArrayList<>();
+  private final List<String> stages = new ArrayList<>();
   private long cpuNanos;
   private boolean blocked;
+  private boolean inTheStore;
 
   @BeforeEach
   void enter() {
-    timer.enter((stage, _) -> stages.add(stage));
+    timer.enter(this);
     timer.tick();
   }
 
@@ -32,38 +32,29 @@ class RunTimerTest implements ThreadClock {
   }
 
   @Test
-  void aRunThatComputesIsStoppedThenBarredThenGivenUp() {
+  void aRunThatComputesIsStoppedThenLeftBehind() {
     tick(TICKS_A_SECOND - 1, TICK_NANOS);
     assertThat(stages).isEmpty();
     tick(1, TICK_NANOS);
     assertThat(stages).containsExactly(TOLD_TO_STOP);
-    tick(2 * TICKS_A_SECOND - 1, TICK_NANOS);
+    tick(TICKS_A_SECOND / 4 - 1, TICK_NANOS);
+    assertThat(stages).containsExactly(TOLD_TO_STOP);
+    tick(1, TICK_NANOS);
     assertThat(stages).containsExactly(TOLD_TO_STOP, STUCK);
     tick(1_000, TICK_NANOS);
-    assertThat(stages).containsExactly(TOLD_TO_STOP, STUCK, GIVEN_UP);
+    assertThat(stages).containsExactly(TOLD_TO_STOP, STUCK);
   }
 
   @Test
   void soIsARunThatIsBlocked() {
     blocked = true;
     tick(3 * TICKS_A_SECOND, 0);
-    assertThat(stages).containsExactly(TOLD_TO_STOP, STUCK, GIVEN_UP);
+    assertThat(stages).containsExactly(TOLD_TO_STOP, STUCK);
   }
 
   @Test
   void aRunThatWaitsForTheStoreIsChargedOnlyForComputingPastAQuarterOfASecond() {
-    timer.enter(
-        new RunTimer.Listener() {
-          @Override
-          public void onStage(RunTimer.Stage stage, Thread runner) {
-            stages.add(stage);
-          }
-
-          @Override
-          public boolean isInTheStore() {
-            return true;
-          }
-        });
+    inTheStore = true;
     blocked = true;
     tick(3_600 * TICKS_A_SECOND, 0);
     assertThat(stages).isEmpty();
@@ -94,11 +85,36 @@ class RunTimerTest implements ThreadClock {
     assertThat(stages).containsExactly(TOLD_TO_STOP);
   }
 
+  @Test
+  void aRunIsLeftBehindOnlyOnceItHasLeftTheStore() {
+    inTheStore = true;
+    tick(10 * TICKS_A_SECOND, TICK_NANOS);
+    assertThat(stages).containsExactly(TOLD_TO_STOP);
+    inTheStore = false;
+    tick(1, TICK_NANOS);
+    assertThat(stages).containsExactly(TOLD_TO_STOP, STUCK);
+  }
+
   private void tick(int ticks, long cpuNanosEach) {
     for (int i = 0; i < ticks; i++) {
       cpuNanos += cpuNanosEach;
       timer.tick();
     }
+  }
+
+  @Override
+  public void onToldToStop(Thread runner) {
+    stages.add(TOLD_TO_STOP);
+  }
+
+  @Override
+  public boolean tryLeaveBehind(Thread runner) {
+    return !inTheStore && stages.add(STUCK);
+  }
+
+  @Override
+  public boolean isInTheStore() {
+    return inTheStore;
   }
 
   @Override

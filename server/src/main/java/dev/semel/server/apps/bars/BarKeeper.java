@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class BarKeeper {
   private static final long REPEAT_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A node that is about to halt waits no longer than this for its disk or a silent peer. */
-  private static final long FLUSH_MILLIS = 1_000;
-
   private final int self;
   private final Bars bars;
   private final BarFile file;
@@ -58,11 +55,6 @@ public final class BarKeeper {
   public void follow(ClusterMap next) {
     map = next;
     network.execute(this::exchange);
-  }
-
-  /** Waits until the bars are stored and every peer has answered or failed, or for a second. */
-  public void flush() {
-    publish().completeOnTimeout(null, FLUSH_MILLIS, MILLISECONDS).join();
   }
 
   private CompletableFuture<Void> publish() {

@@ -81,7 +81,7 @@ final class PrimaryCost {
 
   public static void main(String[] arguments) throws IOException {
     List<Path> jars = Stream.of(arguments).map(Path::of).toList();
-    try (Applications apps = new Applications(jars, Map.of(), new Bars(1, () -> 0), () -> {})) {
+    try (Applications apps = new Applications(jars, Map.of(), new Bars(1, () -> 0), _ -> {})) {
       List<Destination> destinations =
           Stream.of("payment", "stock", "courier", "store", "notification")
               .map(PrimaryCost::destination)
