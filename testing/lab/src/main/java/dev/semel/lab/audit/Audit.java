@@ -1,8 +1,10 @@
 package dev.semel.lab.audit;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.semel.lab.record.Action;
 import dev.semel.lab.record.ClientRecord;
 import dev.semel.lab.record.LedgerRecord;
+import dev.semel.lab.record.RestoreStep;
 import dev.semel.lab.record.RunDescription;
 import dev.semel.lab.record.RunDescription.Phase;
 import dev.semel.lab.record.WallClock;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +51,7 @@ public final class Audit implements AutoCloseable {
 
   private final List<RecordSource> loads;
   private final List<RecordSource> services;
-  private final boolean thirdParties;
+  private final Predicate<Action> unfenced;
   private final long patienceMicros;
   private final boolean discard;
   private final List<RecordCursor<ClientRecord>> histories = new ArrayList<>();
@@ -61,19 +64,19 @@ public final class Audit implements AutoCloseable {
   /**
    * Prepares to audit.
    *
-   * @param thirdParties whether payment and courier are third parties, which check no view
+   * @param unfenced the actions that go to third parties, which check no view
    * @param patience how long to wait for a process that is silent, or for calls that are due
    * @param discard whether the sources should delete records once they are checked
    */
   public Audit(
       List<RecordSource> loads,
       List<RecordSource> services,
-      boolean thirdParties,
+      Predicate<Action> unfenced,
       Duration patience,
       boolean discard) {
     this.loads = loads;
     this.services = services;
-    this.thirdParties = thirdParties;
+    this.unfenced = unfenced;
     this.patienceMicros = patience.toNanos() / 1000;
     this.discard = discard;
   }
@@ -100,7 +103,7 @@ public final class Audit implements AutoCloseable {
   /** Checks the run to its end. */
   public Findings follow(RunDescription run, Progress progress)
       throws IOException, InterruptedException {
-    AuditChecks checks = new AuditChecks(run, thirdParties);
+    AuditChecks checks = new AuditChecks(run, unfenced);
     int shown = 0;
     long heardMicros = WallClock.micros();
     boolean loadsDone = false;
@@ -127,6 +130,17 @@ public final class Audit implements AutoCloseable {
     for (RecordSource load : loads) {
       load.request("POST", RunDescription.PACE_PATH + "?" + multiple);
     }
+  }
+
+  /** Asks the loads for a step of a restore, and says whether all have reached it. */
+  public boolean reach(RestoreStep step) throws IOException {
+    boolean reached = true;
+    for (RecordSource load : loads) {
+      reached &=
+          json.readValue(
+              load.request("POST", RunDescription.RESTORE_PATH + "?" + step), Boolean.class);
+    }
+    return reached;
   }
 
   /** Ends the loads after so many measured seconds, which must not have passed yet. */

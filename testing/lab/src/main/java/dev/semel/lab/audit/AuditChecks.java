@@ -7,6 +7,7 @@ import static dev.semel.lab.audit.Violations.Kind.STALE_VIEW_ACCEPT;
 import dev.semel.lab.audit.FenceCheck.ViewPeriod;
 import dev.semel.lab.audit.Findings.Doubt;
 import dev.semel.lab.audit.Findings.ViewChange;
+import dev.semel.lab.record.Action;
 import dev.semel.lab.record.ClientRecord;
 import dev.semel.lab.record.LedgerRecord;
 import dev.semel.lab.record.LedgerRecord.Answer;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -34,16 +36,16 @@ final class AuditChecks {
   }
 
   private final RunDescription run;
-  private final boolean thirdParties;
+  private final Predicate<Action> unfenced;
   private final Violations violations = new Violations();
   private final List<ShopperAudit> shopperAudits = new ArrayList<>();
   private final Map<String, FenceCheck> fences = new ConcurrentHashMap<>();
   private final List<Sighting> seenByClients = new ArrayList<>();
   private long slackMicros;
 
-  AuditChecks(RunDescription run, boolean thirdParties) {
+  AuditChecks(RunDescription run, Predicate<Action> unfenced) {
     this.run = run;
-    this.thirdParties = thirdParties;
+    this.unfenced = unfenced;
     int customers = Math.ceilDiv(run.customers(), run.shoppers());
     for (int shopper = 0; shopper < run.shoppers(); shopper++) {
       KeyCheck keys = new KeyCheck(violations, shopper, customers, run.preloaded() ? 1 : 0);
@@ -89,8 +91,9 @@ final class AuditChecks {
   /** Judges what is left. */
   Findings finish() {
     Timeline timeline = newTimeline();
+    Findings.RestoreLoss restoreLoss = Findings.RestoreLoss.NONE;
     for (ShopperAudit shopperAudit : shopperAudits) {
-      shopperAudit.finish();
+      restoreLoss = restoreLoss.plus(shopperAudit.finish());
       timeline.add(shopperAudit.timeline());
     }
     List<ViewChange> sightings = new ArrayList<>();
@@ -111,13 +114,14 @@ final class AuditChecks {
         doubt(),
         fences.values().stream().mapToLong(FenceCheck::staleRejected).sum(),
         fences.values().stream().mapToLong(FenceCheck::leaseRejected).sum(),
-        seenByClients.stream().mapToLong(Sighting::slackMicros).max().orElse(0));
+        seenByClients.stream().mapToLong(Sighting::slackMicros).max().orElse(0),
+        restoreLoss);
   }
 
   /** Checks a ledger's views, and sorts the calls that it accepted by shopper. */
   private List<List<LedgerRecord>> deal(String ledger, List<LedgerRecord> records) {
     FenceCheck fence =
-        fences.computeIfAbsent(ledger, name -> new FenceCheck(name, thirdParties, violations));
+        fences.computeIfAbsent(ledger, name -> new FenceCheck(name, unfenced, violations));
     List<List<LedgerRecord>> byShopper = new ArrayList<>();
     shopperAudits.forEach(_ -> byShopper.add(new ArrayList<>()));
     for (LedgerRecord record : records) {
@@ -138,6 +142,7 @@ final class AuditChecks {
     switch (record) {
       case ClientRecord.Sent sent -> shopperAudit.onSent(sent);
       case ClientRecord.Ended ended -> shopperAudit.onEnded(ended);
+      case ClientRecord.Reached reached -> shopperAudit.onReached(reached.step());
       case ClientRecord.SawView saw -> {
         synchronized (seenByClients) {
           seenByClients.add(

@@ -90,7 +90,9 @@ final class AuditedOrder {
 
   /** Notes that a request to cancel it has left, and gives that command. */
   Command cancelSent(long micros) {
-    cancel = new Cancel(cancel == null ? new Command() : cancel.command, micros);
+    if (cancel == null || !cancel.command.mayHaveRun()) {
+      cancel = new Cancel(cancel == null ? new Command() : cancel.command, micros);
+    }
     return cancel.command;
   }
 
@@ -142,6 +144,10 @@ final class AuditedOrder {
   /** Whether a call is due and has not been made. */
   boolean owesCalls() {
     return (place.answered() || accepted != 0) && missing() != 0;
+  }
+
+  boolean hadACallBy(long micros) {
+    return Arrays.stream(ACTIONS).anyMatch(action -> arrivedBy(action, micros));
   }
 
   /** When the last of its calls was answered. */

@@ -2,11 +2,13 @@ package dev.semel.lab.audit;
 
 import static dev.semel.lab.audit.Violations.Kind.STALE_VIEW_ACCEPT;
 
+import dev.semel.lab.record.Action;
 import dev.semel.lab.record.LedgerRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the views in one ledger: its fence, and the effects that each take-over inherits. */
@@ -29,7 +31,7 @@ final class FenceCheck {
   }
 
   private final String ledger;
-  private final boolean thirdParties;
+  private final Predicate<Action> unfenced;
   private final Violations violations;
   private final Int2ObjectOpenHashMap<Group> groups = new Int2ObjectOpenHashMap<>();
   private final List<ViewPeriod> pastPeriods = new ArrayList<>();
@@ -39,9 +41,9 @@ final class FenceCheck {
   private long staleRejected;
   private long leaseRejected;
 
-  FenceCheck(String ledger, boolean thirdParties, Violations violations) {
+  FenceCheck(String ledger, Predicate<Action> unfenced, Violations violations) {
     this.ledger = ledger;
-    this.thirdParties = thirdParties;
+    this.unfenced = unfenced;
     this.violations = violations;
   }
 
@@ -94,8 +96,7 @@ final class FenceCheck {
   }
 
   private void accepted(Group group, LedgerRecord record) {
-    if (record.view() == LedgerRecord.NO_VIEW
-        && !(thirdParties && record.action().mayGoToThirdParty())) {
+    if (record.view() == LedgerRecord.NO_VIEW && !unfenced.test(record.action())) {
       violations.add(
           STALE_VIEW_ACCEPT,
           record.order(),
@@ -138,7 +139,11 @@ final class FenceCheck {
   }
 
   private static ViewPeriod period(int number, Group group) {
-    return new ViewPeriod(number, group.view, group.fromMicros, group.lastAcceptedMicros);
+    return new ViewPeriod(
+        number % LedgerRecord.GROUPS_A_HISTORY,
+        group.view,
+        group.fromMicros,
+        group.lastAcceptedMicros);
   }
 
   private static long call(LedgerRecord record) {

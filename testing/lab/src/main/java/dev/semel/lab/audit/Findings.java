@@ -18,7 +18,31 @@ public record Findings(
     Doubt doubt,
     long staleRejected,
     long leaseRejected,
-    long clockSlackMicros) {
+    long clockSlackMicros,
+    RestoreLoss restoreLoss) {
+
+  /**
+   * What a restore lost. The times are those of answers from the old history.
+   *
+   * @param retried the commands that clients sent again afterwards; 0 if there was no restore
+   * @param lost those of them that had been acknowledged, and that the restored cluster lacked
+   */
+  public record RestoreLoss(long retried, long lost, long firstLostMicros, long lastAnswerMicros) {
+    static final RestoreLoss NONE = new RestoreLoss(0, 0, Long.MAX_VALUE, 0);
+
+    /** How long before the old history's last answer the loss begins. */
+    public long spanMicros() {
+      return lost == 0 ? 0 : lastAnswerMicros - firstLostMicros;
+    }
+
+    RestoreLoss plus(RestoreLoss other) {
+      return new RestoreLoss(
+          retried + other.retried,
+          lost + other.lost,
+          Math.min(firstLostMicros, other.firstLostMicros),
+          Math.max(lastAnswerMicros, other.lastAnswerMicros));
+    }
+  }
 
   /** A group was seen in a new view. */
   public record ViewChange(int group, long view, long micros) {}

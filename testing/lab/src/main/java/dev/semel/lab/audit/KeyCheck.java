@@ -71,6 +71,21 @@ final class KeyCheck {
     see(customer, version);
   }
 
+  /** A restore has lost an answered command, so it is as if it had never been sent. */
+  void commandLost(int customer, Command command) {
+    beyondGap.remove(((long) customer << Integer.SIZE) + command.version);
+    customers[customer * FIELDS + SENT]--;
+    command.version = 0;
+    command.liveAttempts = 0;
+  }
+
+  void restoredTo(int customer, int version) {
+    int at = customer * FIELDS;
+    customers[at + GAPLESS] = Math.min(customers[at + GAPLESS], version);
+    customers[at + SEEN] = version;
+    see(customer, version);
+  }
+
   void readAnswered(int customer, int floor, int version) {
     if (version < floor) {
       fail(customer, "was read at version " + version + " after showing " + floor);

@@ -13,6 +13,7 @@ import dev.semel.lab.record.ClientRecord.Sent;
 import dev.semel.lab.record.ClientRecord.Status;
 import dev.semel.lab.record.LedgerRecord;
 import dev.semel.lab.record.OrderNumber;
+import dev.semel.lab.record.RestoreStep;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class ShopperAudit {
   private final Violations violations;
   private final KeyCheck keys;
   private final Timeline timeline;
+  private final LostCommands restore;
   private final OpenOrders orders = new OpenOrders();
   private final Int2ObjectOpenHashMap<Pending> pending = new Int2ObjectOpenHashMap<>();
   private final LongOpenHashSet refusedOrders = new LongOpenHashSet();
@@ -36,6 +38,7 @@ final class ShopperAudit {
   /** Calls that were read before their orders' placements, if those ever come. */
   private List<LedgerRecord> earlyCalls = new ArrayList<>();
 
+  private RestoreStep restoreStep = RestoreStep.NONE;
   private long highestSequence;
   private long ordersOwingCalls;
   private long slackMicros;
@@ -44,6 +47,7 @@ final class ShopperAudit {
     this.violations = violations;
     this.keys = keys;
     this.timeline = timeline;
+    restore = new LostCommands(keys, violations);
   }
 
   Timeline timeline() {
@@ -69,7 +73,23 @@ final class ShopperAudit {
         keys.commandSent(sent.customer(), order.cancelSent(sent.micros()));
         countIfOwing(order);
       }
-      case READ_CUSTOMER, READ_ORDER, READ_BACK -> {}
+      case READ_CUSTOMER, READ_ORDER, READ_BACK -> {
+        return;
+      }
+    }
+    if (restoreStep == RestoreStep.HOLD) {
+      order(sent.order()).awaitedRequests++; // Every command in this step is a retry.
+    } else if (restoreStep == RestoreStep.REMEMBER && sent.kind() != Kind.RESUBMIT) {
+      AuditedOrder order = order(sent.order());
+      restore.sent(
+          sent.customer(), order, sent.kind() == Kind.CANCEL ? order.cancel() : order.place);
+    }
+  }
+
+  void onReached(RestoreStep step) {
+    restoreStep = step;
+    if (step == RestoreStep.RETRY) {
+      orders.stream().toList().forEach(this::review);
     }
   }
 
@@ -106,9 +126,10 @@ final class ShopperAudit {
   }
 
   /** Judges what is left, once no more records will come. */
-  void finish() {
+  Findings.RestoreLoss finish() {
     orders.stream().forEach(order -> order.judge(slackMicros, violations));
     earlyCalls.forEach(this::neverPlaced);
+    return restore.finish(slackMicros);
   }
 
   private void match(LedgerRecord call) {
@@ -143,6 +164,9 @@ final class ShopperAudit {
       if (sent.kind() == Kind.PLACE && sent.has(Facts.WILL_CANCEL)) {
         order.awaitedRequests++;
       }
+      if (restoreStep == RestoreStep.REMEMBER && !command.answered()) {
+        restore.firstAnswered(command, ended.micros());
+      }
       keys.commandAnswered(sent.customer(), command, ended.version(), ended.digest());
     }
     review(order);
@@ -151,7 +175,9 @@ final class ShopperAudit {
   private void readEnded(Pending request, Ended ended) {
     Sent sent = request.sent;
     boolean answered = ended.ending() == Ending.ANSWERED;
-    if (answered) {
+    if (answered && restoreStep == RestoreStep.HOLD && sent.kind() == Kind.READ_CUSTOMER) {
+      restore.restoredTo(sent.customer(), ended.version(), ended.micros());
+    } else if (answered) {
       keys.readAnswered(sent.customer(), request.floor, ended.version());
     }
     if (sent.kind() == Kind.READ_CUSTOMER) {
@@ -189,7 +215,9 @@ final class ShopperAudit {
       timeline.settled(order.settledMicros());
       order.measureDispatch(timeline);
     }
-    if (order.finished()) {
+    if (restoreStep == RestoreStep.REMEMBER || restoreStep == RestoreStep.HOLD) {
+      return; // Its commands will be sent again.
+    } else if (order.finished()) {
       order.judge(slackMicros, violations);
       orders.remove(order);
     } else if (order.refused()) {

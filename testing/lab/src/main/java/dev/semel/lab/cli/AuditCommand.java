@@ -81,7 +81,13 @@ final class AuditCommand implements Callable<Integer> {
     Report report;
     try (ClusterAdmin operator =
             config == null ? null : new ClusterAdmin(ClusterFile.read(config));
-        Audit audit = new Audit(loads, services, thirdParty, patience, !keepRecords)) {
+        Audit audit =
+            new Audit(
+                loads,
+                services,
+                it -> thirdParty && it.mayGoToThirdParty(),
+                patience,
+                !keepRecords)) {
       RunDescription run = audit.begin();
       List<RecordSource> all = Stream.concat(loads.stream(), services.stream()).toList();
       try (Gauges gauges = new Gauges(run, operator, all)) {

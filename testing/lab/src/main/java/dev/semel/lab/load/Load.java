@@ -3,6 +3,7 @@ package dev.semel.lab.load;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.lab.record.RecordFile;
 import dev.semel.lab.record.RecordServer;
+import dev.semel.lab.record.RestoreStep;
 import dev.semel.lab.record.RunDescription;
 import dev.semel.lab.record.RunDescription.Phase;
 import dev.semel.lab.record.WallClock;
@@ -61,6 +62,13 @@ public final class Load implements AutoCloseable {
           controls.setPace(
               Double.parseDouble(request.getRequestURI().getQuery()), WallClock.micros());
           return new byte[0];
+        });
+    server.serve(
+        RunDescription.RESTORE_PATH,
+        request -> {
+          RestoreStep step = RestoreStep.valueOf(request.getRequestURI().getQuery());
+          controls.restoreStep = step;
+          return json.writeValueAsBytes(shoppers.stream().allMatch(it -> it.restoreStep() == step));
         });
     server.serve(
         RunDescription.END_PATH,

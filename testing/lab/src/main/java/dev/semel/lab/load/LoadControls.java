@@ -1,5 +1,6 @@
 package dev.semel.lab.load;
 
+import dev.semel.lab.record.RestoreStep;
 import org.jspecify.annotations.Nullable;
 
 /** What a fault script may change while a load runs. The shoppers read it at every step. */
@@ -11,6 +12,8 @@ final class LoadControls {
 
   /** The measured time. It is only ever cut short. */
   volatile int durationSeconds;
+
+  volatile RestoreStep restoreStep = RestoreStep.NONE;
 
   LoadControls(Workload workload) {
     durationSeconds = workload.duration;

@@ -8,6 +8,7 @@ import dev.semel.client.Call;
 import dev.semel.client.SemelClient;
 import dev.semel.http.Transport;
 import dev.semel.lab.record.RecordFile;
+import dev.semel.lab.record.RestoreStep;
 import io.netty.channel.EventLoopGroup;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ final class Shopper implements AutoCloseable {
   private final HistoryWriter history;
   private final RecentOrders recentOrders;
   private final RequestSender sender;
+  private final RestoreRetries retries;
   private final ShopperOperations operations;
 
   Shopper(
@@ -57,8 +59,10 @@ final class Shopper implements AutoCloseable {
     history = new HistoryWriter(file, writer);
     recentOrders = new RecentOrders(retainedOrders(workload, shoppers));
     sender = new RequestSender(client, target.nodes(), workload.askAnyNode, history);
+    retries = new RestoreRetries(sender, history);
     operations =
-        new ShopperOperations(workload, number, customers, recentOrders, sender, loop, random);
+        new ShopperOperations(
+            workload, number, customers, recentOrders, sender, retries, loop, random);
     loop.execute(Shopper::raisePriority);
     loop.scheduleAtFixedRate(history::flush, 0, PUBLISH_EVERY_MILLIS, MILLISECONDS);
   }
@@ -83,7 +87,17 @@ final class Shopper implements AutoCloseable {
   }
 
   CompletableFuture<Void> offer(long startMicros, LoadControls controls) {
-    return run(new Arrivals(workload, controls, startMicros, customers, operations, random));
+    Arrivals arrivals =
+        new Arrivals(workload, controls, startMicros, customers, operations, random);
+    return run(
+        () -> {
+          retries.step(controls.restoreStep, operations.finished());
+          return arrivals.step();
+        });
+  }
+
+  RestoreStep restoreStep() {
+    return retries.reached();
   }
 
   /** Completes once the whole history is published. */

@@ -31,6 +31,7 @@ final class ShopperOperations implements Arrivals.Operations {
   private final Customers customers;
   private final RecentOrders recentOrders;
   private final RequestSender sender;
+  private final RestoreRetries retries;
   private final ScheduledExecutorService loop;
   private final RandomGenerator random;
   private final Baskets baskets;
@@ -43,12 +44,14 @@ final class ShopperOperations implements Arrivals.Operations {
       Customers customers,
       RecentOrders recentOrders,
       RequestSender sender,
+      RestoreRetries retries,
       ScheduledExecutorService loop,
       RandomGenerator random) {
     this.shopper = shopper;
     this.customers = customers;
     this.recentOrders = recentOrders;
     this.sender = sender;
+    this.retries = retries;
     this.loop = loop;
     this.random = random;
     this.baskets = new Baskets(random, workload.orderBytes);
@@ -67,6 +70,9 @@ final class ShopperOperations implements Arrivals.Operations {
 
   @Override
   public void place(int customer, long scheduledMicros) {
+    if (retries.holdsArrivals()) {
+      return;
+    }
     long sequence = recentOrders.newest() + 1;
     long number = OrderNumber.of(shopper, sequence);
     Basket basket = baskets.next(number);
@@ -94,12 +100,16 @@ final class ShopperOperations implements Arrivals.Operations {
     }
     Consumer<LarkfieldReply> then =
         cancel ? remember.andThen(cancellation(order, sequence)) : remember;
+    retries.onCommand(Kind.RESUBMIT, order, call, remember);
     sender.send(Kind.PLACE, order, call, scheduledMicros, then);
   }
 
   /** Reads the customer, one of the latest orders, or any order within the retention. */
   @Override
   public void read(int customer, long scheduledMicros) {
+    if (retries.holdsArrivals()) {
+      return;
+    }
     double choice = random.nextDouble();
     double position = random.nextDouble();
     long retained = recentOrders.newest() - oldestRetained() + 1;
@@ -143,7 +153,12 @@ final class ShopperOperations implements Arrivals.Operations {
         };
     return placed -> {
       if (placed.ending() == Ending.ANSWERED) {
-        later(delayMicros, at -> sender.send(Kind.CANCEL, order, call, at, remember));
+        later(
+            delayMicros,
+            at -> {
+              retries.onCommand(Kind.CANCEL, order, call, remember);
+              sender.send(Kind.CANCEL, order, call, at, remember);
+            });
       }
     };
   }

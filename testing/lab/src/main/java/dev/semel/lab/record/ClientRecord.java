@@ -126,6 +126,9 @@ public sealed interface ClientRecord {
   /** An answer named a higher view of a group than this shopper had seen. */
   record SawView(long micros, int group, long view) implements ClientRecord {}
 
+  /** The shopper has done what a step of a restore asks. */
+  record Reached(long micros, RestoreStep step) implements ClientRecord {}
+
   default void writeTo(ByteBuffer out) {
     int end = out.position() + BYTES;
     out.putLong(micros());
@@ -141,6 +144,7 @@ public sealed interface ClientRecord {
         out.put((byte) r.status.ordinal()).putInt(r.digest);
       }
       case SawView r -> out.put((byte) 2).putInt(r.group).putLong(r.view);
+      case Reached r -> out.put((byte) 3).put((byte) r.step.ordinal());
     }
     out.position(end);
   }
@@ -173,6 +177,7 @@ public sealed interface ClientRecord {
                   Status.ALL[in.get()],
                   in.getInt());
           case 2 -> new SawView(micros, in.getInt(), in.getLong());
+          case 3 -> new Reached(micros, RestoreStep.values()[in.get()]);
           default -> throw new IllegalArgumentException("unknown type of client record: " + type);
         };
     in.position(end);

@@ -10,6 +10,8 @@ import java.util.HexFormat;
  * @param arrivedMicros when the service took the request up, just before deciding it, by {@link
  *     WallClock}
  * @param delayMillis how long after arriving the reply is due to leave
+ * @param group counted on by {@link #GROUPS_A_HISTORY} in each restored history, since that has
+ *     fences of its own
  * @param view the view that the request carried, or {@link #NO_VIEW}
  * @param order see {@link #orderNumber}; 0 where there is no order
  * @param customer {@link String#hashCode} of the customer that the call names
@@ -27,6 +29,7 @@ public record LedgerRecord(
     int amount) {
 
   public static final int BYTES = 38;
+  public static final int GROUPS_A_HISTORY = 1024;
 
   /** The view of a request to a third party, which reads none. It is below every real view. */
   public static final long NO_VIEW = -1;

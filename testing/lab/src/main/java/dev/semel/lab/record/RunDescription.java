@@ -34,6 +34,11 @@ public record RunDescription(
   /** Cuts a load's measured time short. The query is its new length in seconds. */
   public static final String END_PATH = "/v1/end";
 
+  /**
+   * Asks for the {@link RestoreStep} in the query, and says whether every shopper has reached it.
+   */
+  public static final String RESTORE_PATH = "/v1/restore";
+
   /** Tells a load that its records have been checked, so that it can exit. */
   public static final String AUDITED_PATH = "/v1/audited";
 

@@ -33,6 +33,7 @@ public record Report(
     long viewChanges,
     long handOvers,
     InDoubt inDoubt,
+    Restore restore,
     Verdict audit,
     Map<String, Double> cpuCores,
     List<Event> events,
@@ -50,6 +51,9 @@ public record Report(
 
   /** Effects that services had accepted, and not seen closed, at take-overs. */
   public record InDoubt(long count, double settleMs, long sentAgain) {}
+
+  /** The commands that were retried after a restore, and the acknowledged ones that it had lost. */
+  public record Restore(long retried, long lost, double lostMs) {}
 
   /** What the audit covered, over the whole run, and what it found. */
   public record Verdict(

@@ -59,6 +59,7 @@ public final class Reporter {
     use.threadCores()
         .forEach((kind, used) -> threadMicros.put(kind.key(), round(used * 1e6 / ordersPerSecond)));
     Findings.Doubt doubt = findings.doubt();
+    Findings.RestoreLoss loss = findings.restoreLoss();
     return new Report(
         run.seed(),
         misses.isEmpty(),
@@ -80,6 +81,7 @@ public final class Reporter {
         viewChanges,
         Math.min(use.handOvers(), viewChanges), // Nodes are read a little outside the time too.
         new Report.InDoubt(doubt.count(), round(doubt.longestMicros() / 1e3), doubt.sentAgain()),
+        new Report.Restore(loss.retried(), loss.lost(), round(loss.spanMicros() / 1e3)),
         verdict,
         cores,
         events(marks),

@@ -118,7 +118,7 @@ final class FencedProvider implements Provider {
         watch.onAdmitted(call, inDoubt, micros);
       }
       if (call instanceof Call.Effect || kind == LedgerRecord.Answer.STALE_VIEW) {
-        ledger.add(requested.line(micros, delayMillis, call.source().group(), call.view(), kind));
+        ledger.add(requested.line(micros, delayMillis, watch.group, call.view(), kind));
       }
       return answer;
     }

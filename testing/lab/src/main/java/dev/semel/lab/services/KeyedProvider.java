@@ -18,9 +18,9 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A third party, which knows nothing of groups, views or effect IDs. It acts on the first call with
- * each {@code Idempotency-Key}, and on every call that has none. A repeat gets 409 until the first
- * call's delay has passed, and then the first call's answer.
+ * A third party, which knows nothing of groups or views. It acts on the first call with each {@code
+ * Idempotency-Key}, and on every call that has none. A repeat gets 409 until the first call's delay
+ * has passed, and then the first call's answer.
  */
 final class KeyedProvider implements Provider {
   private static final AsciiString CONTENT_TYPE = AsciiString.cached("content-type");
@@ -65,14 +65,25 @@ final class KeyedProvider implements Provider {
     CRC32C body = new CRC32C();
     body.update(request.body());
     int fingerprint = ((int) body.getValue() ^ request.path().hashCode()) & Entry.FINGERPRINT_MASK;
-    return new KeyedRequest(request.headers().get("idempotency-key"), fingerprint);
+    String key = request.headers().get("idempotency-key");
+    return new KeyedRequest(
+        key, key == null ? request.headers().get("semel-effect") : null, fingerprint);
+  }
+
+  /** Whether a call with no key has acted under this effect ID, as an operator would look it up. */
+  boolean hasActedOn(String effectId) {
+    synchronized (ledger) {
+      return keys.get(keys.hash(effectId)) != null;
+    }
   }
 
   private final class KeyedRequest implements EffectRequest {
     private final @Nullable String key;
+    private final @Nullable String reference;
     private final int fingerprint;
 
-    KeyedRequest(@Nullable String key, int fingerprint) {
+    KeyedRequest(@Nullable String key, @Nullable String reference, int fingerprint) {
+      this.reference = reference;
       this.key = key;
       this.fingerprint = fingerprint;
     }
@@ -110,6 +121,8 @@ final class KeyedProvider implements Provider {
         boolean refused = requested.isRefused(now);
         if (key != null) {
           keys.put(hash, new Entry(millis + delayMillis, fingerprint, refused), millis);
+        } else if (reference != null) {
+          keys.put(keys.hash(reference), new Entry(millis, fingerprint, refused), millis);
         }
         Outcome outcome = requested.outcome(refused);
         Answer answer = outcome.status() < 300 ? Answer.DONE : Answer.DECLINED;

@@ -83,6 +83,12 @@ public final class RunningService implements AutoCloseable {
     String stream = name + "-" + provider.storeIdentity();
     records = new RecordServer(settings.records(), Map.of(stream, ledgerFile));
     records.serve("/v1/counters", _ -> JSON.writeValueAsBytes(counters()));
+    if (provider instanceof KeyedProvider thirdParty) {
+      records.serve(
+          "/v1/acted",
+          request ->
+              JSON.writeValueAsBytes(thirdParty.hasActedOn(request.getRequestURI().getQuery())));
+    }
     records.serve(
         "/v1/conditions",
         request -> {

@@ -29,11 +29,32 @@ public enum Service {
           "timeout = \"5s\"",
           "concurrency = 65536");
 
+  /** The same for a third party that is sent no key. Its own 503 says that it did nothing. */
+  public static final List<String> AT_MOST_ONCE_SETTINGS =
+      List.of(
+          "kind = \"at-most-once\"",
+          "replies.done = [200]",
+          "replies.retry = [429, 503]",
+          "http = \"2\"",
+          "timeout = \"5s\"",
+          "concurrency = 65536");
+
+  private static final Service[] ALL = values();
+
   @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
   private final Map<String, Action> actions;
 
   Service(Map<String, Action> actions) {
     this.actions = actions;
+  }
+
+  public static Service of(Action action) {
+    for (Service service : ALL) {
+      if (service.actions.containsValue(action)) {
+        return service;
+      }
+    }
+    throw new IllegalArgumentException("no service does " + action);
   }
 
   /** The name of Larkfield's destination for this service. */

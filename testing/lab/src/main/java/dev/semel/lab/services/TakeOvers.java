@@ -17,10 +17,12 @@ import java.util.Map;
 final class TakeOvers {
   /** One source, as of the calls that the receiver admitted. */
   final class Watch {
+    final int group;
     private long view;
     private long[] inDoubt = {};
 
-    private Watch(long view) {
+    private Watch(int group, long view) {
+      this.group = group;
       this.view = view;
     }
 
@@ -30,7 +32,6 @@ final class TakeOvers {
     }
 
     void onAdmitted(Call call, long[] inDoubtAtCall, long arrivedMicros) {
-      int group = call.source().group();
       if (call.view() > view) {
         view = call.view();
         inDoubt = inDoubtAtCall;
@@ -50,6 +51,7 @@ final class TakeOvers {
   private final Receiver receiver;
   private final Ledger ledger;
   private final Map<Source, Watch> watches = new HashMap<>();
+  private final Map<Long, Integer> histories = new HashMap<>();
   private long settled;
 
   TakeOvers(Receiver receiver, Ledger ledger) {
@@ -65,7 +67,10 @@ final class TakeOvers {
   Watch of(Source source) {
     Watch watch = watches.get(source);
     if (watch == null) {
-      watch = new Watch(receiver.fence(source));
+      int history = histories.computeIfAbsent(source.cluster(), _ -> histories.size());
+      watch =
+          new Watch(
+              history * LedgerRecord.GROUPS_A_HISTORY + source.group(), receiver.fence(source));
       watches.put(source, watch);
     }
     return watch;

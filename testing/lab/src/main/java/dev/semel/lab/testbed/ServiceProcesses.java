@@ -1,6 +1,7 @@
 package dev.semel.lab.testbed;
 
 import dev.semel.lab.audit.RecordSource;
+import dev.semel.lab.record.Action;
 import dev.semel.lab.services.Service;
 import dev.semel.lab.services.ServiceCommand;
 import dev.semel.processes.JavaProcess;
@@ -9,10 +10,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** Service processes on this machine, each with its data and its log in one folder. */
@@ -46,7 +50,7 @@ public final class ServiceProcesses implements AutoCloseable {
 
   private final Path folder;
   private final boolean light;
-  private final boolean thirdParties;
+  private final Set<Service> thirdParties = EnumSet.noneOf(Service.class);
   private final Map<Service, Running> running = new ConcurrentSkipListMap<>();
 
   /**
@@ -58,7 +62,14 @@ public final class ServiceProcesses implements AutoCloseable {
   public ServiceProcesses(Path folder, boolean light, boolean thirdParties) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.light = light;
-    this.thirdParties = thirdParties;
+    if (thirdParties) {
+      Stream.of(Service.values()).filter(Service::mayBeThirdParty).forEach(this::makeThirdParty);
+    }
+  }
+
+  /** Call it before that service starts. */
+  void makeThirdParty(Service service) {
+    thirdParties.add(service);
   }
 
   /** A service process's entry point. */
@@ -90,7 +101,11 @@ public final class ServiceProcesses implements AutoCloseable {
   }
 
   boolean isThirdParty(Service service) {
-    return thirdParties && service.mayBeThirdParty();
+    return thirdParties.contains(service);
+  }
+
+  boolean isUnfenced(Action action) {
+    return action != Action.NONE && thirdParties.contains(Service.of(action));
   }
 
   /** Waits until each answers, or throws with the output of one that has exited. */

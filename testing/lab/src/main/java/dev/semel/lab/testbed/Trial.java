@@ -56,7 +56,8 @@ public final class Trial {
     List<RecordSource> services = bed.services().allRecords();
     List<RecordSource> sources = Stream.concat(Stream.of(load), services.stream()).toList();
     try (Audit audit =
-            new Audit(List.of(load), services, bed.hasThirdParties(), workload.patience, true);
+            new Audit(
+                List.of(load), services, bed.services()::isUnfenced, workload.patience, true);
         ClusterAdmin operator = new ClusterAdmin(bed.cluster().file())) {
       long beganMicros = WallClock.micros();
       if (workload.preload) {

@@ -1,6 +1,7 @@
 package dev.semel.lab.testbed;
 
 import dev.semel.lab.audit.Audit;
+import dev.semel.lab.record.RestoreStep;
 import dev.semel.lab.record.RunDescription;
 import dev.semel.lab.record.WallClock;
 import dev.semel.lab.report.Gauges;
@@ -50,6 +51,11 @@ public final class TrialContext {
   /** Has the load offer a multiple of its rate from now on. */
   public void pace(double multiple) throws IOException {
     audit.pace(multiple);
+  }
+
+  /** Asks the load for a step of a restore, and says whether it has reached it. */
+  public boolean reach(RestoreStep step) throws IOException {
+    return audit.reach(step);
   }
 
   /** Ends the load in a second or two, for a script that cannot tell how long it will take. */

@@ -40,7 +40,7 @@ final class AuditCost {
     var run =
         new RunDescription(
             RunDescription.Phase.DONE, 1, 1, 0, 60, CUSTOMERS, 1, false, 0, List.of());
-    AuditChecks checks = new AuditChecks(run, false);
+    AuditChecks checks = new AuditChecks(run, _ -> false);
     long cpuMicros = 0;
     for (int page = 0; page < WARM_UP_PAGES + MEASURED_PAGES; page++) {
       cpuMicros = page == WARM_UP_PAGES ? RecordServer.cpuMicros() : cpuMicros;
@@ -49,7 +49,7 @@ final class AuditCost {
     double micros =
         (double) (RecordServer.cpuMicros() - cpuMicros) / MEASURED_PAGES / ORDERS_A_PAGE;
     System.out.printf("%.2f us an order; %,d orders are open%n", micros, checks.outstanding());
-    outage(new AuditChecks(run, false));
+    outage(new AuditChecks(run, _ -> false));
   }
 
   private static void outage(AuditChecks checks) {

@@ -8,6 +8,7 @@ import dev.semel.lab.record.ClientRecord.Status;
 import dev.semel.lab.record.LedgerRecord;
 import dev.semel.lab.record.LedgerRecord.Answer;
 import dev.semel.lab.record.OrderNumber;
+import dev.semel.lab.record.RestoreStep;
 import dev.semel.lab.record.RunDescription;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -88,6 +89,10 @@ final class Records {
             tick(), ticket, micros - 10_000, ending, shownVersion, status, digest));
   }
 
+  void reach(RestoreStep step) {
+    add(new ClientRecord.Reached(tick(), step));
+  }
+
   void clientSees(long newView) {
     clientSees(0, newView);
   }
@@ -144,7 +149,7 @@ final class Records {
     AuditChecks checks =
         new AuditChecks(
             new RunDescription(RunDescription.Phase.DONE, 1, 10, 0, 60, 1, 1, false, 1, List.of()),
-            thirdParties);
+            action -> thirdParties && action.mayGoToThirdParty());
     checks.setClockSlack(clockSlackMicros);
     for (Object record : records) {
       ByteBuffer bytes = ByteBuffer.allocate(64);
