@@ -365,28 +365,6 @@ paths:
         "204": { description: The node will take the map if it is newer. }
         default: { $ref: "#/components/responses/Problem" }
 
-  /v1/cluster/recover:
-    post:
-      operationId: recoverGroups
-      tags: [Node]
-      summary: Let groups go on at this node although commits may be lost
-      description: Used by `semel recover`. A replica that does not wait for it ignores it.
-      security: [{ operatorToken: [] }]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [groups, logs, atMillis]
-              properties:
-                groups: { type: array, minItems: 1, items: { type: integer, minimum: 0 } }
-                logs: { type: object, description: "For each group, by number, the `epoch` and the `lastEntry` of the log to go on from, the last `commonEntry` that the lost history holds too, and the `leastEpoch` to jump to." }
-                keep: { type: integer, description: The node whose log ends a stop for a lost commit. Absent to go on from copies. }
-                atMillis: { type: integer, format: int64, description: "When the decision was taken, since 1970. Within 10 minutes of the node's clock." }
-      responses:
-        "204": { description: The replicas have been told. }
-        default: { $ref: "#/components/responses/Problem" }
   /v1/bars:
     post:
       operationId: exchangeBars
@@ -640,8 +618,6 @@ components:
         disk: { type: string, description: The identity of its data folder. }
         listens: { $ref: "#/components/schemas/Node" }
         mapVersion: { type: integer, format: int64 }
-        restoredMillis: { type: integer, format: int64, description: "When the latest restore from copies that it knows of took place, since 1970; or 0." }
-        clockMillis: { type: integer, format: int64, description: "The node's wall clock, since 1970." }
         groupCount: { type: integer }
         nodeCount: { type: integer }
         nodes:
@@ -689,7 +665,6 @@ components:
             op: { type: integer, format: int64 }
             olderNode: { type: integer }
             newerNode: { type: integer }
-        log: { type: object, description: "An outline of the replica's log, which `semel recover` compares with the others." }
     PrimaryReport:
       type: object
       description: Only at the primary.

@@ -26,7 +26,8 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [Noticing a dead primary without election storms](failure-detection.md)
 - [Old, damaged and empty disks](old-and-empty-disks.md)
 - [Copied folders, late holders and lost commits](copies-and-late-holders.md). *Its rule for a majority of copies was replaced* by [moved folders](moved-folders.md).
-- [Moved folders, and what a copy proves](moved-folders.md)
+- [Moved folders, and what a copy proves](moved-folders.md). *Its rule for a majority of copies was replaced* by the next page's.
+- [Deleting `semel recover`, and copies that never go on by themselves](deleting-recover.md)
 - [Catching up](catching-up.md)
 - [The cluster map, and founding](cluster-map.md)
 - [Placing groups on nodes](placement.md)

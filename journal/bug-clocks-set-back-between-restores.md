@@ -1,6 +1,6 @@
 # Clocks that go back between two restores let a left-out node empty the cluster
 
-Open.
+Fixed by [deleting `semel recover`](deleting-recover.md). The rest of this page describes that command, and its tests are gone with it.
 
 **Found by** a model, while fixing [the same for the operator's clock](bug-fast-clock-lets-a-left-out-node-empty-the-cluster.md).
 

@@ -1,6 +1,6 @@
 # On nearly full disks, a restore from copies of different ages waits
 
-Open. Only the message is fixed.
+Fixed by [deleting `semel recover`](deleting-recover.md). The rest of this page describes that command, and its tests are gone with it.
 
 **Found by** a model, testing from outside.
 

@@ -1,6 +1,6 @@
 # `recover keep` cannot keep a log on a node that the map lacks
 
-Open. Only the message is fixed.
+Fixed by [deleting `semel recover`](deleting-recover.md). The rest of this page describes that command, and its tests are gone with it.
 
 **Found by** a model, testing from outside.
 

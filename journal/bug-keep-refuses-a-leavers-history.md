@@ -1,6 +1,6 @@
 # `recover keep` refused the history of a node that had just been swapped out
 
-Fixed for a node that has left. Open for one that was joining.
+Fixed by [deleting `semel recover`](deleting-recover.md). The rest of this page describes that command, and its tests are gone with it.
 
 **Found by** a model, testing from outside.
 

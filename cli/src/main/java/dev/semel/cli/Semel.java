@@ -32,7 +32,6 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       StatusCommand.class,
       NodesCommand.class,
-      RecoverCommand.class,
       InspectCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,

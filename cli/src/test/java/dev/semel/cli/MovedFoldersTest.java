@@ -26,11 +26,14 @@ class MovedFoldersTest extends CopiedFoldersTest {
   }
 
   @Test
-  void twoOfThreeFoldersCanMoveAtOnce() throws Exception {
+  void twoCopiesOfThreeWaitUntilOneGoesBackToItsOriginal() throws Exception {
     ClusterStatus before = cluster.configure(SMALL, 3).startAll();
     add();
     moveToACopy(1, 2);
+
     start(1, 2);
+    cluster.await(it -> it.stalledBy(StalledGroup.COPIES).size() == it.groups().size());
+    goBack(1);
 
     assertThat(disks(cluster.await(ClusterStatus::healthy))).isEqualTo(disks(before));
     assertThat(add().text()).isEqualTo("2");
@@ -46,10 +49,8 @@ class MovedFoldersTest extends CopiedFoldersTest {
 
     awaitStall(StalledGroup.COPIES);
     assertThat(Run.on(cluster, "status").exitedWith(1).out())
-        .contains("0 serve", "semel recover copies")
+        .contains("0 serve", "semel backup import", "semel restore")
         .doesNotContain("go back");
-    Run.on(cluster, "recover", "copies", "--without", String.valueOf(others[3])).succeeded();
-    assertThat(add().text()).isEqualTo("2");
   }
 
   @Test
@@ -61,14 +62,17 @@ class MovedFoldersTest extends CopiedFoldersTest {
     cluster.await(it -> it.groups().stream().allMatch(group -> group.copies().size() == 3));
     assertThat(Run.on(cluster, "status").exitedWith(1).out()).contains("First stop every node");
 
-    for (int node = 1; node <= 2; node++) {
-      cluster.node(node).kill();
-      Folders.delete(cluster.data(node));
-      Files.move(backup(node), cluster.data(node));
-      start(node);
-    }
+    goBack(1);
+    goBack(2);
     assertThat(disks(cluster.await(ClusterStatus::healthy))).isEqualTo(disks(before));
     assertThat(add().text()).isEqualTo("2");
+  }
+
+  private void goBack(int node) throws Exception {
+    cluster.node(node).kill();
+    Folders.delete(cluster.data(node));
+    Files.move(backup(node), cluster.data(node));
+    start(node);
   }
 
   /** Stops the nodes and leaves each a copy, with its original files as its backup. */

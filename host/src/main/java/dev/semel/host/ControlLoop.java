@@ -160,10 +160,6 @@ final class ControlLoop {
         });
   }
 
-  void onRestore(long wallMillis) {
-    loop.execute(() -> failureDetector.onRestore(wallMillis));
-  }
-
   void handOverAll() {
     healthMonitor.stop();
   }

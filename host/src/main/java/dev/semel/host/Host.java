@@ -30,7 +30,6 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.MessageCodec;
 import dev.semel.vsr.port.StoredReplica;
-import dev.semel.vsr.recovery.RestorePoint;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -76,7 +75,11 @@ public final class Host implements AutoCloseable {
             lifecycle.bind(ports.writers()), lifecycle.bind(ports.highPriority()), settings);
     TimedTasks reads = new TimedTasks(lifecycle.bind(ports.readers()), ports.log().nanoTime());
     rollbackDetector =
-        new RollbackDetector(replay.positions(), replay.peerChecks(), replay.restoredMillis());
+        new RollbackDetector(
+            replay.positions(),
+            replay.peerChecks(),
+            replay.restoredMillis(),
+            found.replicas().isEmpty());
     groupLoops =
         new GroupLoops(
             cluster,
@@ -149,32 +152,6 @@ public final class Host implements AutoCloseable {
    */
   public DurablePosition position() {
     return started ? log.position() : DurablePosition.NONE;
-  }
-
-  /**
-   * Lets a group continue from its newest copy, if this node's replica has reached that copy's
-   * epoch and knows no primary.
-   *
-   * @param wallMillis the time of the operator's command, the same for every node
-   */
-  public void acceptCopy(int group, RestorePoint newest, long wallMillis) {
-    log.shared().raiseVersion(); // Earlier releases cannot read the record of a restore.
-    control.onRestore(wallMillis);
-    groupLoops.on(group, local -> local.acceptCopy(newest, wallMillis));
-  }
-
-  /** The time of the latest restore from copies that this node knows of, or 0. */
-  public long restoredMillis() {
-    return rollbackDetector.restoredMillis();
-  }
-
-  /**
-   * Restarts a replica that stopped because a commit was lost. The log of {@code keptNode} is kept;
-   * every other node drops its replica and copies that log. Call this on the kept node last.
-   */
-  public void resolveDivergence(int group, int keptNode, RestorePoint kept, long wallMillis) {
-    log.shared().raiseVersion();
-    groupLoops.on(group, local -> local.resolveDivergence(keptNode, kept, wallMillis));
   }
 
   /**

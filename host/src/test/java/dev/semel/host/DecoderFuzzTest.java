@@ -19,8 +19,6 @@ import dev.semel.storage.DamagedDisk;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
-import dev.semel.vsr.log.EntryId;
-import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
@@ -65,12 +63,8 @@ class DecoderFuzzTest {
               new Provenance(
                   false,
                   VIEW,
-                  1_800_000_000_000L,
-                  new EntryId(VIEW, 39),
-                  new EntryId(VIEW, 37),
                   new Divergence(40, 1, 300),
                   List.of(new Provenance.ViewStart(7, VIEW)))),
-          new LogRecord.Left(62, MEMBERS.restoredIn(70, 1_800_000_000_000L)),
           new LogRecord.Left(63, MEMBERS));
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -86,13 +80,10 @@ class DecoderFuzzTest {
             new Message.PrepareNack(VIEW, end, 1001),
             new Message.StartViewChange(VIEW, VIEW + 2),
             new Message.Announce(VIEW, 0b10110),
-            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4, 0),
-            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false, VIEW << 4, 1L << 40),
+            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false),
             new Message.Abstain(VIEW),
             new Message.CopyReport(VIEW, 42, VIEW - 1),
-            new Message.Vouch(VIEW, -1),
-            new Message.CommitPoint(VIEW, 40, VIEW - 1, LogTimeline.FIRST),
-            new Message.CommitPoint(VIEW, 40, VIEW - 1, new LogTimeline(1L << 40, 2)),
+            new Message.CommitPoint(VIEW, 40, VIEW - 1),
             new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
             new Message.GetEntries(VIEW, end),
             new Message.Entries(VIEW, ENTRIES),

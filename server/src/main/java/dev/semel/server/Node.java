@@ -9,7 +9,6 @@ import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.admin.MapKeeper;
 import dev.semel.server.admin.NodeStatus;
 import dev.semel.server.admin.OperatorClient;
-import dev.semel.server.admin.RecoveryRoutes;
 import dev.semel.server.api.Api;
 import dev.semel.server.api.ClusterAccess;
 import dev.semel.server.api.Router;
@@ -205,7 +204,7 @@ public final class Node {
     Router router = new Router(tokens);
     new Api(hostAccess, credentials == null ? null : credentials.clientTls()).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
-    new RecoveryRoutes(supervisor::host, maps::map, System::currentTimeMillis).addTo(router);
+
     new BarRoutes(bars, maps::map, threads.bulk()).addTo(router);
     HttpServer.start(
         threads.workers(),

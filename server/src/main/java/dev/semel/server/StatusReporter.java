@@ -63,8 +63,6 @@ final class StatusReporter {
         map == null ? null : map.cluster(),
         HexFormat.of().toHexDigits(now.disk()),
         map == null ? 0 : map.version(),
-        host == null ? 0 : host.restoredMillis(),
-        System.currentTimeMillis(),
         map == null ? 0 : map.groups(),
         map == null ? 0 : map.nodes().size(),
         map == null ? List.of() : map.nodesAround(self.id()),
@@ -100,8 +98,7 @@ final class StatusReporter {
         replica.op(),
         replica.commit(),
         opened,
-        replica.divergence(),
-        replica.log());
+        replica.divergence());
   }
 
   private List<String> warnings(HostStatus now, @Nullable ClusterMap map) {

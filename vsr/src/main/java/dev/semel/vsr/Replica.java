@@ -27,7 +27,6 @@ import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.message.Message.StartViewChange;
-import dev.semel.vsr.message.Message.Vouch;
 import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.ReplicaHost.Health;
@@ -35,10 +34,8 @@ import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
 import dev.semel.vsr.recovery.DivergenceDetector;
 import dev.semel.vsr.recovery.EpochCatchUp;
-import dev.semel.vsr.recovery.LogOutline;
 import dev.semel.vsr.recovery.Recovery;
 import dev.semel.vsr.recovery.RepairServer;
-import dev.semel.vsr.recovery.RestorePoint;
 import dev.semel.vsr.recovery.Retirement;
 import dev.semel.vsr.recovery.Stopped;
 import dev.semel.vsr.state.ReplicaLog;
@@ -105,40 +102,21 @@ public final class Replica {
    */
   public boolean awaitsAbsentMember() {
     return role() instanceof ViewChange
-        && !state.vouches()
+        && !state.isWitness()
         && !state.isRestartWaitOver()
         && members().slots().stream()
             .anyMatch(it -> state.host.healthOf(it) == Health.DOWN && !state.host.isReplaced(it));
   }
 
-  public LogOutline outline() {
-    return LogOutline.of(state);
-  }
-
   /**
-   * An operator accepts this log, although it may lack commits. It counts in view changes again.
-   * The group next starts a view from a log that reaches the point's last entry, marks the restore
-   * in it and jumps to {@code restoreView}, on the timeline of {@code wallMillis}.
-   */
-  public void restore(long restoreView, long wallMillis, RestorePoint point) {
-    state.setProvenance(
-        state
-            .provenance()
-            .restoredAt(restoreView, wallMillis, point.lastEntry(), point.commonEntry()));
-    roles.recover();
-    roles.advance();
-  }
-
-  /**
-   * Whether a snapshot at this checkpoint would take the log forward. After a restore, a longer log
-   * may be of the history that was given up, and then has an earlier view, epoch or timeline.
+   * Whether a snapshot at this checkpoint would take the log forward. A longer log with an earlier
+   * view or epoch is of a history that has diverged from this one.
    */
   public boolean canInstall(Checkpoint checkpoint) {
     return !(role() instanceof Primary || role() instanceof Stopped)
         && checkpoint.op() > log.commit()
         && checkpoint.view() >= log.commitView()
-        && checkpoint.members().epoch() >= log.members().epoch()
-        && !log.members().gaveUp(checkpoint.members());
+        && checkpoint.members().epoch() >= log.members().epoch();
   }
 
   public boolean isRecovering() {
@@ -177,17 +155,10 @@ public final class Replica {
     }
     switch (message) {
       case CommitPoint point -> onCommitPoint(from, point);
-      // A Diverged message that was sent before an operator chose this log must not stop the
-      // replica again.
-      case Diverged news ->
-          roles.stopIfProved(state.pendingRestoreView() == 0 ? news.proof() : null);
+      case Diverged news -> roles.stopIfProved(news.proof());
       case RecoveryRequest request -> onRecoveryRequest(from, request);
       case RecoveryResponse response -> onRecoveryResponse(from, response);
-      case Vouch vouch -> {
-        if (role() instanceof Recovery recovery) {
-          recovery.onVouch(from, vouch);
-        }
-      }
+
       case GetCommitted request when serves(from) -> repairs.onGetCommitted(from, request);
       case GetCommitted _ -> repairs.sendRecoveryResponse(from, RepairServer.UNASKED);
       case Committed committed -> onCommitted(from, committed);
@@ -258,7 +229,7 @@ public final class Replica {
     if (role() instanceof Stopped) {
       return;
     }
-    if (role() instanceof Recovery || (isWaitingCopy() && !state.votes())) {
+    if (role() instanceof Recovery) {
       detector.offer();
     }
     if (!state.votes()) {
@@ -343,18 +314,11 @@ public final class Replica {
     roles.stopIfProved(detector.onCommitPoint(from, point));
     if (role() instanceof Stopped stopped) {
       stopped.tell(from);
-    } else if (isWaitingCopy() && point.op() > log.commit() && catchUp.isSource(point.view())) {
-      // The newest copy may have members that the older ones have never heard of.
-      catchUp.request(from);
     }
   }
 
   private void noteIfCutOff() {
     state.noteIfCutOff(role() instanceof Backup backup && backup.lacksCommits());
-  }
-
-  private boolean isWaitingCopy() {
-    return state.isCopy() && primary() == null;
   }
 
   private void onFetchSnapshot(Member from, FetchSnapshot advice) {
@@ -366,7 +330,7 @@ public final class Replica {
   }
 
   private void onRecoveryRequest(Member from, RecoveryRequest request) {
-    repairs.onRecoveryRequest(from, request);
+    repairs.sendRecoveryResponse(from, request.nonce());
     // A primary that sends a recovery request has restarted and cannot lead this view, so its
     // backups pre-vote at once.
     if (request.view() == state.view()
@@ -377,9 +341,7 @@ public final class Replica {
   }
 
   private void onRecoveryResponse(Member from, RecoveryResponse response) {
-    if (state.members().gaveUp(response.members())) {
-      detector.offerTo(from);
-    } else if (retirement.isGrantedBy(response)) {
+    if (retirement.isGrantedBy(response)) {
       state.events.add(new ReplicaEvent.Retired(response.members()));
     } else if (response.members().epoch() > state.members().epoch()) {
       fetchCommitted(from);

@@ -83,11 +83,6 @@ final class Roles {
     return viewEnteredNanos;
   }
 
-  /** Asks the other members about the group again, as after a boot. */
-  void recover() {
-    become(new Recovery(state, bootNonce));
-  }
-
   /** The view's primary has sent a prepare, which ends any view change. */
   void followPrimary() {
     if (role instanceof ViewChange) {
@@ -119,7 +114,7 @@ final class Roles {
     if (newPrimary != null && newPrimary.isWon()) {
       lead(newPrimary);
     } else if (role instanceof Recovery recovery && recovery.isDone()) {
-      state.onRecovered(recovery.needsCopies());
+      state.onRecovered();
       bootView = recovery.highestView();
       if (bootView > state.view()) {
         state.enter(bootView);
@@ -150,8 +145,7 @@ final class Roles {
       long view = state.members().nextViewLedBy(state.self, firstUnusedView);
       enterView(view, "it skips the views that an old disk may have forgotten");
     } else {
-      role =
-          new Primary(state, won.restoreView(), won.restoreMillis(), won.restsOnRestartedDisks());
+      role = new Primary(state, won.restsOnRestartedDisks());
     }
   }
 
@@ -164,7 +158,7 @@ final class Roles {
     // A non-voter has skipped recovery, and must go through it before its first vote.
     if (role instanceof Recovery || !state.votes()) {
       state.enter(view);
-      recover();
+      become(new Recovery(state, bootNonce));
     } else {
       boolean newEpoch = log.members().epoch() > state.members().epoch();
       enterView(view, newEpoch ? "the members changed" : "the log holds its entries");

@@ -2,26 +2,25 @@ package dev.semel.vsr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.vsr.log.Entry;
-import dev.semel.vsr.log.EntryId;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Members;
+import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message.Announce;
-import dev.semel.vsr.message.Message.CopyReport;
+import dev.semel.vsr.message.Message.CommitPoint;
+import dev.semel.vsr.message.Message.Diverged;
 import dev.semel.vsr.message.Message.DoViewChange;
 import dev.semel.vsr.message.Message.Prepare;
 import dev.semel.vsr.message.Message.PrepareOk;
+import dev.semel.vsr.message.Message.RecoveryRequest;
+import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.port.ReplicaSettings;
-import dev.semel.vsr.recovery.RestorePoint;
-import dev.semel.vsr.recovery.RestoreViews;
-import dev.semel.vsr.state.ReplicaLog;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** No host exchanges durable positions here, so a peer never detects an old disk. */
 class OldDiskTest extends Script {
-  private static final long NOW_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
-  private static final long RESTORE_VIEW = RestoreViews.after(0, NOW_MILLIS);
+  private static final long FAR_VIEW = 70L << Integer.SIZE;
 
   private final List<ScriptedNode> all = List.of(a, b, c, d, e);
 
@@ -181,16 +180,26 @@ class OldDiskTest extends Script {
   }
 
   @Test
-  void aMajorityOfMovedFoldersGoesOnBesideAMemberThatKeptRunning() {
+  void aMajorityOfCopiesWaitsThoughAMemberHasKeptRunning() {
     a.append("x");
     runMillis(500);
-    List.of(a, b, c, d).forEach(ScriptedNode::restartAsCopy);
-    runMillis(1_000);
+
+    List.of(a, b, c).forEach(ScriptedNode::restartAsCopy);
+    runMillis(300_000);
+
+    assertThat(all).allMatch(node -> node.primaryLog == null);
+  }
+
+  @Test
+  void everyFolderCanMoveOneAtATime() {
+    a.append("x");
+    for (ScriptedNode node : all) {
+      node.restartAsCopy();
+      runMillis(2_000);
+    }
 
     assertThat(primary().committed()).containsExactly("x");
     assertThat(all).noneMatch(node -> node.replica.provenance().copy());
-    assertThat(primary().replica.log().between(0, primary().replica.log().commit()))
-        .noneMatch(Entry::followsRestore);
   }
 
   @Test
@@ -204,78 +213,79 @@ class OldDiskTest extends Script {
   }
 
   @Test
-  void aMajorityOfCopiesWaitsForTheLogOfEveryMember() {
+  void aReplicaTakesNoSnapshotOfALongerLogInAnEarlierEpoch() {
+    Members before = a.replica.members();
+    ScriptedNode learner = addNode();
+    a.replica.primaryRole().setLearner(learner.self);
     runMillis(500);
-    cutOff(d, e);
-    List<Runnable> rollBacks = List.of(a.snapshotDisk(), c.snapshotDisk());
-    a.append("only at b");
-    rollBacks.forEach(Runnable::run);
-    List.of(a, b, c).forEach(ScriptedNode::restartAsCopy);
-    heal();
-    lose(post -> post.from() == b && post.message() instanceof CopyReport);
+    a.replica.primaryRole().replaceMember(e.self, learner.self);
+    runMillis(500);
+    Replica backup = b.replica;
+
+    assertThat(backup.canInstall(new Checkpoint(100, backup.view(), backup.members()))).isTrue();
+    assertThat(backup.canInstall(new Checkpoint(100, before.firstView() + 50, before))).isFalse();
+  }
+
+  @Test
+  void aReplicaWhoseViewIsAheadOfItsLogsEpochBootsAsACopyAndCatchesUp() {
+    a.append("x");
+    c.storeView(FAR_VIEW, 0, 0);
+    settle();
+
+    c.restart();
+    assertThat(c.replica.provenance().copy()).isTrue();
+    List.of(a, b).forEach(ScriptedNode::restart);
+    runMillis(5_000);
+    primary().append("y");
+    runMillis(500);
+
+    assertThat(c.committed()).containsExactly("x", "y");
+    assertThat(c.replica.provenance().copy()).isFalse();
+  }
+
+  @Test
+  void copiesThatAnEarlierReleaseHadBegunToRecoverAreStillCopies() {
+    all.forEach(node -> node.storeProvenance(new Provenance(false, FAR_VIEW, null, List.of())));
+    all.forEach(ScriptedNode::restart);
     runMillis(100_000);
-    assertThat(all).allMatch(node -> node.primaryLog == null);
 
+    assertThat(all).allMatch(node -> node.primaryLog == null && node.replica.provenance().copy());
+  }
+
+  @Test
+  void aBootIgnoresAnAnswerWhoseViewIsOutsideItsEpoch() {
+    b.restart();
+    lose(post -> post.to() == b);
+    runMillis(10);
+    long nonce = sentBy(b, RecoveryRequest.class).getLast().nonce();
+
+    b.replica.onMessage(
+        c.self, new RecoveryResponse(FAR_VIEW, nonce, c.replica.members(), true, false));
     heal();
-    runMillis(15_000);
-    assertThat(primary().committed()).containsExactly("only at b");
+    runMillis(1_000);
+
+    assertThat(b.replica.primary()).isEqualTo(a.self);
   }
 
   @Test
-  void copiesGoOnFromTheNewestOnceAnOperatorSaysSo() {
-    List<Runnable> rollBacks =
-        List.of(a, b, c, d).stream().map(ScriptedNode::snapshotDisk).toList();
-    a.append("only in the newest copy");
-    rollBacks.forEach(Runnable::run);
-    all.forEach(ScriptedNode::restartAsCopy);
-    runMillis(300_000);
-    assertThat(all).allMatch(node -> node.primaryLog == null);
+  void aLaterEpochAloneProvesThatALongerLogOfTheEpochBeforeWasLost() {
+    long op = a.append("x");
+    a.append("y");
 
-    for (ScriptedNode node : all) {
-      node.replica.restore(RESTORE_VIEW, NOW_MILLIS, wholeLogOf(e));
-      runMillis(3_000);
-    }
+    a.replica.onMessage(b.self, new CommitPoint(FAR_VIEW, op, a.replica.view()));
 
-    assertThat(primary().committed()).containsExactly("only in the newest copy");
-    assertRestored();
-  }
-
-  private static RestorePoint wholeLogOf(ScriptedNode node) {
-    EntryId last = node.replica.outline().last();
-    return new RestorePoint(node.replica.members().epoch(), last, last, 0);
+    assertThat(a.replica.provenance().divergence()).isNotNull();
   }
 
   @Test
-  void theMarkAndTheJumpSurviveAPowerCutAfterAnyNumberOfMessages() {
-    for (int delivered = 0; delivered < 200; delivered++) {
-      OldDiskTest group = new OldDiskTest();
-      int[] left = {delivered};
-      group.all.forEach(ScriptedNode::restartAsCopy);
-      RestorePoint newest = wholeLogOf(group.a);
-      group.all.forEach(node -> node.replica.restore(RESTORE_VIEW, NOW_MILLIS, newest));
-      group.lose(_ -> left[0]-- <= 0);
-      group.runMillis(200);
-      group.heal();
-      group.all.forEach(ScriptedNode::restart);
-      group.runMillis(2_000);
+  void aStoppedReplicaTellsANonMemberThatShowsItsCommits() {
+    ScriptedNode stray = addNode();
+    a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));
 
-      group.assertRestored();
-    }
-  }
+    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0));
+    settle();
 
-  @Test
-  void aLaterRestoreOfTheSameCopyJumpsHigher() {
-    long epochsLater = (long) (Members.epochOf(RESTORE_VIEW) + 5) << Integer.SIZE;
-
-    assertThat(RestoreViews.after(0, NOW_MILLIS + 1_000)).isGreaterThan(RESTORE_VIEW + 1_000_000);
-    assertThat(RestoreViews.after(0, NOW_MILLIS + 7_200_000)).isGreaterThan(epochsLater);
-    assertThat(RestoreViews.after(epochsLater, 0)).isGreaterThan(epochsLater);
-  }
-
-  private void assertRestored() {
-    ReplicaLog log = primary().replica.log();
-    assertThat(log.between(0, log.commit())).anyMatch(Entry::followsRestore);
-    assertThat(primary().primaryLog.view()).isGreaterThanOrEqualTo(RESTORE_VIEW);
+    assertThat(stray.replica.provenance().divergence()).isNotNull();
   }
 
   /** Commits "x" at a, b and c alone. Then all are down, and the disk of c has forgotten it. */

@@ -43,19 +43,6 @@ class RestartWaitTest extends Script {
   }
 
   @Test
-  void aCopyThatBootedBesideAMajorityOfOriginalsReportsOnceTheyAreTooFew() {
-    a.append("x");
-    runMillis(500);
-    lose(post -> post.to() == c && post.message() instanceof Prepare);
-    c.restartAsCopy();
-    runMillis(500);
-    List.of(a, b).forEach(ScriptedNode::restartAsCopy);
-    heal();
-    runMillis(10_000);
-    assertThat(primary().committed()).containsExactly("x");
-  }
-
-  @Test
   void membersThatWereCutOffDoNotVouchForAnOldDisk() {
     commitBehindASplitAndRollBack(c);
     assertGroupAwaitsHolders(c, a, b);
@@ -109,10 +96,12 @@ class RestartWaitTest extends Script {
   }
 
   @Test
-  void membersThatWereCutOffDoNotVouchForCopies() {
+  void oldCopiesWaitBesideMembersThatWereCutOff() {
     commitBehindASplitAndRollBack(a, b, c);
+
     List.of(a, b, c).forEach(ScriptedNode::restartAsCopy);
     runMillis(200_000);
+
     assertNoPrimary();
   }
 
@@ -171,7 +160,6 @@ class RestartWaitTest extends Script {
   }
 
   @Test
-  @ExpectedToFail("Known issue: copies-beside-a-running-member")
   void copiesThatLackACommitWaitThoughTheRunningMembersSawThemStop() {
     // The three are seen to stop, and then run again where the other two do not hear them.
     crash(a, b, c);
@@ -180,8 +168,9 @@ class RestartWaitTest extends Script {
     List<ScriptedNode> running = List.of(d, e);
     lose(post -> running.contains(post.from()) != running.contains(post.to()));
     List.of(a, b, c).forEach(ScriptedNode::restart);
-    runMillis(62_000);
+    runMillis(90_000);
     primary().append("x");
+    assertThat(primary().committed()).containsExactly("x");
     rollBacks.forEach(Runnable::run);
     List.of(a, b, c).forEach(ScriptedNode::restartAsCopy);
     heal();

@@ -2,7 +2,6 @@ package dev.semel.vsr;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.semel.base.ByteWriter;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
@@ -191,12 +190,6 @@ public final class ScriptedNode implements ReplicaHost {
   public long storeView(long view, long commit, long commitView) {
     writes.add(new Write(null, view, commit));
     return writes.size();
-  }
-
-  /** Names the op, so that a test can tell which entries a restore took for common. */
-  @Override
-  public byte[] summarize(long op, List<Entry> entries) {
-    return new ByteWriter().varint(op).toArray();
   }
 
   @Override

@@ -158,7 +158,7 @@ final class Specimen implements AutoCloseable {
   /** Starts the nodes on what {@link #write} left, and checks that all of it is there. */
   void checkEverything() throws Exception {
     for (int id : nodes) {
-      readdress(id);
+      readdress(cluster, id);
       cluster.start(id);
     }
     for (int page = 0; page < PAGES; page++) {
@@ -216,7 +216,7 @@ final class Specimen implements AutoCloseable {
   }
 
   /** The stored map names the ports that the nodes had when it was written. */
-  private void readdress(int id) throws Exception {
+  static void readdress(LocalCluster cluster, int id) throws Exception {
     try (DataFolder data = DataFolder.openExisting(cluster.data(id))) {
       ClusterMap map = data.readMap().orElseThrow().map();
       data.writeMap(

@@ -40,8 +40,8 @@ public sealed interface LogRecord {
   record Copied() implements LogRecord {}
 
   /**
-   * The time of the latest restore that this disk knows of. Durable positions recorded before that
-   * restore are forgotten, because they may name writes that the restore discarded.
+   * When an earlier release's {@code semel recover} last let the cluster go on from copies. A node
+   * that it left out has an earlier time, and holds writes that the others gave up.
    */
   record Restored(long wallMillis) implements LogRecord {}
 

@@ -94,7 +94,7 @@ public final class Replay {
     return ownChecks;
   }
 
-  /** The time of the latest restore that this disk knows of, or 0. */
+  /** See {@link Restored}; 0 if the data never went through that command. */
   public long restoredMillis() {
     return restoredMillis;
   }

@@ -45,13 +45,16 @@ public final class RollbackDetector {
 
   private final Map<Long, Admitted> disks = new ConcurrentSkipListMap<>();
 
+  private final boolean bootedEmpty;
   private volatile long restoredMillis;
   private volatile boolean checkedByAll;
 
   public RollbackDetector(
       Collection<DurablePosition> remembered,
       Collection<DurablePosition> checks,
-      long restoredMillis) {
+      long restoredMillis,
+      boolean bootedEmpty) {
+    this.bootedEmpty = bootedEmpty;
     remembered.forEach(it -> disks.put(it.disk(), new Admitted(it, DurablePosition.NONE)));
     for (DurablePosition check : checks) {
       Admitted admitted = disks.get(check.disk());
@@ -62,18 +65,20 @@ public final class RollbackDetector {
     this.restoredMillis = restoredMillis;
   }
 
-  /** The time of the latest restore that this node knows of, or 0. */
+  /** See {@link LogRecord.Restored}; 0 if the data never went through that command. */
   public long restoredMillis() {
     return restoredMillis;
   }
 
   /**
-   * Forgets every position, because an operator has accepted older disks and they must not be
-   * reported as rolled back.
+   * Whether a peer with this {@link #restoredMillis} has this disk's history. A disk that booted
+   * with no replica has none of its own, and takes the latest that it hears of.
    */
-  public void forgetAtRestore(long wallMillis) {
-    restoredMillis = wallMillis;
-    disks.clear();
+  public boolean joinsHistory(long peerRestoredMillis) {
+    if (bootedEmpty && peerRestoredMillis > restoredMillis) {
+      restoredMillis = peerRestoredMillis;
+    }
+    return peerRestoredMillis == restoredMillis;
   }
 
   /** Records a frame's durable position, and returns whether the frame may be acted on. */

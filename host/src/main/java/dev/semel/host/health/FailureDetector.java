@@ -20,16 +20,21 @@ import dev.semel.host.wire.FrameSender;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.vsr.log.Member;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges heartbeats with the nodes that share a group with this one, and decides which of them
  * are up. It runs on the control loop.
  */
 public final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
   public static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(50);
 
   /**
@@ -85,6 +90,7 @@ public final class FailureDetector {
   private final PositionRecorder recorder;
   private final Ticker clock;
   private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final Set<Integer> strangers = new HashSet<>();
   private Set<Integer> wanted = Set.of();
 
   public FailureDetector(
@@ -116,22 +122,11 @@ public final class FailureDetector {
     peers.entrySet().removeIf(node -> !nodes.contains(node.getKey()) && !isAsking(node.getValue()));
   }
 
-  /** Learns of an operator's restore, from the command or from a peer. */
-  public void onRestore(long wallMillis) {
-    if (wallMillis > rollbackDetector.restoredMillis()) {
-      rollbackDetector.forgetAtRestore(wallMillis);
-      log.append(List.of(new Restored(wallMillis)));
-    }
-  }
-
   public void onHeartbeat(Envelope envelope, Heartbeat heartbeat) {
-    onRestore(heartbeat.restoredMillis());
-    // Ignore the position that a peer remembers if the peer has missed a restore, or every restored
-    // disk would look rolled back.
-    DurablePosition remembered =
-        heartbeat.restoredMillis() < rollbackDetector.restoredMillis()
-            ? DurablePosition.NONE
-            : heartbeat.remembered();
+    if (!sharesHistory(envelope.fromNode(), heartbeat)) {
+      return;
+    }
+    DurablePosition remembered = heartbeat.remembered();
     boolean aboutUs = remembered.disk() == log.identity().disk();
     if (aboutUs && !recorder.check(envelope.fromNode(), remembered, heartbeat.rememberedCheck())) {
       lifecycle.endWithBadDisk(
@@ -263,6 +258,22 @@ public final class FailureDetector {
       first = isUp(peer) ? Math.min(first, peer.silentAfterNanos) : first;
     }
     return first;
+  }
+
+  /** A node of another history is a stranger, since every disk would look rolled back to it. */
+  private boolean sharesHistory(int node, Heartbeat heartbeat) {
+    long own = rollbackDetector.restoredMillis();
+    boolean shares = rollbackDetector.joinsHistory(heartbeat.restoredMillis());
+    if (shares && own != heartbeat.restoredMillis()) {
+      log.append(List.of(new Restored(heartbeat.restoredMillis())));
+    } else if (!shares && strangers.add(node)) {
+      LOG.error(
+          "ignoring node {}: an earlier release's `semel recover` left node {} out; stop that node,"
+              + " and start it on an empty data folder",
+          node,
+          own < heartbeat.restoredMillis() ? cluster.self.node() : node);
+    }
+    return shares;
   }
 
   private long allowedSilenceNanos(NodeHealth peer) {

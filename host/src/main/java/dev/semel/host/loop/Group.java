@@ -15,7 +15,6 @@ import dev.semel.host.wire.SnapshotMessage;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.storage.StateStore;
-import dev.semel.vsr.Replica;
 import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Checkpoint;
 import dev.semel.vsr.log.Member;
@@ -23,13 +22,10 @@ import dev.semel.vsr.log.Members;
 import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.Message;
 import dev.semel.vsr.port.StoredReplica;
-import dev.semel.vsr.recovery.RestorePoint;
-import dev.semel.vsr.recovery.RestoreViews;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +63,6 @@ public final class Group
 
   private @Nullable HostedReplica held;
   private @Nullable SnapshotReceiver receiver;
-  private @Nullable SnapshotReceiver unwanted;
 
   /**
    * The group's members when this node dropped its replica; null if it never did, or holds one
@@ -86,9 +81,6 @@ public final class Group
 
   /** The store's copy is being dropped or replaced, so nothing else may begin on it. */
   private boolean replacingStore;
-
-  /** An operator's decision that came while the store's copy was being replaced. */
-  private @Nullable Runnable afterReplacement;
 
   /** The node of the primary that last sent a prepare while this node held no replica. */
   private int inviter;
@@ -131,79 +123,6 @@ public final class Group
 
   public void rememberProvenance(Provenance stored) {
     provenance = stored;
-  }
-
-  public void acceptCopy(RestorePoint point, long wallMillis) {
-    if (held == null) {
-      if (provenance.copy()) {
-        forgetLeavingIf(left -> left.epoch() > point.epoch());
-      }
-      return;
-    }
-    Replica replica = held.replica;
-    if (replica.provenance().divergence() == null
-        && awaits(replica, point)
-        && replica.members().contains(cluster.self)
-        && replica.members().epoch() == point.epoch()) {
-      LOG.warn("group {}: going on from a copy at op {}", number, point.lastEntry().op());
-      held.restore(RestoreViews.after(point, wallMillis), wallMillis, point);
-    }
-  }
-
-  public void resolveDivergence(int keptNode, RestorePoint point, long wallMillis) {
-    // A snapshot that is on its way may be of the history that is given up.
-    unwanted = receiver;
-    boolean keeps = keptNode == cluster.self.node();
-    if (replacingStore && (held == null || keeps)) {
-      afterReplacement = () -> resolveDivergence(keptNode, point, wallMillis);
-      return;
-    }
-    // Every member jumps from the kept log's epoch, whichever history it had.
-    long restoreView = RestoreViews.after(point, wallMillis);
-    Provenance restored =
-        Provenance.ORIGINAL.restoredAt(
-            restoreView, wallMillis, point.lastEntry(), point.commonEntry());
-    if (held == null) {
-      forgetLeavingIf(left -> left.epoch() > point.epoch());
-      if (point.precedesItsEpoch()) {
-        // The kept log's holder may have no vote, and the first view must still mark the restore.
-        setProvenance(restored);
-      }
-      return;
-    }
-    Replica replica = held.replica;
-    // A replica that has not heard of the loss may hold the other log too. One that is installing
-    // a snapshot hears nothing, and may still follow the primary that has stopped.
-    if (replica.provenance().divergence() == null && !replacingStore && !awaits(replica, point)) {
-      return;
-    }
-    if (keeps) {
-      LOG.warn("group {}: going on with this node's log, at op {}", number, replica.log().lastOp());
-      held.restore(restoreView, wallMillis, point);
-    } else {
-      LOG.warn("group {}: dropping this node's replica for that of node {}", number, keptNode);
-      // Record epoch 0 as the one left, so that this disk accepts a snapshot of the kept log
-      // whatever its epoch.
-      drop(new Members(0, replica.members().slots()), restored);
-    }
-  }
-
-  /**
-   * This disk may have left the group in the history that a restore gives up. It would then refuse
-   * the restored log, and keep sending its members to an epoch that nobody holds.
-   */
-  private void forgetLeavingIf(Predicate<Members> givenUp) {
-    if (leftTo != null && givenUp.test(leftTo)) {
-      leftTo = new Members(0, leftTo.slots());
-      executor.write(new Left(number, leftTo), _ -> {});
-    }
-  }
-
-  /** Whether the replica has no primary, and has not been told to go on from this log already. */
-  private static boolean awaits(Replica replica, RestorePoint point) {
-    return replica.primary() == null
-        && !(replica.provenance().restoreView() != 0
-            && replica.provenance().restoredLog().equals(point.lastEntry()));
   }
 
   private void setProvenance(Provenance next) {
@@ -280,9 +199,7 @@ public final class Group
       }
       return;
     }
-    if (message instanceof Message.CommitPoint point) {
-      forgetLeavingIf(left -> point.timeline().gaveUp(left.timeline(), left.epoch()));
-    }
+
     if (message instanceof Message.RecoveryResponse
         || message instanceof Message.CommitPoint
         || message instanceof Message.Diverged) {
@@ -323,9 +240,7 @@ public final class Group
 
   @Override
   public boolean wants(Checkpoint checkpoint) {
-    if (unwanted != null && unwanted.equals(receiver)) {
-      return false;
-    }
+
     if (held == null) {
       // A snapshot of an earlier epoch is unsafe, because this disk dropped the record of its votes
       // in those epochs along with its replica.
@@ -363,11 +278,6 @@ public final class Group
   private void endReplacement(Runnable lastStep) {
     replacingStore = false;
     lastStep.run();
-    Runnable waiting = afterReplacement;
-    afterReplacement = null;
-    if (waiting != null) {
-      waiting.run();
-    }
   }
 
   @Override
@@ -379,10 +289,7 @@ public final class Group
       return;
     }
     boolean copy = replica.replica.provenance().copy();
-    drop(members, copy ? Provenance.ORIGINAL.asCopy() : Provenance.ORIGINAL);
-  }
 
-  private void drop(Members members, Provenance afterwards) {
     close();
     held = null;
     retention.release(number);
@@ -391,7 +298,7 @@ public final class Group
     executor.write(
         new Left(number, members),
         _ -> storeQueue.add(() -> store.drop(number), () -> endReplacement(() -> {})));
-    setProvenance(afterwards);
+    setProvenance(copy ? Provenance.ORIGINAL.asCopy() : Provenance.ORIGINAL);
   }
 
   /**

@@ -35,7 +35,6 @@ import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost.Health;
 import dev.semel.vsr.port.ReplicaSettings;
 import dev.semel.vsr.port.StoredReplica;
-import dev.semel.vsr.recovery.RestorePoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -204,12 +203,6 @@ public final class HostedReplica {
   void onSnapshotInstalled(Checkpoint checkpoint) {
     executor.wake();
     replica.onSnapshotInstalled(checkpoint);
-    afterStep();
-  }
-
-  void restore(long restoreView, long wallMillis, RestorePoint point) {
-    executor.wake();
-    replica.restore(restoreView, wallMillis, point);
     afterStep();
   }
 

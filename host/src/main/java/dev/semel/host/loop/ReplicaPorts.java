@@ -1,15 +1,10 @@
 package dev.semel.host.loop;
 
-import dev.semel.format.Applier;
-import dev.semel.format.EffectId;
-import dev.semel.format.FeatureLevel;
-import dev.semel.format.UnprovedOutcomes;
 import dev.semel.host.disk.LogRecord.Appended;
 import dev.semel.host.disk.LogRecord.Entered;
 import dev.semel.host.disk.LogRecord.Trust;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.KnownCluster;
-import dev.semel.rows.Rows;
 import dev.semel.storage.StateStore;
 import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
@@ -20,8 +15,6 @@ import dev.semel.vsr.port.ReplicaHost;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What a group's replica sees of its node.
@@ -35,7 +28,6 @@ record ReplicaPorts(
     LongSupplier logPosition,
     LongConsumer whenDurable)
     implements ReplicaHost {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaPorts.class);
 
   @Override
   public long nowNanos() {
@@ -81,11 +73,7 @@ record ReplicaPorts(
 
   @Override
   public void send(Member to, Message message) {
-    // A node that does not know a message drops the rest of its frame too.
-    boolean isNew = message instanceof Message.Vouch || message instanceof Message.CopyReport;
-    if (!isNew || cluster.health().featureLevelOf(to) >= FeatureLevel.EFFECT_PAGES) {
-      executor.send(to, message);
-    }
+    executor.send(to, message);
   }
 
   @Override
@@ -101,21 +89,6 @@ record ReplicaPorts(
   @Override
   public void storeProvenance(Provenance provenance) {
     executor.write(new Trust(executor.group, provenance), whenDurable);
-  }
-
-  @Override
-  public byte[] summarize(long op, List<Entry> entries) {
-    Rows rows = store.rows(executor.group);
-    for (UnprovedOutcomes ended : UnprovedOutcomes.after(rows, op, entries)) {
-      String prefix = EffectId.prefix(cluster.id, executor.group, ended.number());
-      LOG.warn(
-          "group {}: check these outcomes with {}, since the history that the restore gives up may"
-              + " have had others: {}",
-          executor.group,
-          ended.destination(),
-          ended.sequences().stream().map(sequence -> prefix + sequence).toList());
-    }
-    return Applier.summarize(rows, op, entries);
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.semel.vsr.commit.Primary;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
-import dev.semel.vsr.recovery.LogOutline;
 import dev.semel.vsr.state.ReplicaLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param primary the primary's node, or -1 if none is known
  * @param learner the node that the primary is bringing up to date, or -1
  * @param divergence why it has stopped, if it has
- * @param log absent until a first snapshot has arrived
  */
 public record GroupStatus(
     int group,
@@ -36,8 +34,7 @@ public record GroupStatus(
     long op,
     long commit,
     @Nullable PrimaryReport report,
-    @Nullable Divergence divergence,
-    @Nullable LogOutline log) {
+    @Nullable Divergence divergence) {
   /** How often each loop publishes the status of its groups. */
   public static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
@@ -66,7 +63,7 @@ public record GroupStatus(
   /** A group whose first snapshot is on its way. */
   public static GroupStatus arriving(int group) {
     return new GroupStatus(
-        group, State.CATCHING_UP, 0, List.of(), List.of(), -1, -1, 0, 0, null, null, null);
+        group, State.CATCHING_UP, 0, List.of(), List.of(), -1, -1, 0, 0, null, null);
   }
 
   /** {@code report} is null unless the replica's engine is running. */
@@ -93,8 +90,7 @@ public record GroupStatus(
         log.lastOp(),
         log.commit(),
         report,
-        replica.provenance().divergence(),
-        replica.outline());
+        replica.provenance().divergence());
   }
 
   private static State stateOf(

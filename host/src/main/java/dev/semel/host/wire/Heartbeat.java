@@ -10,7 +10,7 @@ import dev.semel.host.disk.DurablePosition;
  * @param remembered the latest durable position that the sender knows of the recipient's disk
  * @param vouched the recipient's {@code remembered}, echoed once the sender has checked that its
  *     own disk still holds that position
- * @param restoredMillis the time of the latest restore that the sender knows of, or 0
+ * @param restoredMillis the time in the sender's {@code LogRecord.Restored}, or 0
  * @param heardBoot the recipient's boot, if the sender hears it and takes its messages; else 0
  * @param wantsReplies whether the sender needs the recipient's heartbeats
  * @param assignmentVersion the version of the assignment that the sender follows

@@ -254,6 +254,6 @@ class BalancerTest {
     List<Member> caughtUp = members.stream().filter(member -> member.node() != behind).toList();
     GroupStatus.State state = GroupStatus.State.PRIMARY;
     return new Led(
-        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, report, null, null), rate);
+        new GroupStatus(group, state, 0, members, caughtUp, 1, -1, 0, 0, report, null), rate);
   }
 }

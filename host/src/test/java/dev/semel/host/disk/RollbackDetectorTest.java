@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RollbackDetectorTest {
   private final RollbackDetector detector =
-      new RollbackDetector(List.of(at(1, 100)), List.of(at(1, 90)), 0);
+      new RollbackDetector(List.of(at(1, 100)), List.of(at(1, 90)), 0, false);
 
   @Test
   void anOffsetBelowTheStoredOneIsRejectedInTheSameBoot() {

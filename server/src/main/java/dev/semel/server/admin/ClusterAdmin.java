@@ -12,8 +12,6 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +25,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Looks at a cluster and changes it, from outside. Every method blocks. */
 public final class ClusterAdmin implements AutoCloseable {
@@ -164,15 +161,9 @@ public final class ClusterAdmin implements AutoCloseable {
    */
   public ClusterMap change(UnaryOperator<ClusterMap> change)
       throws IOException, InterruptedException {
-    return change(change, List.of());
-  }
-
-  /** As {@link #change(UnaryOperator)}, but these nodes need not listen at their new addresses. */
-  ClusterMap change(UnaryOperator<ClusterMap> change, List<NodeEntry> givenUp)
-      throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return attempt(change, givenUp);
+        return attempt(change);
       } catch (IOException e) {
         if (attempt == MAX_ATTEMPTS) {
           throw e;
@@ -186,14 +177,13 @@ public final class ClusterAdmin implements AutoCloseable {
     return !status.serving() || (status.healthy() && !status.ready());
   }
 
-  private ClusterMap attempt(UnaryOperator<ClusterMap> change, List<NodeEntry> givenUp)
-      throws IOException {
+  private ClusterMap attempt(UnaryOperator<ClusterMap> change) throws IOException {
     ClusterStatus clusterStatus = clusterStatus();
     ClusterMap next = change.apply(clusterStatus.map());
     if (next.version() == clusterStatus.map().version()) {
       return next;
     }
-    clusterStatus.checkSafe(next, givenUp);
+    clusterStatus.checkSafe(next);
     ClusterStatus.Group authority = clusterStatus.groups().get(MapAuthority.groupIn(next));
     Integer primary = authority.primary();
     if (primary == null) {
@@ -206,16 +196,6 @@ public final class ClusterAdmin implements AutoCloseable {
     return next;
   }
 
-  /**
-   * Gives a map to the nodes that have an older one. After a restore, only a node that the others
-   * have never heard of may have the newest.
-   */
-  void spreadMap(ClusterMap map, ClusterStatus status) {
-    NodeStatus holder =
-        Collections.max(status.answers().values(), comparingLong(NodeStatus::mapVersion));
-    spread(map, holder.node(), status);
-  }
-
   /** Failures do not matter, since nodes also pass maps on by themselves. */
   private void spread(ClusterMap map, int holder, ClusterStatus status) {
     status.answers().values().stream()
@@ -225,51 +205,6 @@ public final class ClusterAdmin implements AutoCloseable {
                 client.refresh(addressOf(node.node(), map), holder, map).exceptionally(_ -> null))
         .toList()
         .forEach(CompletableFuture::join);
-  }
-
-  /** The nodes that answer, and listen where the cluster file lists them. */
-  List<NodeEntry> runningAsListed(ClusterStatus status) {
-    return status.answers().values().stream()
-        .flatMap(node -> Stream.ofNullable(node.listens()))
-        .filter(node -> file.nodes().stream().anyMatch(node::hasAddressesOf))
-        .toList();
-  }
-
-  /** A node that answers at a new address, while another process answers for it at the map's. */
-  Optional<Integer> runningTwice(ClusterStatus status) {
-    Map<Integer, NodeEntry> moved = new TreeMap<>();
-    for (NodeEntry node : runningAsListed(status)) {
-      if (status.map().node(node.id()).filter(it -> !it.hasAddressesOf(node)).isPresent()) {
-        moved.put(node.id(), node);
-      }
-    }
-    List<NodeEntry> oldPlaces =
-        status.map().nodes().stream().filter(node -> moved.containsKey(node.id())).toList();
-    return askStatus(oldPlaces).answers().values().stream()
-        .filter(it -> status.map().cluster().equals(it.cluster()))
-        // Two spellings of an address lead to one process.
-        .filter(it -> !Objects.equals(it.listens(), moved.get(it.node())))
-        .map(NodeStatus::node)
-        .findFirst();
-  }
-
-  /** Sends a recovery decision to each of these nodes, in this order. */
-  void tell(ClusterMap map, Collection<Integer> nodes, RecoveryRoutes.Decision decision)
-      throws IOException {
-    for (int node : nodes) {
-      result(client.recover(addressOf(node, map), decision));
-    }
-  }
-
-  /** Asks the nodes that have answered again, all at once and with no wait for a silent node. */
-  Collection<NodeStatus> askAgain(ClusterStatus status) throws IOException {
-    Responses responses =
-        askStatus(
-            status.answers().keySet().stream().map(it -> addressOf(it, status.map())).toList());
-    if (!responses.unreachable().isEmpty()) {
-      throw new IOException(responses.firstUnreachable());
-    }
-    return responses.answers().values();
   }
 
   /**

@@ -70,17 +70,6 @@ public record ClusterStatus(
         .toList();
   }
 
-  /** A new map of the group's replicas that answer, by node. */
-  Map<Integer, NodeStatus.Group> replicasOf(int group) {
-    Map<Integer, NodeStatus.Group> replicas = new TreeMap<>();
-    for (NodeStatus node : answers.values()) {
-      node.groups().stream()
-          .filter(replica -> replica.group() == group)
-          .forEach(replica -> replicas.put(node.node(), replica));
-    }
-    return replicas;
-  }
-
   /** The groups that are held up for this reason. */
   public List<Group> stalledBy(StalledGroup stall) {
     return groups().stream().filter(group -> group.stall() == stall).toList();
@@ -180,14 +169,7 @@ public record ClusterStatus(
    * throughout. A node gets new addresses only once it runs there.
    */
   public void checkSafe(ClusterMap next) {
-    checkSafe(next, List.of());
-  }
-
-  /** Nodes that a restore has given up run nowhere, so they take their addresses unchecked. */
-  void checkSafe(ClusterMap next, List<NodeEntry> givenUp) {
-    next.nodes().stream()
-        .filter(node -> givenUp.stream().noneMatch(node::hasAddressesOf))
-        .forEach(this::checkListens);
+    next.nodes().forEach(this::checkListens);
     for (Group group : groups()) {
       List<Integer> wanted = next.placement().get(group.group());
       if (Set.copyOf(wanted).equals(Set.copyOf(map.placement().get(group.group())))) {
@@ -290,7 +272,8 @@ public record ClusterStatus(
   }
 
   /** The most members that any one replica finds up with their data. */
-  static List<Integer> mostSeen(Collection<NodeStatus.Group> replicas, List<Integer> members) {
+  private static List<Integer> mostSeen(
+      Collection<NodeStatus.Group> replicas, List<Integer> members) {
     return replicas.stream()
         .filter(replica -> replica.members().equals(members))
         .map(NodeStatus.Group::sound)

@@ -8,7 +8,6 @@ import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
-import dev.semel.vsr.recovery.LogOutline;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param listens the node as its own cluster file has it; absent at an earlier release
  * @param cluster absent until the node has a map
  * @param disk its disk identity in hex; for a blank node, the one that it offers to be founded with
- * @param restoredMillis the time of the latest restore from copies that it knows of, or 0
- * @param clockMillis its wall clock, since 1970; 0 at an earlier release
  * @param nodes this node, unless it has been removed, and those that the map puts in its groups
  * @param groups those of which it holds a replica
  * @param condition the health of the node
@@ -39,8 +36,6 @@ public record NodeStatus(
     @Nullable String cluster,
     String disk,
     long mapVersion,
-    long restoredMillis,
-    long clockMillis,
     int groupCount,
     int nodeCount,
     List<NodeEntry> nodes,
@@ -134,7 +129,6 @@ public record NodeStatus(
    *     caught up. The name is that of the JSON field.
    * @param report present if this node has opened the view
    * @param divergence present if the replica has stopped because a commit was lost
-   * @param log what {@code semel recover} compares; absent at a node of an earlier release
    */
   public record Group(
       int group,
@@ -146,8 +140,7 @@ public record NodeStatus(
       long op,
       long commit,
       @Nullable PrimaryReport report,
-      @Nullable Divergence divergence,
-      @Nullable LogOutline log) {
+      @Nullable Divergence divergence) {
     /** Whether its files were copied, and no primary has caught it up yet. */
     public boolean copied() {
       return state.equals("copy");

@@ -106,13 +106,6 @@ public final class OperatorClient {
     return call(node, HttpRequest.post(target, jsonHeaders(), StatusJson.write(map)), READ_MILLIS);
   }
 
-  CompletableFuture<?> recover(NodeEntry node, RecoveryRoutes.Decision decision) {
-    return call(
-        node,
-        HttpRequest.post(RecoveryRoutes.RECOVER, jsonHeaders(), StatusJson.write(decision)),
-        CHANGE_MILLIS);
-  }
-
   /** Posts JSON to a route that answers at once, and completes with the body of a success. */
   public CompletableFuture<byte[]> post(NodeEntry node, String target, byte[] json) {
     return call(node, HttpRequest.post(target, jsonHeaders(), json), READ_MILLIS)

@@ -14,16 +14,15 @@ public enum StalledGroup {
       that setting and restart the running ones."""),
   COPIES(
       """
-      A copied data folder may lack acknowledged commands. Most of a group's members are on copies,
-      so it goes on by itself only if all its members are up and one has kept running and in touch.
-      Otherwise run `semel recover copies`, which gives up whatever was committed after the copies
-      were taken.
-      Copies that were taken from stopped nodes, which have not run on the originals since, lack nothing."""),
+      A copied data folder may lack acknowledged commands, so a group needs a majority of its members
+      on their own files. Start those that are down. If there are too few, stop every node, make an
+      archive with `semel backup import DIR...` from all the folders, and run `semel restore`."""),
   LOST_COMMIT(
       """
       A group has stopped because it went on from an old disk, and two of its nodes now hold
-      different acknowledged commands. They cannot be merged. Copy the nodes' data folders
-      for your records, then run `semel recover keep NODE` with the node whose commands are to stay.""");
+      different acknowledged commands. They cannot be merged. Stop every node and run
+      `semel backup import DIR...` on all the folders, which lists the histories to choose from. Then
+      run `semel restore`.""");
 
   private final String advice;
 

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * safety.
  *
  * @param cluster twelve hex digits that name this cluster for good
- * @param version 1 when founded, and one more after each change; a restore makes it jump
+ * @param version 1 when founded, and one more after each change
  * @param placement for each group its wanted nodes; in version 1, in the order in which they lead
  * @param founders in version 1 alone, the disk identity (in hex) that each node was founded with
  */
@@ -72,7 +72,7 @@ public record ClusterMap(
 
   /**
    * This map with the addresses that a node should use. One that is not where the map has it may
-   * have moved with the rest, or be part of a trial of a backup, so it goes by its cluster file.
+   * have moved with the rest, so it goes by its cluster file.
    */
   public ClusterMap seenFrom(NodeEntry self, List<NodeEntry> listed) {
     return node(self.id()).filter(it -> !it.peer().equals(self.peer())).isEmpty()
@@ -81,7 +81,7 @@ public record ClusterMap(
   }
 
   /** The nodes, with the addresses of those entries that have their numbers. */
-  List<NodeEntry> nodesAt(List<NodeEntry> entries) {
+  private List<NodeEntry> nodesAt(List<NodeEntry> entries) {
     return nodes.stream()
         .map(
             node ->

@@ -1,12 +1,9 @@
 package dev.semel.server.map;
 
 import dev.semel.server.map.NodeEntry.State;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -15,7 +12,6 @@ import java.util.Set;
  * IllegalArgumentException} that says why.
  */
 public final class MapChanges {
-  private static final Instant VERSION_ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
 
   private MapChanges() {}
 
@@ -64,30 +60,6 @@ public final class MapChanges {
       }
     }
     return next;
-  }
-
-  /**
-   * Ends a restore, which may have put nodes at new addresses. Clients, and nodes that were left
-   * out, may hold any version of the history that was given up. So the version jumps to one that is
-   * made from the restore's time, in seconds.
-   */
-  public static ClusterMap afterRestore(
-      ClusterMap map, long restoredMillis, List<NodeEntry> listed) {
-    long least = Duration.between(VERSION_ORIGIN, Instant.ofEpochMilli(restoredMillis)).toSeconds();
-    List<NodeEntry> nodes = map.nodesAt(listed);
-    if (map.version() >= least && nodes.equals(map.nodes())) {
-      return map;
-    }
-    NodeEntry.checkDistinct(nodes);
-    long version = Math.max(least, map.version() + 1);
-    return new ClusterMap(map.format(), map.cluster(), version, nodes, map.placement(), Map.of());
-  }
-
-  /** Takes forgotten nodes back as leaving, since a restore has made them members again. */
-  public static ClusterMap recallLeavers(ClusterMap map, List<NodeEntry> forgotten) {
-    List<NodeEntry> nodes = new ArrayList<>(map.nodes());
-    forgotten.forEach(node -> nodes.add(node.in(State.LEAVING)));
-    return map.next(nodes, map.placement());
   }
 
   /** Drops the leaving nodes. Only for when no group has one as a member any more. */

@@ -61,7 +61,9 @@ class ClusterStatusTest {
 
     for (int id : List.of(1, 8)) {
       NodeEntry moved = new NodeEntry(id, node(id).http(), wrong, "", NodeEntry.State.ACTIVE);
-      ClusterMap next = MapChanges.afterRestore(MAP, 0, List.of(moved));
+      ClusterMap next =
+          MAP.next(
+              MAP.nodes().stream().map(it -> it.id() == id ? moved : it).toList(), MAP.placement());
       assertThatThrownBy(() -> clusterStatus.checkSafe(next))
           .hasMessageContaining("node " + id + " does not listen at n" + id + ":1 and wrong:2");
     }
@@ -155,7 +157,6 @@ class ClusterStatusTest {
                     1,
                     1,
                     null,
-                    null,
                     null))
             : List.of();
     answers.put(
@@ -168,8 +169,6 @@ class ClusterStatusTest {
             MAP.cluster(),
             "",
             2,
-            0,
-            0,
             1,
             MAP.nodes().size(),
             MAP.nodesAround(node),

@@ -2,7 +2,6 @@ package dev.semel.server.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -18,17 +17,6 @@ class MapChangesTest {
 
     assertThat(MapChanges.add(drained, List.of(node(2, 5))).node(2))
         .contains(node(2, 5).in(NodeEntry.State.DRAINING));
-  }
-
-  @Test
-  void eachRestoreRaisesTheVersionOnceAboveThoseThatItGaveUp() {
-    long millis = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
-    ClusterMap restored = MapChanges.afterRestore(FIRST, millis, List.of());
-    ClusterMap givenUp = MapChanges.drain(restored, List.of(1), true);
-
-    assertThat(MapChanges.afterRestore(restored, millis, restored.nodes())).isEqualTo(restored);
-    assertThat(MapChanges.afterRestore(FIRST, millis + 10_000, List.of()).version())
-        .isGreaterThan(givenUp.version());
   }
 
   private static NodeEntry node(int id, int port) {

@@ -8,7 +8,6 @@ import dev.semel.storage.Disk;
 import dev.semel.storage.NewerFormat;
 import dev.semel.storage.SyncedReads;
 import dev.semel.vsr.log.Checkpoint;
-import dev.semel.vsr.log.LogTimeline;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +21,6 @@ public record FlushRecord(List<Flushed> groups) {
   public static final String NAME = "checkpoints";
 
   private static final int VERSION = 2;
-
-  /** The version until a checkpoint names a restore, which earlier releases take for damage. */
-  private static final int VERSION_WITHOUT_TIMELINES = 1;
 
   /** One group at the last flush. */
   public record Flushed(int group, Checkpoint checkpoint) {}
@@ -43,12 +39,8 @@ public record FlushRecord(List<Flushed> groups) {
   }
 
   public byte[] encode() {
-    boolean restored =
-        groups.stream()
-            .anyMatch(it -> !it.checkpoint.members().timeline().equals(LogTimeline.FIRST));
-    return ChecksummedFile.wrap(
-        restored ? VERSION : VERSION_WITHOUT_TIMELINES,
-        out -> out.list(groups, FlushRecord::write));
+
+    return ChecksummedFile.wrap(VERSION, out -> out.list(groups, FlushRecord::write));
   }
 
   public Map<Integer, Checkpoint> checkpoints() {

@@ -25,7 +25,6 @@ import dev.semel.simulator.check.OutcomesOnce;
 import dev.semel.simulator.check.PromptRefusal;
 import dev.semel.simulator.check.Rejoining;
 import dev.semel.simulator.check.RestoreNoticed;
-import dev.semel.simulator.check.RestoredCluster;
 import dev.semel.simulator.check.StoredState;
 import dev.semel.simulator.check.TrueOutcomes;
 import dev.semel.simulator.check.TrueVerdicts;
@@ -35,7 +34,6 @@ import dev.semel.simulator.cluster.FakeHttp;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.Nemesis;
 import dev.semel.simulator.history.Catalogues;
-import dev.semel.simulator.history.Checker;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.workload.ChainApp;
@@ -72,7 +70,6 @@ public final class Simulation {
   private final FakeOperator operator;
   private final StatusWatcher watcher;
   private final Nemesis nemesis;
-  private final Checker restoredCluster;
 
   private Simulation(World world) {
     this.world = world;
@@ -95,7 +92,7 @@ public final class Simulation {
     operator = new FakeOperator(world, history, client, services.ledger());
     watcher = new StatusWatcher(world, history, client, this::primaries);
     nemesis = new Nemesis(world, history, cluster, logs, services, clients);
-    restoredCluster = new RestoredCluster(world);
+
     List.of(
             logs,
             new StoredState(logs),
@@ -116,7 +113,6 @@ public final class Simulation {
             new OperatorInformed(),
             new OperatorWaits(world, FakeServices.TIMEOUT.toNanos()),
             new RestoreNoticed(world, logs::featureLevel),
-            restoredCluster,
             new Expiry(world),
             new AnsweredOnce(world),
             new TrueVerdicts(world),
@@ -156,12 +152,6 @@ public final class Simulation {
       nemesis.beginPermanentFaults();
       clients.finish();
       awaitService("progress with a connected majority", List::of);
-    } else if (world.prng().chance(0.4)
-        && cluster.machines().stream().noneMatch(Machine::isDestroyed)) {
-      nemesis.beginLosingCommits(() -> history.keepOnly(restoredCluster));
-      await("a restored cluster serves", () -> unless(nemesis.hasHealed(), "it has not settled"));
-      clients.finish();
-      awaitService("progress after a restore that lost commits", history::unfinished);
     }
     count(Rare.EFFECT_SPILLED, Counters.Event.EFFECT_SPILLED);
     count(Rare.EFFECT_RECOVERED_FROM_RECEIVER, Counters.Event.EFFECT_RECOVERED);

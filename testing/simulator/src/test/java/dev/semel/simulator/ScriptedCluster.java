@@ -30,7 +30,6 @@ import dev.semel.vsr.message.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,7 +102,6 @@ final class ScriptedCluster {
   private final History history = new History(world);
   private final Catalogues catalogues = new Catalogues();
   final FakeServices services = new FakeServices(world, history, catalogues);
-  private final Set<Long> restoreViews = new HashSet<>();
 
   /** How many hand-overs a node has made, and when that count was first seen. */
   private record HandOvers(long count, long seenNanos) {}
@@ -179,9 +177,7 @@ final class ScriptedCluster {
     history.add(unlessLossIsAllowed(new StoredState(logs)));
     history.add(
         event -> {
-          if (event instanceof Event.Learnt learnt && learnt.entry().followsRestore()) {
-            restoreViews.add(learnt.entry().view());
-          } else if (event instanceof Event.MessageSent sent
+          if (event instanceof Event.MessageSent sent
               && sent.message() instanceof Message.HigherView) {
             announcedNanos.put(new Replica(sent.member().node(), sent.group()), world.now());
           }
@@ -218,11 +214,6 @@ final class ScriptedCluster {
   void assign(List<List<Integer>> groups, Set<Integer> draining) {
     cluster.assign(groups, draining);
     await("the map changes", cluster::isAssignmentAccepted);
-  }
-
-  /** How many view starts have committed that are marked as following a restore. */
-  int restores() {
-    return restoreViews.size();
   }
 
   /** Adds one to the group's counter, and returns the new count. */

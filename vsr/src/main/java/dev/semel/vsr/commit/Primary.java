@@ -50,8 +50,6 @@ public final class Primary implements Role, PrimaryLog {
    */
   private final long viewStartOp;
 
-  private final boolean restoring;
-
   /** The progress of each other member, and last that of the learner if there is one. */
   private final List<BackupProgress> backups = new ArrayList<>();
 
@@ -91,13 +89,8 @@ public final class Primary implements Role, PrimaryLog {
   /** Whether nothing commits because this primary's entries do not reach its backups. */
   private boolean stalled;
 
-  /**
-   * @param restoreView if not 0, this view takes no commands, and only moves the group to the epoch
-   *     of that view
-   * @param restoreMillis when the operator decided on that restore
-   * @param afterRestarts the log was chosen among restarted disks, with a member absent
-   */
-  public Primary(ReplicaState state, long restoreView, long restoreMillis, boolean afterRestarts) {
+  /** {@code afterRestarts} if the log was chosen among restarted disks, with a member absent. */
+  public Primary(ReplicaState state, boolean afterRestarts) {
     check(state.isViewDurable(), "a view is durable before it is led");
     this.state = state;
     view = state.view();
@@ -114,13 +107,7 @@ public final class Primary implements Role, PrimaryLog {
         backups.add(new BackupProgress(state, member, log.lastOp()));
       }
     }
-    restoring = restoreView != 0;
-    viewStartOp = log.append(ViewStarts.next(state, restoring, afterRestarts));
-    // If the log already ends in a reconfiguration, the next epoch's first primary makes the
-    // restore's jump instead.
-    if (restoring && reconfigurationOp == NEVER) {
-      reconfigure(state.members().restoredIn(Members.epochOf(restoreView), restoreMillis));
-    }
+    viewStartOp = log.append(view, Entry.Kind.VIEW_START, Entry.viewStartBody(afterRestarts));
     requestRound();
   }
 
@@ -370,11 +357,7 @@ public final class Primary implements Role, PrimaryLog {
     long held = reachedByMajority(log.durableOp(), BackupProgress::acknowledgedOp);
     long confirmed = reachedByMajority(round, BackupProgress::echoedRound);
     long commit = held < viewStartOp ? log.commit() : Math.min(held, reconfigurationOp);
-    if (restoring && commit < reconfigurationOp) {
-      // Commit the view start only together with the reconfiguration. A backup that saw it commit
-      // alone would forget that the restore still has to jump to a later epoch.
-      return;
-    }
+
     if (commit <= log.commit() && confirmed <= confirmedRound) {
       return;
     }
@@ -386,7 +369,7 @@ public final class Primary implements Role, PrimaryLog {
     }
     if (viewStartCommitted) {
       state.events.add(new LeadProgressed());
-    } else if (log.commit() >= viewStartOp && !restoring) {
+    } else if (log.commit() >= viewStartOp) {
       viewStartCommitted = true;
       state.onCaughtUp();
       state.events.add(new LeadStarted(this));

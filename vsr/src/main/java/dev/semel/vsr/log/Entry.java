@@ -30,9 +30,13 @@ public record Entry(long op, long view, long previousView, Kind kind, byte[] bod
   private static final byte FOLLOWS_RESTORE = 1;
   private static final byte FOLLOWS_RESTARTS = 2;
 
-  /** The first entry of an ordinary view. */
-  public static Entry viewStart(long op, long view, long previousView) {
-    return new Entry(op, view, previousView, Kind.VIEW_START, new byte[0]);
+  /**
+   * The body of a view's first entry.
+   *
+   * @param afterRestarts restarted replicas began the view without hearing from every member
+   */
+  public static byte[] viewStartBody(boolean afterRestarts) {
+    return afterRestarts ? new byte[] {FOLLOWS_RESTARTS} : new byte[0];
   }
 
   /**
@@ -62,11 +66,6 @@ public record Entry(long op, long view, long previousView, Kind kind, byte[] bod
    */
   public boolean followsRestore() {
     return isRiskyViewStart() && body[0] == FOLLOWS_RESTORE;
-  }
-
-  /** The first entry of a view that restarted replicas began without hearing from every member. */
-  public static Entry viewStartAfterRestarts(long op, long view, long previousView) {
-    return new Entry(op, view, previousView, Kind.VIEW_START, new byte[] {FOLLOWS_RESTARTS});
   }
 
   /**

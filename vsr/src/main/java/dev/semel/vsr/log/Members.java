@@ -12,13 +12,9 @@ import java.util.List;
  *
  * @param slots five members, or fewer in a development cluster; the order picks the primaries
  */
-public record Members(int epoch, List<Member> slots, LogTimeline timeline) {
+public record Members(int epoch, List<Member> slots) {
   public Members {
     slots = List.copyOf(slots);
-  }
-
-  public Members(int epoch, List<Member> slots) {
-    this(epoch, slots, LogTimeline.FIRST);
   }
 
   public static int epochOf(long view) {
@@ -62,30 +58,13 @@ public record Members(int epoch, List<Member> slots, LogTimeline timeline) {
     Invariant.check(contains(leaver) && !contains(learner), "a reconfiguration changes one member");
     List<Member> next = new ArrayList<>(slots);
     next.set(slots.indexOf(leaver), learner);
-    return new Members(epoch + 1, next, timeline);
+    return new Members(epoch + 1, next);
   }
 
   /** The same members in a later epoch. */
   public Members in(int laterEpoch) {
     Invariant.check(laterEpoch > epoch, "an epoch only rises");
-    return new Members(laterEpoch, slots, timeline);
-  }
-
-  /**
-   * The same members in the epoch that a restore jumps to, which starts a timeline. A restore with
-   * no time was begun by an earlier release, which a member may still run, and starts none.
-   */
-  public Members restoredIn(int laterEpoch, long restoreMillis) {
-    if (restoreMillis == 0) {
-      return in(laterEpoch);
-    }
-    long rising = Math.max(restoreMillis, timeline.restoreMillis() + 1);
-    return new Members(epoch, slots, new LogTimeline(rising, epoch)).in(laterEpoch);
-  }
-
-  /** Whether the restore that led to this epoch gave up the other. */
-  public boolean gaveUp(Members other) {
-    return timeline.gaveUp(other.timeline, other.epoch);
+    return new Members(laterEpoch, slots);
   }
 
   /** The members once {@code entry} has committed. */
@@ -97,25 +76,25 @@ public record Members(int epoch, List<Member> slots, LogTimeline timeline) {
 
   public void writeTo(ByteWriter out) {
     out.varint(epoch);
-    if (!timeline.equals(LogTimeline.FIRST)) {
-      timeline.writeTo(out.varint(0)); // No group is empty, so an empty list marks the timeline.
-    }
+
     out.varint(slots.size());
     slots.forEach(member -> out.varint(member.node()).int64(member.disk()));
   }
 
   public static Members readFrom(ByteReader in) {
     int epoch = in.varint32();
-    LogTimeline timeline = LogTimeline.FIRST;
+
     List<Member> slots = readSlots(in);
     if (slots.isEmpty()) {
-      timeline = LogTimeline.readFrom(in);
+      // Level 4 wrote an empty list here, and then the time and the epoch of its last restore.
+      in.varint();
+      in.varint32();
       slots = readSlots(in);
     }
     if (slots.isEmpty()) {
       throw new ByteReader.Malformed("a group has no members");
     }
-    return new Members(epoch, slots, timeline);
+    return new Members(epoch, slots);
   }
 
   private static List<Member> readSlots(ByteReader in) {

@@ -2,7 +2,6 @@ package dev.semel.vsr.message;
 
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
-import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Members;
 import java.util.List;
 
@@ -55,17 +54,8 @@ public sealed interface Message {
    * @param vouches the sender has caught up with a primary since it booted, and has not been cut
    *     off since. Its node has therefore seen the durable positions of the disks that wrote since,
    *     and would have detected a rollback of any of them.
-   * @param restoreView the view to jump to if an operator has let the sender go on; otherwise 0
-   * @param restoreMillis when the operator did so, or 0
    */
-  record DoViewChange(
-      long view,
-      long op,
-      long lastNormalView,
-      boolean restarted,
-      boolean vouches,
-      long restoreView,
-      long restoreMillis)
+  record DoViewChange(long view, long op, long lastNormalView, boolean restarted, boolean vouches)
       implements Message {}
 
   /** The sender runs on copied files, so it is no part of a majority of reports. */
@@ -73,12 +63,12 @@ public sealed interface Message {
 
   /**
    * The end of a copy's log. It may lack what the original acknowledged, so it is no part of a
-   * majority, unless every member reports.
+   * majority.
    */
   record CopyReport(long view, long op, long lastNormalView) implements Message {}
 
   /** The sender's last committed entry, for the recipient to check against its own log. */
-  record CommitPoint(long view, long op, long entryView, LogTimeline timeline) implements Message {}
+  record CommitPoint(long view, long op, long entryView) implements Message {}
 
   /** The sender has stopped, because a commit was lost. The recipient stops too. */
   record Diverged(long view, Divergence proof) implements Message {}
@@ -103,12 +93,6 @@ public sealed interface Message {
    */
   record RecoveryResponse(long view, long nonce, Members members, boolean settled, boolean copy)
       implements Message {}
-
-  /**
-   * A further answer to a {@link RecoveryRequest}: the sender has been running beside a primary
-   * since it booted, and its node has seen no write that the recipient's disk lacks.
-   */
-  record Vouch(long view, long nonce) implements Message {}
 
   /** A replica left behind in an earlier epoch asks for the committed entries after {@code op}. */
   record GetCommitted(long view, long op) implements Message {}

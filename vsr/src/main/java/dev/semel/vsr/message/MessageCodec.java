@@ -4,7 +4,6 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Entry;
-import dev.semel.vsr.log.LogTimeline;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.Abstain;
 import dev.semel.vsr.message.Message.Announce;
@@ -25,7 +24,6 @@ import dev.semel.vsr.message.Message.PrepareOk;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
 import dev.semel.vsr.message.Message.StartViewChange;
-import dev.semel.vsr.message.Message.Vouch;
 import java.util.List;
 
 /** A message as bytes: its view, its tag, its fields. The frame around it carries the version. */
@@ -50,10 +48,7 @@ public final class MessageCodec {
     ABSTAIN,
     COMMIT_POINT,
     DIVERGED,
-    COPY_REPORT,
-    VOUCH,
-    RESTORING_DO_VIEW_CHANGE,
-    RESTORED_COMMIT_POINT;
+    COPY_REPORT;
 
     ByteWriter start(ByteWriter out) {
       return out.int8(ordinal());
@@ -84,18 +79,12 @@ public final class MessageCodec {
       case PrepareNack m -> writeEnd(m.end(), Tag.PREPARE_NACK.start(out)).varint(m.round());
       case StartViewChange m -> Tag.START_VIEW_CHANGE.start(out).varint(m.wanted());
       case Announce m -> Tag.ANNOUNCE.start(out).varint(m.slots());
-      case DoViewChange m when m.restoreMillis() == 0 ->
-          writeReport(m, Tag.DO_VIEW_CHANGE.start(out));
-      case DoViewChange m ->
-          writeReport(m, Tag.RESTORING_DO_VIEW_CHANGE.start(out).varint(m.restoreMillis()));
+      case DoViewChange m -> writeReport(m, Tag.DO_VIEW_CHANGE.start(out));
       case Abstain _ -> Tag.ABSTAIN.start(out);
       case CopyReport m -> Tag.COPY_REPORT.start(out).varint(m.op()).varint(m.lastNormalView());
-      case Vouch m -> Tag.VOUCH.start(out).int64(m.nonce());
-      case CommitPoint m when m.timeline().equals(LogTimeline.FIRST) ->
-          Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView());
-      case CommitPoint m ->
-          m.timeline()
-              .writeTo(Tag.RESTORED_COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView()));
+
+      case CommitPoint m -> Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView());
+
       case Diverged m -> m.proof().writeTo(Tag.DIVERGED.start(out));
       case GetEntries m -> writeEnd(m.end(), Tag.GET_ENTRIES.start(out));
       case Entries m -> Tag.ENTRIES.start(out).list(m.entries(), Entry::writeTo);
@@ -125,14 +114,12 @@ public final class MessageCodec {
       case PREPARE_NACK -> new PrepareNack(view, readEnd(in), in.varint());
       case START_VIEW_CHANGE -> new StartViewChange(view, in.varint());
       case ANNOUNCE -> new Announce(view, in.varint32());
-      case DO_VIEW_CHANGE -> readReport(view, 0, in);
-      case RESTORING_DO_VIEW_CHANGE -> readReport(view, in.varint(), in);
+      case DO_VIEW_CHANGE -> new DoViewChange(view, in.varint(), in.varint(), in.bool(), in.bool());
       case ABSTAIN -> new Abstain(view);
       case COPY_REPORT -> new CopyReport(view, in.varint(), in.varint());
-      case VOUCH -> new Vouch(view, in.int64());
-      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint(), LogTimeline.FIRST);
-      case RESTORED_COMMIT_POINT ->
-          new CommitPoint(view, in.varint(), in.varint(), LogTimeline.readFrom(in));
+
+      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint());
+
       case DIVERGED -> new Diverged(view, Divergence.readFrom(in));
       case GET_ENTRIES -> new GetEntries(view, readEnd(in));
       case ENTRIES -> new Entries(view, in.list(Entry::readFrom));
@@ -149,13 +136,7 @@ public final class MessageCodec {
     out.varint(report.op())
         .varint(report.lastNormalView())
         .bool(report.restarted())
-        .bool(report.vouches())
-        .varint(report.restoreView());
-  }
-
-  private static DoViewChange readReport(long view, long restoreMillis, ByteReader in) {
-    return new DoViewChange(
-        view, in.varint(), in.varint(), in.bool(), in.bool(), in.varint(), restoreMillis);
+        .bool(report.vouches());
   }
 
   private static Prepare readPrepare(long view, ByteReader in) {

@@ -9,8 +9,8 @@ import java.util.List;
 
 /**
  * What a replica reads of the world, and the buffers that take its messages and writes until the
- * end of the host's turn. No call leads back to the replica, and only {@link #summarize} waits. All
- * else that a step has to tell the host is a {@link ReplicaEvent}.
+ * end of the host's turn. No call leads back to the replica, and none waits. All else that a step
+ * has to tell the host is a {@link ReplicaEvent}.
  */
 public interface ReplicaHost {
   /** Time that this replica has been running. It stands still while the node is paused. */
@@ -67,14 +67,6 @@ public interface ReplicaHost {
 
   /** Whether memory and disk allow a backup of a group with these members to take these entries. */
   boolean hasRoomFor(Members members, List<Entry> entries);
-
-  /**
-   * What a restore's entry must say about the state as of {@code op}; never empty. It may wait for
-   * a disk, and is called only while the group serves nobody.
-   *
-   * @param entries all those after the checkpoint
-   */
-  byte[] summarize(long op, List<Entry> entries);
 
   /** What heartbeats say about a node, from worst to best. */
   enum Health {

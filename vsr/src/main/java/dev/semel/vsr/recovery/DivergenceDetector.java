@@ -48,16 +48,13 @@ public final class DivergenceDetector {
   public @Nullable Divergence onCommitPoint(Member from, CommitPoint point) {
     int self = state.self.node();
     long op = Math.min(point.op(), log.commit());
-    Members own = state.members();
+
     int epoch = Members.epochOf(point.view());
-    if (point.timeline().gaveUp(own.timeline(), own.epoch())) {
-      return new Divergence(op, self, from.node());
-    }
-    if (own.timeline().gaveUp(point.timeline(), epoch)
-        || point.entryView() < log.lowestCommittedViewAt(point.op())) {
+
+    if (point.entryView() < log.lowestCommittedViewAt(point.op())) {
       return new Divergence(op, from.node(), self);
     }
-    // A restore's jump shows in the sender's epoch before any entry of that epoch has committed.
+    // A reconfiguration shows in the sender's epoch before any entry of that epoch has committed.
     boolean tookOtherEpoch = point.op() <= log.commit() && epoch > log.members().epoch();
     if (tookOtherEpoch || point.entryView() > log.highestCommittedViewAt(point.op())) {
       return new Divergence(op, self, from.node());
@@ -95,7 +92,6 @@ public final class DivergenceDetector {
   }
 
   private CommitPoint ownPoint() {
-    return new CommitPoint(
-        state.view(), log.commit(), log.commitView(), state.members().timeline());
+    return new CommitPoint(state.view(), log.commit(), log.commitView());
   }
 }

@@ -10,10 +10,7 @@ import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.ReplicaTimeouts;
 import java.util.List;
 
-/**
- * Fetches the committed entries that take a replica into an epoch whose start it has missed. A copy
- * also fetches those of its own epoch, since after a restore only a learner may hold them.
- */
+/** Fetches the committed entries that take a replica into an epoch whose start it has missed. */
 public final class EpochCatchUp {
   private final ReplicaState state;
   private final DivergenceDetector detector;
@@ -39,8 +36,7 @@ public final class EpochCatchUp {
 
   /** Whether a replica in this view may have committed entries that this one should fetch. */
   public boolean isSource(long view) {
-    int ahead = Members.epochOf(view) - state.members().epoch();
-    return ahead > 0 || (ahead == 0 && state.isCopy() && state.votes());
+    return Members.epochOf(view) > state.members().epoch();
   }
 
   /**

@@ -5,7 +5,6 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
-import dev.semel.vsr.message.Message.Vouch;
 import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.ReplicaTimeouts;
 import dev.semel.vsr.state.Role;
@@ -31,9 +30,6 @@ public final class Recovery implements Role {
 
   private long highestView;
 
-  /** Whether a member that kept running has found nothing missing from this disk. */
-  private boolean vouchedFor;
-
   /** When to stop waiting for the remaining members. It is set once a majority has answered. */
   private long graceEndNanos = Long.MAX_VALUE;
 
@@ -56,22 +52,11 @@ public final class Recovery implements Role {
     note(from, response.copy());
   }
 
-  public void onVouch(Member from, Vouch vouch) {
-    vouchedFor |= vouch.nonce() == nonce && state.members().contains(from);
-  }
-
+  /** A majority of copies never gets past this, since nothing tells a move from a rollback. */
   public boolean isDone() {
     return !state.votes()
-        || (haveAllAnswered() && (hasOriginalMajority() || vouchedFor))
+        || (haveAllAnswered() && originals.size() >= state.members().majority())
         || state.now() >= graceEndNanos;
-  }
-
-  /**
-   * Whether the originals are too few to go on without the copies. Recovery then ends only if a
-   * running member vouches, which tells folders that were moved from folders that were restored.
-   */
-  public boolean needsCopies() {
-    return state.votes() && !hasOriginalMajority();
   }
 
   public long highestView() {
@@ -84,8 +69,8 @@ public final class Recovery implements Role {
     // snapshot.
     if (state.votes() && recoveryRequests.take(state.now())) {
       for (Member member : state.members().slots()) {
-        boolean hasMoreToSay = !originals.contains(member) || (haveAllAnswered() && !vouchedFor);
-        if (hasMoreToSay && !member.equals(state.self)) {
+
+        if (!originals.contains(member) && !member.equals(state.self)) {
           state.host.send(member, new RecoveryRequest(state.view(), nonce));
         }
       }
@@ -99,10 +84,6 @@ public final class Recovery implements Role {
 
   private boolean haveAllAnswered() {
     return answered.size() == state.members().size();
-  }
-
-  private boolean hasOriginalMajority() {
-    return originals.size() >= state.members().majority();
   }
 
   private void note(Member member, boolean copy) {

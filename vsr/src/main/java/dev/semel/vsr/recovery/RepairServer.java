@@ -8,9 +8,7 @@ import dev.semel.vsr.message.Message.Entries;
 import dev.semel.vsr.message.Message.FetchSnapshot;
 import dev.semel.vsr.message.Message.GetCommitted;
 import dev.semel.vsr.message.Message.GetEntries;
-import dev.semel.vsr.message.Message.RecoveryRequest;
 import dev.semel.vsr.message.Message.RecoveryResponse;
-import dev.semel.vsr.message.Message.Vouch;
 import dev.semel.vsr.state.ReplicaLog;
 import dev.semel.vsr.state.ReplicaState;
 import java.util.List;
@@ -29,13 +27,6 @@ public final class RepairServer {
   public RepairServer(ReplicaState state) {
     this.state = state;
     log = state.log;
-  }
-
-  public void onRecoveryRequest(Member from, RecoveryRequest request) {
-    sendRecoveryResponse(from, request.nonce());
-    if (state.isWitness()) {
-      state.host.send(from, new Vouch(state.view(), request.nonce()));
-    }
   }
 
   public void sendRecoveryResponse(Member to, long nonce) {

@@ -36,7 +36,7 @@ public final class Retirement {
     // A learner that is still wanted is not a member of its own epoch either. So a response from
     // the same epoch counts only if it answers this replica's own request.
     boolean asked = theirs.epoch() == state.members().epoch() && response.nonce() == bootNonce;
-    // A copy has settled nothing: this replica may hold newer entries that a restore needs.
+    // A copy has settled nothing: this replica may hold newer entries that an import needs.
     return (laterEpoch || asked)
         && response.settled()
         && !response.copy()

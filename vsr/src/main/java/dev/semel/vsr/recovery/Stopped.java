@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica that knows of a lost commit. Either log would break a promise, so it takes part in
- * nothing until an operator has chosen one, and keeps telling the other members why.
+ * nothing, and keeps telling the other members why.
  */
 public final class Stopped implements Role {
   private final ReplicaState state;

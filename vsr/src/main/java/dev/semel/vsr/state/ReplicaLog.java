@@ -258,10 +258,7 @@ public final class ReplicaLog {
 
   public long append(long view, Entry.Kind kind, byte[] body) {
     decidedView = kind == Entry.Kind.DECISIONS ? view : decidedView;
-    return append(new Entry(lastOp() + 1, view, lastView(), kind, body));
-  }
-
-  public long append(Entry entry) {
+    Entry entry = new Entry(lastOp() + 1, view, lastView(), kind, body);
     check(entry.view() >= lastView(), "views never fall along a log");
     add(entry, host.store(entry, commit));
     return entry.op();

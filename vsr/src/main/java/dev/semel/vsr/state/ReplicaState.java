@@ -44,9 +44,6 @@ public final class ReplicaState {
   /** When a majority had answered this replica's boot, or when it was last cut off. */
   private long recoveredNanos;
 
-  /** Whether the last recovery found too few originals for a majority. */
-  private boolean needsCopies;
-
   public ReplicaState(
       Member self,
       ReplicaHost host,
@@ -65,6 +62,8 @@ public final class ReplicaState {
       // An earlier release let a snapshot of another history replace the log after a restore. What
       // this disk promised in that view is gone, as it is from a copy.
       view = log.lastView();
+      this.provenance = provenance.asCopy();
+    } else if (Members.epochOf(provenance.restoreView()) > Members.epochOf(view)) {
       this.provenance = provenance.asCopy();
     }
   }
@@ -97,14 +96,6 @@ public final class ReplicaState {
 
   public boolean isCopy() {
     return provenance.copy();
-  }
-
-  /**
-   * Whether this replica announces no view, as a copy does if the others can do without. It still
-   * shows a new primary its log.
-   */
-  public boolean abstains() {
-    return isCopy() && !needsCopies;
   }
 
   /**
@@ -147,20 +138,6 @@ public final class ReplicaState {
     cutOffs.onInTouch();
   }
 
-  /** The view that a restore has yet to jump to, or 0. */
-  public long pendingRestoreView() {
-    long restoreView = provenance.restoreView();
-    return Members.epochOf(restoreView) > members.epoch() ? restoreView : 0;
-  }
-
-  /**
-   * Whether this replica's view-change report can be trusted without every member's: it is a
-   * witness, or an operator has restored it and so accepted a possible loss.
-   */
-  public boolean vouches() {
-    return isWitness() || provenance.restoreView() != 0;
-  }
-
   /** This replica holds all that a primary has committed in the current view. */
   public void onCaughtUp() {
     hasCaughtUp = true;
@@ -169,8 +146,7 @@ public final class ReplicaState {
     }
   }
 
-  public void onRecovered(boolean needsCopies) {
-    this.needsCopies = needsCopies;
+  public void onRecovered() {
     recoveredNanos = now();
   }
 
@@ -201,9 +177,7 @@ public final class ReplicaState {
     }
     // The slot that appended the reconfiguration leads first, so everyone picks the same view.
     Member proposer = latest.primaryOf(log.commitView());
-    long restoreView = provenance.restoreView();
-    long first = Members.epochOf(restoreView) == latest.epoch() ? restoreView : latest.firstView();
-    return latest.nextViewLedBy(proposer, first - 1);
+    return latest.nextViewLedBy(proposer, latest.firstView() - 1);
   }
 
   /** Whether the view is on disk, and with it every entry written before it was entered. */

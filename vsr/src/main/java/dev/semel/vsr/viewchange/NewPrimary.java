@@ -3,7 +3,6 @@ package dev.semel.vsr.viewchange;
 import static java.util.Comparator.comparingLong;
 
 import dev.semel.base.ResendTimer;
-import dev.semel.vsr.log.EntryId;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message.CopyReport;
 import dev.semel.vsr.message.Message.DoViewChange;
@@ -83,9 +82,7 @@ public final class NewPrimary {
               report.op(),
               report.lastNormalView(),
               /* restarted= */ true,
-              /* vouches= */ false,
-              /* restoreView= */ 0,
-              /* restoreMillis= */ 0));
+              /* vouches= */ false));
     }
     onAbstain(from);
   }
@@ -126,7 +123,7 @@ public final class NewPrimary {
       reports.remove(source);
       copyReports.remove(source);
     }
-    if (best == null && (hasHeardEnough() || hasHeardEveryone())) {
+    if (best == null && hasHeardEnough()) {
       chosenNanos = state.now();
       best =
           Stream.concat(reports.entrySet().stream(), copyReports.entrySet().stream())
@@ -146,16 +143,6 @@ public final class NewPrimary {
     return best != null && state.log.holds(best.getValue().op(), best.getValue().lastNormalView());
   }
 
-  /** The view to jump to, if an operator has let any of the reporting members go on; else 0. */
-  public long restoreView() {
-    return reports.values().stream().mapToLong(DoViewChange::restoreView).max().orElse(0);
-  }
-
-  /** When the operator last did so; else 0. */
-  public long restoreMillis() {
-    return reports.values().stream().mapToLong(DoViewChange::restoreMillis).max().orElse(0);
-  }
-
   /** Whether an old disk among the reports could hide an entry that an absent member holds. */
   public boolean restsOnRestartedDisks() {
     return reports.size() < state.members().size()
@@ -167,7 +154,7 @@ public final class NewPrimary {
    * exist that none of them knows.
    */
   public boolean mayHaveForgottenViews() {
-    return restoreView() != 0 || needsEveryReport();
+    return needsEveryReport();
   }
 
   private boolean hasHeardEnough() {
@@ -175,9 +162,7 @@ public final class NewPrimary {
     if (reports.size() < majority || !reports.containsKey(state.self)) {
       return false;
     }
-    if (restoreView() != 0) {
-      return hasHeardRestoredLog();
-    }
+
     if (needsEveryReport() && !state.isRestartWaitOver()) {
       return false;
     }
@@ -186,29 +171,6 @@ public final class NewPrimary {
     return reportsWithoutRestart() >= majority
         || state.now() >= graceEndNanos
         || silentMembers().filter(this::isUp).allMatch(abstaining::contains);
-  }
-
-  /**
-   * Copies differ in age, and the operator's command reaches them one by one. So a restore waits,
-   * however long, for the log that the command named, or else for every member that is up.
-   */
-  private boolean hasHeardRestoredLog() {
-    EntryId named = state.provenance().restoredLog();
-    if (named.equals(EntryId.NONE)) {
-      return silentMembers().noneMatch(this::isUp);
-    }
-    return Stream.concat(reports.values().stream(), copyReports.values().stream())
-        .anyMatch(
-            report -> new EntryId(report.lastNormalView(), report.op()).compareTo(named) >= 0);
-  }
-
-  /**
-   * With every log compared, a committed entry is lost only if all of its holders have gone back in
-   * time, and the member that vouches was cut off from them all.
-   */
-  private boolean hasHeardEveryone() {
-    return silentMembers().allMatch(copyReports::containsKey)
-        && reports.values().stream().anyMatch(DoViewChange::vouches);
   }
 
   /**

@@ -65,10 +65,10 @@ public final class ViewChange implements Role {
     ReplicaLog log = state.log;
     // Report only a durable view and a durable log, so that a crash cannot undo the report.
     boolean durable = state.isViewDurable() && log.durableOp() == log.lastOp();
-    if (state.abstains()) {
+    if (state.isCopy()) {
       if (state.votes() && !state.primary().equals(state.self) && repeats.take(state.now())) {
         state.host.send(state.primary(), new Abstain(state.view()));
-        // The log may be the only one that holds a commit, and more members may have become copies.
+        // The log may be the only one that holds a commit.
         if (durable && majorityHasAnnounced()) {
           report();
         }
@@ -119,9 +119,7 @@ public final class ViewChange implements Role {
             log.lastOp(),
             log.lastView(),
             log.lastView() <= bootView && !state.isFormerWitness(),
-            state.vouches(),
-            state.pendingRestoreView(),
-            state.provenance().restoreMillis());
+            state.isWitness());
     if (newPrimary != null) {
       newPrimary.onReport(state.self, report);
     } else if (!state.primary().equals(state.self)) {

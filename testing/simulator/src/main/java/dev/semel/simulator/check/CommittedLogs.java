@@ -108,14 +108,8 @@ public final class CommittedLogs implements Checker {
     addDecisions(changes, committed).forEach(it -> history.record(new Event.Committed(it)));
   }
 
-  /** Whether the entry is in the group's committed log. */
-  boolean holds(int group, Entry entry) {
-    return entry.op() < of(group).size()
-        && of(group).get((int) entry.op()).entryView() == entry.view();
-  }
-
   /** The decisions that these changes add to the known ones, each after its parent. */
-  List<Decision> addDecisions(GroupChanges changes, Set<Decision> known) {
+  private List<Decision> addDecisions(GroupChanges changes, Set<Decision> known) {
     List<Decision> added = new ArrayList<>();
     for (Change change : changes.permanent()) {
       Decision next = headIn(change.key(), change.value());
@@ -130,7 +124,7 @@ public final class CommittedLogs implements Checker {
   }
 
   /** The decision that a row names, if it is a key's head. */
-  @Nullable Decision headIn(byte[] key, byte @Nullable [] value) {
+  private @Nullable Decision headIn(byte[] key, byte @Nullable [] value) {
     return value != null && new String(key, ISO_8859_1).endsWith(ChainApp.HEAD)
         ? catalogues.decisions().named(value)
         : null;
@@ -147,9 +141,7 @@ public final class CommittedLogs implements Checker {
   }
 
   private void count(Entry entry, Members before, Members after) {
-    if (entry.followsRestore()) {
-      world.reached(Rare.RESTORED_FROM_COPIES);
-    }
+
     if (entry.kind() == Entry.Kind.VIEW_START) {
       world.reached(Rare.VIEW_STARTED);
     }

@@ -37,8 +37,7 @@ public final class Nemesis {
 
   private final FaultContext context;
   private final Prng prng;
-  private final CopiedFolders copiedFolders;
-  private final Clients clients;
+
   private final BadDisks badDisks;
   private final ServiceFaults serviceFaults;
   private final List<Fault> faults;
@@ -57,14 +56,15 @@ public final class Nemesis {
       FakeServices services,
       Clients clients) {
 
-    this.clients = clients;
     prng = world.prng();
     endNanos = prng.millis(3_000, 10_000);
     meanGapNanos = prng.millis(120, 1_000);
     context = new FaultContext(world, history, cluster, endNanos);
     BadDiskBudget budget = new BadDiskBudget(context, logs);
     badDisks = new BadDisks(context, budget);
-    copiedFolders = new CopiedFolders(context, budget, logs);
+
+    CopiedFolders copiedFolders = new CopiedFolders(context, budget);
+    history.add(copiedFolders);
     serviceFaults = new ServiceFaults(context, services, clients);
     RollingUpgrade upgrade = new RollingUpgrade(context, badDisks::needsCalm);
     Fault upgradeAll = new Fault("upgrade every node", _ -> upgrade.begin());
@@ -117,44 +117,6 @@ public final class Nemesis {
   public void beginPermanentFaults() {
     Machine primary = somePrimary();
     new PermanentFaults(context).begin(primary == null ? chooseVictim() : primary);
-  }
-
-  /**
-   * Backs the cluster up under load, and restores it after more has committed. The cluster must be
-   * whole, with no machine destroyed.
-   */
-  public void beginLosingCommits(Runnable onRestored) {
-    long backupNanos = prng.millis(20, 500);
-    // With a spare node, groups move between the backups, which takes some seconds.
-    boolean spare = context.cluster.machines().size() > context.cluster.shape().groupSize();
-    long lostNanos = prng.millis(100, spare ? 10_000 : 3_000);
-    serviceFaults.degradeAllCalls(backupNanos + lostNanos);
-    clients.burst(prng.between(10, 40));
-    if (prng.chance(0.4)) {
-      context.after(
-          Math.max(0, backupNanos - prng.millis(10, 100)), () -> cutOffAPrimary(lostNanos));
-    }
-    context.after(
-        backupNanos,
-        () -> {
-          clients.burst(prng.between(10, 40));
-          copiedFolders.restoreOlderCopies(lostNanos, onRestored);
-          context.after(
-              lostNanos + prng.millis(6_000, 8_000),
-              () -> serviceFaults.cutOffAService(prng.millis(1_000, 5_000)));
-        });
-  }
-
-  /** Its backup then holds entries that the others drop, and whose commands they run again. */
-  private void cutOffAPrimary(long nanos) {
-    List<Machine> primaries =
-        context.cluster.machines().stream()
-            .filter(it -> Cluster.statusOf(it).stream().anyMatch(group -> group.report() != null))
-            .toList();
-    if (!primaries.isEmpty()) {
-      context.split(List.of(prng.pick(primaries)), nanos);
-      clients.burst(prng.between(10, 40));
-    }
   }
 
   private void continueLater() {

@@ -86,7 +86,7 @@ final class ServiceFaults {
   }
 
   /** Keeps one service out of reach, with a burst of requests shortly before it returns. */
-  void cutOffAService(long nanos) {
+  private void cutOffAService(long nanos) {
     impose(
         new ServiceTrouble(provider(), ServiceTrouble.ANY_NODE, CallFault.REFUSED_CONNECTION, 1),
         nanos);

@@ -103,15 +103,6 @@ public sealed interface Event {
   /** A primary has heard a receiver's position, for which it had asked at {@code askedNanos}. */
   record PositionHeard(Provider provider, int group, long view, long askedNanos) implements Event {}
 
-  /** Every node's data has been copied, for a restore that will lose what follows. */
-  record ClusterBackedUp() implements Event {}
-
-  /** Every node has been put back from that copy. */
-  record ClusterRestored() implements Event {}
-
-  /** The restored log holds a decision. {@code proved} if the copies showed it to be committed. */
-  record Kept(Decision decision, boolean proved) implements Event {}
-
   /** A fenced service has decided a call in this view, and has made that durable. */
   record Admitted(Provider provider, int group, long view, long arrivedNanos) implements Event {}
 

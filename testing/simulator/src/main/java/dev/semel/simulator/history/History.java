@@ -21,11 +21,6 @@ public final class History {
     checkers.add(checker);
   }
 
-  /** Ends every other checker's work, for a fault that is beyond the promises that they guard. */
-  public void keepOnly(Checker checker) {
-    checkers.retainAll(List.of(checker));
-  }
-
   /** Never throws: the caller may be shipped code that would catch a violation and carry on. */
   public void record(Event event) {
     if (!(event instanceof Event.MessageSent)) {

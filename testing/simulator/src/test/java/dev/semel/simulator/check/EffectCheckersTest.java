@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.EffectId;
 import dev.semel.format.FeatureLevel;
-import dev.semel.format.ServiceAnswer;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;
@@ -13,7 +12,6 @@ import dev.semel.primary.request.GroupRequest;
 import dev.semel.simulator.history.Attempt;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.Checker;
-import dev.semel.simulator.history.ClientCommand;
 import dev.semel.simulator.history.Decision;
 import dev.semel.simulator.history.EmittedEffect;
 import dev.semel.simulator.history.Event;
@@ -138,64 +136,6 @@ class EffectCheckersTest {
     checker.observe(new Event.Alarmed(Provider.PAYMENT, 0, "restored"));
     assertThat(checker.unfinished()).isNull();
     rejects(checker, "without a restore", new Event.Alarmed(Provider.COURIER, 0, "restored"));
-  }
-
-  /** An operator gives up a fenced effect, these things happen, and the cluster is restored. */
-  private Checker restoredClusterAfter(Event... events) {
-    Checker checker = new RestoredCluster(world);
-    checker.observe(new Event.Committed(payment(1)));
-    checker.observe(givingUp(1));
-    List.of(events).forEach(checker::observe);
-    checker.observe(new Event.ClusterBackedUp());
-    checker.observe(new Event.ClusterRestored());
-    return checker;
-  }
-
-  @Test
-  void aRestoredClusterMayRaiseOnlyTheAlarmThatARestoredReceiverStillOwes() {
-    Event restored = new Event.Restored(Provider.PAYMENT, List.of());
-    Event alarm = new Event.Alarmed(Provider.PAYMENT, 0, "restored");
-    restoredClusterAfter(restored).observe(alarm);
-
-    String rule = "halts no destination";
-    rejects(restoredClusterAfter(), rule, alarm);
-    rejects(restoredClusterAfter(restored, alarm), rule, alarm);
-    rejects(restoredClusterAfter(new Event.Restored(Provider.COURIER, List.of())), rule, alarm);
-    rejects(restoredClusterAfter(restored), rule, new Event.Alarmed(Provider.PAYMENT, 1, ""));
-  }
-
-  @Test
-  void anEffectOfACommandThatFollowedTheRestoreMayNotBeGivenUp() {
-    Checker checker = restoredClusterAfter();
-    GroupReply done = new GroupReply.Done(0, 5, 1, 200, new byte[0], List.of(), true, false);
-    checker.observe(new Event.Answered(new Attempt(1, 1, 0, SHOW, null), done, payment(2)));
-    checker.observe(givingUp(2));
-
-    assertThat(checker.unfinished()).isEqualTo("nothing has acted on intent 2");
-  }
-
-  @Test
-  void aRestoredEffectMayNeedAnOperatorOnlyIfNoCopyShowedThatItCommitted() {
-    Checker checker = restoredClusterAfter();
-    checker.observe(new Event.Kept(payment(2), false));
-    checker.observe(new Event.Kept(payment(3), true));
-    checker.observe(new Event.Deciding(2, new GroupRequest.RepeatEffect(ID, 0)));
-    checker.observe(givingUp(2));
-    checker.observe(givingUp(3));
-
-    assertThat(checker.unfinished()).isEqualTo("nothing has acted on intent 3");
-    rejects(checker, "sends what", new Event.Deciding(3, new GroupRequest.RepeatEffect(ID, 0)));
-  }
-
-  private Decision payment(int intent) {
-    Decision.Cause cause = new Decision.Command(new ClientCommand(intent, "k", "once"), false);
-    return committed(cause, List.of(new EmittedEffect(intent, 1, Provider.PAYMENT, true)))
-        .decision();
-  }
-
-  private static Event givingUp(int intent) {
-    ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
-    return new Event.Deciding(intent, new GroupRequest.ResolveEffect(ID, no, null, 0));
   }
 
   @Test

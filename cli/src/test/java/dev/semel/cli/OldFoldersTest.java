@@ -10,16 +10,11 @@ import dev.semel.server.admin.StalledGroup;
 import dev.semel.storage.Folders;
 import dev.semel.storage.rocks.StoreFolder;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Members whose disks are old or empty, and the decisions that an operator then takes. */
-class RecoverTest extends CopiedFoldersTest {
+/** Members whose disks are old or empty, and what an operator is then told. */
+class OldFoldersTest extends CopiedFoldersTest {
   @Test
   void aCopyMakesNoMajorityWithANodeThatMissedTheSameCommands() throws Exception {
     cluster.configure(ONE_GROUP + "restart-wait = '1s'", 3).startAll();
@@ -29,8 +24,6 @@ class RecoverTest extends CopiedFoldersTest {
     awaitStall(StalledGroup.COPIES);
     assertThat(Run.on(cluster, "status").exitedWith(1).out())
         .contains("the data folders of nodes [2] are copies");
-    assertThat(Run.on(cluster, "recover", "copies").exitedWith(2).err())
-        .contains("node 1 is not up, and may hold newer data");
 
     start(1);
     assertThat(add().text()).isEqualTo("4");
@@ -72,7 +65,7 @@ class RecoverTest extends CopiedFoldersTest {
   }
 
   @Test
-  void aLossThatIsProvedStopsTheGroupUntilOneLogIsKept() throws Exception {
+  void aLossThatIsProvedStopsTheGroup() throws Exception {
     cluster.configure(ONE_GROUP + "restart-wait = '1s'", 3).startAll();
     commitAtTwoAndPutOneBack();
     hideThatItIsACopy(2);
@@ -83,53 +76,7 @@ class RecoverTest extends CopiedFoldersTest {
     awaitStall(StalledGroup.LOST_COMMIT);
     cluster.await(it -> isStoppedAt(it, 1) && isStoppedAt(it, 3));
     assertThat(Run.on(cluster, "status").exitedWith(1).out())
-        .contains("a commit was lost", "node 1 has committed entries", "semel recover keep NODE");
-    assertThat(Run.on(cluster, "recover", "copies").exitedWith(1).err())
-        .contains("a commit was lost", "semel recover keep NODE");
-    Run.on(cluster, "recover", "keep", "9").exitedWith(2);
-
-    assertThat(Run.on(cluster, "recover", "keep", "1").succeeded().out())
-        .contains("refused or given up since the histories parted")
-        .doesNotContain("check these outcomes");
-    assertThat(add().text()).isEqualTo("4");
-    cluster.await(ClusterStatus::healthy);
-    assertThat(cluster.node(3).output()).contains("an operator keeps the log of node 1");
-  }
-
-  @Test
-  void aDecisionThatMakesNoSenseIsRefusedWithTheReason() throws Exception {
-    cluster.configure(ONE_GROUP, 1).startAll();
-    String now = "\"atMillis\":" + System.currentTimeMillis();
-    URI route = cluster.urls().getFirst().resolve("/v1/cluster/recover");
-    Map<String, String> complaints =
-        Map.of(
-            "{" + now + "}",
-            "at least one group",
-            "{\"groups\":[1]," + now + "}",
-            "from 0 to 0",
-            "{\"groups\":[null]," + now + "}",
-            "from 0 to 0",
-            "{\"groups\":[0],\"keep\":2," + now + "}",
-            "not in the cluster",
-            "{\"groups\":[0]," + now + "}",
-            "the log to go on from",
-            "{\"groups\":[0]}",
-            "within 10 minutes",
-            "{\"groups\":[0],\"atMillis\":9000000000000000000}",
-            "within 10 minutes");
-
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      for (Map.Entry<String, String> complaint : complaints.entrySet()) {
-        HttpResponse<String> response =
-            http.send(
-                HttpRequest.newBuilder(route)
-                    .POST(HttpRequest.BodyPublishers.ofString(complaint.getKey()))
-                    .build(),
-                HttpResponse.BodyHandlers.ofString());
-        assertThat(response.statusCode()).isEqualTo(400);
-        assertThat(response.body()).contains(complaint.getValue());
-      }
-    }
+        .contains("a commit was lost", "node 1 has committed entries", "semel backup import");
   }
 
   /** Nodes 1 and 2 alone commit three commands. Then all are down, and node 2 has old files. */
