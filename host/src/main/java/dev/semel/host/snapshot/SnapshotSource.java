@@ -3,7 +3,6 @@ package dev.semel.host.snapshot;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.semel.base.ResendTimer;
-import dev.semel.format.FeatureLevel;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.GroupTasks;
 import dev.semel.host.runtime.StoreQueue;
@@ -152,10 +151,7 @@ public final class SnapshotSource {
       id = first.transfer();
       this.first = first;
       queue = queueByUrgency.apply(first.urgent());
-      boolean follows =
-          !first.filesOnly()
-              && cluster.health().featureLevelOf(receiver) >= FeatureLevel.LOGGED_CALLS;
-      opening = follows ? executor.random().nextLong() | 1 : 0;
+      opening = first.filesOnly() ? 0 : executor.random().nextLong() | 1;
     }
 
     void onRequest(int index) {

@@ -55,12 +55,9 @@ public sealed interface SnapshotMessage {
               .bytes(m.inventory());
       case Refused m -> out.int8(1).int64(m.transfer());
       case Chunk m -> {
-        out.int8(m.opening() == 0 ? 2 : 3).int64(m.transfer()).varint(m.index());
+        out.int8(2).int64(m.transfer()).varint(m.index());
         m.checkpoint().writeTo(out);
-        out.bytes(m.bytes());
-        if (m.opening() != 0) {
-          out.int64(m.opening());
-        }
+        out.bytes(m.bytes()).int64(m.opening());
       }
     }
   }
@@ -70,8 +67,7 @@ public sealed interface SnapshotMessage {
     return switch (tag) {
       case 0 -> new GetChunk(in.int64(), in.varint32(), in.bool(), in.bool(), in.bytes());
       case 1 -> new Refused(in.int64());
-      case 2 -> new Chunk(in.int64(), in.varint32(), Checkpoint.readFrom(in), in.bytes());
-      case 3 ->
+      case 2 ->
           new Chunk(in.int64(), in.varint32(), Checkpoint.readFrom(in), in.bytes(), in.int64());
       default -> throw new ByteReader.Malformed("unknown snapshot message " + tag);
     };

@@ -31,8 +31,7 @@ public record DiskRoom(long forCommands, long forOutcomes, long forFreeing) {
     out.varint(forCommands).varint(forOutcomes).varint(forFreeing);
   }
 
-  /** A node below feature level 3 sends none. */
   public static DiskRoom readFrom(ByteReader in) {
-    return in.hasMore() ? new DiskRoom(in.varint(), in.varint(), in.varint()) : AMPLE;
+    return new DiskRoom(in.varint(), in.varint(), in.varint());
   }
 }

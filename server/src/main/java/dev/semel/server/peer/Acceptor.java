@@ -209,7 +209,7 @@ final class Acceptor extends ChannelInitializer<SocketChannel> {
                   channels
                       .loopOf(hello.channelId())
                       .register(channel)
-                      .addListener(_ -> answer(hello.welcome(process))));
+                      .addListener(_ -> answer(Hello.welcome(process))));
     }
 
     private ChannelFuture answer(byte[] payload) {

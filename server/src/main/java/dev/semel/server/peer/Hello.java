@@ -4,25 +4,23 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.server.map.Address;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame of a connection, from the node that dialled. The answer is a {@link #welcome}, or
  * the reason for a refusal as text.
  *
  * @param channelId which of the sender's channels the connection carries
- * @param address where the sender listens for nodes; a release before feature level 4 does not say
- * @param process drawn by the sender when it started; {@link #UNKNOWN_PROCESS} if it does not say
+ * @param address where the sender listens for nodes
+ * @param process drawn by the sender when it started
  */
-record Hello(
-    String cluster, int from, int to, int channelId, @Nullable Address address, long process) {
+record Hello(String cluster, int from, int to, int channelId, Address address, long process) {
   static final long UNKNOWN_PROCESS = 0;
 
   /**
    * Covers this handshake, the framing, and the host's messages within the frames. A caller offers
    * a range, its oldest version first and its newest last, so that releases can share a cluster.
    */
-  static final int PROTOCOL = 2;
+  static final int PROTOCOL = 3;
 
   /** No frame of the handshake is longer, so an unknown caller cannot make a node buffer more. */
   static final int MAX_BYTES = 1024;
@@ -33,33 +31,26 @@ record Hello(
   private static final int MAGIC = 0x53454D4C;
 
   byte[] encode() {
-    ByteWriter out =
-        new ByteWriter()
-            .int32(MAGIC)
-            .varint(PROTOCOL)
-            .text(cluster)
-            .varint(from)
-            .varint(to)
-            .int32(channelId)
-            .varint(PROTOCOL);
-    return (address == null ? out : out.text(address.toString()).int64(process)).toArray();
+    return new ByteWriter()
+        .int32(MAGIC)
+        .varint(PROTOCOL)
+        .text(cluster)
+        .varint(from)
+        .varint(to)
+        .int32(channelId)
+        .varint(PROTOCOL)
+        .text(address.toString())
+        .int64(process)
+        .toArray();
   }
 
-  /**
-   * The answer that admits this caller. It names the callee's process to a caller that has named
-   * its own. Any other takes only an empty answer for a welcome.
-   */
-  byte[] welcome(long calleeProcess) {
-    return process == UNKNOWN_PROCESS
-        ? new byte[0]
-        : new ByteWriter().int8(0).int64(calleeProcess).toArray();
+  /** The answer that admits a caller. */
+  static byte[] welcome(long calleeProcess) {
+    return new ByteWriter().int8(0).int64(calleeProcess).toArray();
   }
 
   /** The callee's process if the answer is a welcome, and nothing if it is a refusal. */
   static OptionalLong welcomedBy(byte[] answer) {
-    if (answer.length == 0) {
-      return OptionalLong.of(UNKNOWN_PROCESS);
-    }
     ByteReader in = new ByteReader(answer);
     return in.int8() == 0 ? OptionalLong.of(in.int64()) : OptionalLong.empty();
   }
@@ -82,13 +73,7 @@ record Hello(
       throw unspoken(newest);
     }
     try {
-      return new Hello(
-          cluster,
-          from,
-          to,
-          channelId,
-          in.hasMore() ? Address.parse(in.text()) : null,
-          in.hasMore() ? in.int64() : UNKNOWN_PROCESS);
+      return new Hello(cluster, from, to, channelId, Address.parse(in.text()), in.int64());
     } catch (IllegalArgumentException e) {
       throw new ByteReader.Malformed("the caller's address is not a host and a port");
     }
@@ -96,6 +81,8 @@ record Hello(
 
   private static ByteReader.Malformed unspoken(int nearest) {
     return new ByteReader.Malformed(
-        "the caller speaks protocol " + nearest + ", and this node speaks " + PROTOCOL);
+        ("the caller speaks protocol %d and the node that it called speaks %d, so their releases cannot"
+                + " share a cluster; stop every node of the older release, and start it with the newer")
+            .formatted(nearest, PROTOCOL));
   }
 }

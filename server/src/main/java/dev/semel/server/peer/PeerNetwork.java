@@ -161,27 +161,25 @@ public final class PeerNetwork implements Network, AutoCloseable {
       return Optional.of("node " + node + " is not in the cluster map");
     }
     Address address = caller.address();
-    if (address != null) {
-      boolean mapped = address.equals(peer.mapped());
-      boolean inFile = listed.stream().anyMatch(it -> it.id() == node && it.peer().equals(address));
-      boolean stillThere = peer.address().equals(peer.mapped()) && acceptor.isConnected(node);
-      if (!mapped && (stillThere || !inFile)) {
-        return Optional.of(
-            "node %d is at %s, and the caller at %s; if it has moved, run `semel nodes add %d`"
-                .formatted(node, peer.mapped(), address, node));
-      }
-      PeerLink heartbeats = peer.links().get(HEARTBEAT_CHANNEL);
-      if (address.equals(peer.address())
-          && heartbeats != null
-          && differ(caller, heartbeats.calleeProcess())) {
-        return Optional.of(
-            "another process answers as node %d at %s; a copy needs addresses of its own"
-                .formatted(node, address));
-      }
-      Map<Integer, Peer> next = new HashMap<>(peers);
-      next.put(node, new Peer(peer.mapped(), address, linksTo(address, peer)));
-      replacePeers(next);
+    boolean mapped = address.equals(peer.mapped());
+    boolean inFile = listed.stream().anyMatch(it -> it.id() == node && it.peer().equals(address));
+    boolean stillThere = peer.address().equals(peer.mapped()) && acceptor.isConnected(node);
+    if (!mapped && (stillThere || !inFile)) {
+      return Optional.of(
+          "node %d is at %s, and the caller at %s; if it has moved, run `semel nodes add %d`"
+              .formatted(node, peer.mapped(), address, node));
     }
+    PeerLink heartbeats = peer.links().get(HEARTBEAT_CHANNEL);
+    if (address.equals(peer.address())
+        && heartbeats != null
+        && differ(caller, heartbeats.calleeProcess())) {
+      return Optional.of(
+          "another process answers as node %d at %s; a copy needs addresses of its own"
+              .formatted(node, address));
+    }
+    Map<Integer, Peer> next = new HashMap<>(peers);
+    next.put(node, new Peer(peer.mapped(), address, linksTo(address, peer)));
+    replacePeers(next);
     peer.links().values().forEach(PeerLink::onPeerSeen);
     return Optional.empty();
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.host.port.Network;
 import dev.semel.http.Tls;
 import dev.semel.http.Transport;
@@ -170,14 +171,17 @@ class PeerNetworkTest {
   @Test
   void anotherClusterOrAMisdirectedCallIsRefusedWithTheReason() throws Exception {
     End two = new End(2, null);
-    byte[] newer = new Hello(map.cluster(), 1, 2, 0, null, 0).encode();
+    byte[] newer = new Hello(map.cluster(), 1, 2, 0, nodes.getFirst().peer(), 0).encode();
     newer[4]++;
 
     assertThat(
             answerTo(
-                framed(new Hello("0123456789ab", 1, 2, 0, null, 0).encode()), framed(new byte[1])))
+                framed(new Hello("0123456789ab", 1, 2, 0, nodes.getFirst().peer(), 0).encode()),
+                framed(new byte[1])))
         .contains("the caller is of cluster 0123456789ab");
-    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 3, 0, null, 0).encode())))
+    assertThat(
+            answerTo(
+                framed(new Hello(map.cluster(), 1, 3, 0, nodes.getFirst().peer(), 0).encode())))
         .contains("wants node 3, and this is node 2");
     assertThat(answerTo(framed(newer))).contains("speaks protocol " + (Hello.PROTOCOL + 1));
     assertThat(answerTo("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8))).isEmpty();
@@ -185,15 +189,15 @@ class PeerNetworkTest {
   }
 
   @Test
-  void aCallerIsHeardIfItsRangeOfVersionsHoldsThisOne() {
-    Hello hello = new Hello(map.cluster(), 1, 2, 0, null, 0);
-    byte[] later = hello.encode();
-    later[later.length - 1]++;
-    assertThat(Hello.decode(later)).isEqualTo(hello);
+  void aCallerIsHeardOnlyIfItsRangeOfVersionsHoldsThisOne() {
+    assertThat(Hello.decode(helloOffering(Hello.PROTOCOL, Hello.PROTOCOL + 1)).from()).isEqualTo(1);
+    assertThatThrownBy(() -> Hello.decode(helloOffering(2, 2)))
+        .hasMessageContainingAll("speaks protocol 2", "stop every node of the older release");
+  }
 
-    byte[] firstRelease = Arrays.copyOf(later, later.length - 1);
-    firstRelease[4] = 1;
-    assertThatThrownBy(() -> Hello.decode(firstRelease)).hasMessageContaining("speaks protocol 1");
+  private static byte[] helloOffering(int oldest, int newest) {
+    ByteWriter out = new ByteWriter().int32(0x53454D4C).varint(oldest).text("0123456789ab");
+    return out.varint(1).varint(2).int32(0).varint(newest).text("127.0.0.1:1").int64(7).toArray();
   }
 
   @Test
@@ -314,7 +318,9 @@ class PeerNetworkTest {
             Map.of()));
 
     assertThat(two.losses.take()).isEqualTo(HEARTBEATS_LOST);
-    assertThat(answerTo(framed(new Hello(map.cluster(), 1, 2, 0, null, 0).encode())))
+    assertThat(
+            answerTo(
+                framed(new Hello(map.cluster(), 1, 2, 0, nodes.getFirst().peer(), 0).encode())))
         .contains("node 1 is not in the cluster map");
   }
 
@@ -380,12 +386,13 @@ class PeerNetworkTest {
     }
   }
 
-  /** A connection to node 2 from node 1, as an earlier release makes it. */
+  /** A connection to node 2 from node 1. */
   private Socket welcomed(int channelId) throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), nodes.get(1).peer().port());
-    Hello hello = new Hello(map.cluster(), 1, 2, channelId, null, 0);
+    Hello hello = new Hello(map.cluster(), 1, 2, channelId, nodes.getFirst().peer(), 0);
     socket.getOutputStream().write(framed(hello.encode()));
-    assertThat(socket.getInputStream().readNBytes(8)).isEqualTo(framed(new byte[0]));
+    byte[] answer = socket.getInputStream().readNBytes(framed(Hello.welcome(0)).length);
+    assertThat(Hello.welcomedBy(Arrays.copyOfRange(answer, 8, answer.length))).isPresent();
     return socket;
   }
 

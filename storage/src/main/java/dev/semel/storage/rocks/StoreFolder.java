@@ -33,8 +33,11 @@ public final class StoreFolder implements Closeable {
   /** Says which layout the folder has. Every release reads this file first. */
   static final String CATALOG = "catalog";
 
-  /** Versions 1 and 2 are the layout of {@link OldStore}. */
-  static final int VERSION = 3;
+  /** Versions 3 and 4 have one layout. The 4 keeps out releases that cannot read the rows. */
+  static final int VERSION = 4;
+
+  /** Up to this version, the folder has the layout of {@link OldStore}. */
+  private static final int LAST_OLD_VERSION = 2;
 
   static final String BLOCKS = "blocks";
   static final String PERMANENT = "permanent";
@@ -167,6 +170,8 @@ public final class StoreFolder implements Closeable {
     Optional<OldStore.Manifest> old = readCatalog(folder);
     if (old.isPresent()) {
       migrate(folder, old.get(), settings);
+    } else if (SyncedReads.readAll(folder.resolve(CATALOG))[0] < VERSION) {
+      writeCatalog(folder);
     }
     deleteAll(folder, OldStore.FOLDERS);
   }
@@ -194,7 +199,10 @@ public final class StoreFolder implements Closeable {
         "the state store's " + CATALOG,
         file,
         VERSION,
-        in -> file[0] < VERSION ? Optional.of(OldStore.Manifest.readFrom(in)) : Optional.empty());
+        in ->
+            file[0] <= LAST_OLD_VERSION
+                ? Optional.of(OldStore.Manifest.readFrom(in))
+                : Optional.empty());
   }
 
   private static void writeCatalog(Path folder) throws IOException {
