@@ -28,6 +28,7 @@
     <module>engine</module>
     <module>testkit</module>
     <module>storage</module>
+    <module>backup</module>
     <module>host</module>
     <module>server</module>
     <module>cli</module>

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.semel</groupId>
-      <artifactId>semel-storage</artifactId>
+      <artifactId>semel-backup</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

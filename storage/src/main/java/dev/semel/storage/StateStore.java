@@ -4,6 +4,7 @@ import dev.semel.rows.GroupChanges;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.log.Checkpoint;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,9 +71,23 @@ public interface StateStore extends AutoCloseable {
     /** The next chunk, of about {@code maxBytes}; empty at the end. */
     byte[] next(int maxBytes);
 
+    /** Like {@link #next}, but a file that never changes is a chunk by itself. Null at the end. */
+    default @Nullable Chunk nextChunk(int maxBytes) {
+      byte[] bytes = next(maxBytes);
+      return bytes.length == 0 ? null : new Chunk(null, () -> bytes);
+    }
+
     @Override
     void close();
   }
+
+  /**
+   * A chunk that need not be read if it is known already.
+   *
+   * @param identity for a sealed file, bytes that are equal on every node that has the same file
+   * @param bytes to be asked while the snapshot is open
+   */
+  record Chunk(byte @Nullable [] identity, Supplier<byte[]> bytes) {}
 
   /** The receiving end of a {@link Snapshot}. Use it from one thread at a time. */
   interface Install {

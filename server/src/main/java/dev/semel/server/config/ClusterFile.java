@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *     members.
  * @param settings each application's own
  * @param credentials null for a cluster without TLS and tokens
+ * @param backup null for a cluster without an archive
  */
 public record ClusterFile(
     Path folder,
@@ -45,7 +46,8 @@ public record ClusterFile(
     List<Path> applications,
     Map<String, Map<String, String>> settings,
     List<DestinationSettings> destinations,
-    @Nullable Credentials credentials) {
+    @Nullable Credentials credentials,
+    @Nullable BackupSettings backup) {
   public static final int DEFAULT_GROUPS = 64;
 
   private static final int MAX_LOOPS = 64;
@@ -106,7 +108,8 @@ public record ClusterFile(
         top.paths("applications"),
         settings(top.table("settings")),
         DestinationSettings.readAll(top.table("destinations")),
-        top.has("security") ? new Credentials(top.table("security").path("directory")) : null);
+        top.has("security") ? new Credentials(top.table("security").path("directory")) : null,
+        top.has("backup") ? new BackupSettings(top.table("backup"), folder) : null);
   }
 
   private static Limits limits(SettingsTable top) {

@@ -13,10 +13,10 @@ import java.util.regex.Pattern;
  *
  * @param folder where relative paths start
  */
-record Secrets(Path folder, Map<String, String> environment) {
+public record Secrets(Path folder, Map<String, String> environment) {
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{(?:(env|file):([^}]+)})?");
 
-  String expand(String template) {
+  public String expand(String template) {
     return REFERENCE.matcher(template).replaceAll(found -> Matcher.quoteReplacement(find(found)));
   }
 

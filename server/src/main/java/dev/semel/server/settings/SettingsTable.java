@@ -82,6 +82,10 @@ public final class SettingsTable {
     return has(name) ? number(name, least, most) : otherwise;
   }
 
+  public boolean flag(String name, boolean otherwise) {
+    return has(name) ? value(name, JsonNode::isBoolean, "true or false").asBoolean() : otherwise;
+  }
+
   /** A duration above zero, such as {@code "30s"}. */
   public Duration duration(String name, Duration otherwise) {
     if (!has(name)) {

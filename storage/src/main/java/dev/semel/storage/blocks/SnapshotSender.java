@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a group into {@link SnapshotItem}s, leaving out the blocks that the receiver has. */
@@ -77,16 +78,49 @@ final class SnapshotSender implements StateStore.Snapshot {
 
   @Override
   public byte[] next(int maxBytes) {
+    return read(maxBytes, _ -> true);
+  }
+
+  @Override
+  public StateStore.@Nullable Chunk nextChunk(int maxBytes) {
+    if (frames == null && !unsent.isEmpty() && unsent.element().isSealed()) {
+      BlockFile file = unsent.remove();
+      ByteWriter identity = new ByteWriter();
+      file.withId(0).writeTo(identity);
+      return new StateStore.Chunk(identity.toArray(), () -> readWhole(file));
+    }
+    byte[] bytes = read(maxBytes, file -> !file.isSealed());
+    return bytes.length == 0 ? null : new StateStore.Chunk(null, () -> bytes);
+  }
+
+  private byte[] readWhole(BlockFile file) {
+    ByteWriter out = new ByteWriter(file.length() / 8 * 9);
+    file.writeTo(tag(SnapshotItem.FILE, out));
+    out.varint(0);
+    for (FrameCursor cursor = new FrameCursor(folder, file); cursor.hasNext(); ) {
+      addFrame(cursor.next(), out);
+    }
+    return tag(SnapshotItem.END_OF_FILE, out).toArray();
+  }
+
+  private static void addFrame(Frame frame, ByteWriter out) {
+    tag(SnapshotItem.FRAME, out).raw(frame.array(), frame.start(), frame.length());
+  }
+
+  /** The chunk ends early, before a file that it may not begin. */
+  private byte[] read(int maxBytes, Predicate<BlockFile> mayBegin) {
     if (closed) {
       throw new IllegalStateException("the snapshot is closed");
     }
     ByteWriter out = new ByteWriter(unsent.isEmpty() && frames == null ? 0 : maxBytes * 9 / 8);
     while (out.size() < maxBytes && (frames != null || !unsent.isEmpty())) {
       if (frames == null) {
+        if (!mayBegin.test(unsent.element())) {
+          return out.toArray();
+        }
         beginFile(unsent.remove(), out);
       } else if (frames.hasNext()) {
-        Frame frame = frames.next();
-        tag(SnapshotItem.FRAME, out).raw(frame.array(), frame.start(), frame.length());
+        addFrame(frames.next(), out);
       } else {
         tag(SnapshotItem.END_OF_FILE, out);
         frames = null;

@@ -52,7 +52,7 @@ class ArchitectureTest {
   private static final Pattern IMPURE_TYPE =
       Pattern.compile(
           """
-          io\\.netty\\..* | org\\.rocksdb\\..* | java\\.net\\..* | java\\.nio\\.(file|channels)\\..*
+          io\\.netty\\..* | org\\.rocksdb\\..* | java\\.net\\.(?!URI$).* | java\\.nio\\.(file|channels)\\..*
           | java\\.io\\.(File|RandomAccessFile).* | java\\.lang\\.Thread(\\$.*)? | java\\.time\\.Clock
           | java\\.security\\.SecureRandom | java\\.util\\.Timer
           | java\\.util\\.concurrent\\.(ThreadLocalRandom|.*Executors|.*PoolExecutor|ForkJoinPool)
@@ -83,9 +83,10 @@ class ArchitectureTest {
     "primary, base rows vsr format app",
     "outbox, base rows vsr format primary",
     "engine, api base rows vsr format app primary outbox",
-    "host, base rows vsr format primary engine storage",
-    "server, api base rows http client vsr format app primary engine storage host",
-    "cli, api base http client vsr format app primary engine storage host server",
+    "backup, base rows vsr storage",
+    "host, backup base rows vsr format primary engine storage",
+    "server, api backup base rows http client vsr format app primary engine storage host",
+    "cli, api backup base http client vsr format app primary engine storage host server",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     String[] allowed =
@@ -112,6 +113,8 @@ class ArchitectureTest {
             "dev.semel.engine..",
             "dev.semel.host..",
             "dev.semel.storage.wal..",
+            "dev.semel.backup.layout..",
+            "dev.semel.backup.read..",
             "dev.semel.base..",
             "dev.semel.rows..")
         .check(SEMEL);

@@ -1,0 +1,49 @@
+package dev.semel.backup.layout;
+
+import dev.semel.backup.store.BadArchive;
+import dev.semel.backup.store.Vault;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** All the histories in one store. A history is named after its cluster, and a restore adds one. */
+public record Archive(Vault vault) {
+  private static final String IDENTITY = "semel-archive";
+  private static final String HISTORIES = "histories";
+
+  /** The archive's random identity, or 0 if the store holds no archive. */
+  public long id() throws IOException {
+    byte[] identity = vault.find(IDENTITY);
+    return identity == null ? 0 : new ByteReader(identity).int64();
+  }
+
+  /**
+   * Makes the archive unless it exists, and returns its identity. It refuses a store that lets an
+   * object be overwritten, since no seal would hold there.
+   */
+  public long create(RandomGenerator random) throws IOException {
+    long found = id();
+    String probe = "probes/" + HexFormat.of().toHexDigits(random.nextLong());
+    boolean overwrites = vault.put(probe, new byte[] {1}) && vault.put(probe, new byte[] {2});
+    vault.delete(probe);
+    if (overwrites) {
+      throw new BadArchive(
+          "the archive's store overwrote an object in spite of If-None-Match; use a store that has conditional writes");
+    }
+    if (found == 0) {
+      vault.put(IDENTITY, new ByteWriter().int64(random.nextLong() | 1).toArray());
+    }
+    return vault.read(IDENTITY, ByteReader::int64);
+  }
+
+  public List<String> histories() throws IOException {
+    return vault.list(HISTORIES).stream().filter(name -> name.matches("[0-9a-f]{12}")).toList();
+  }
+
+  public ArchivedHistory history(String cluster) {
+    return new ArchivedHistory(vault, HISTORIES + "/" + cluster);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.semel.backup.layout;
+
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.vsr.log.Checkpoint;
+import java.util.List;
+
+/**
+ * One group's state at one op. It is stored after all of its parts.
+ *
+ * @param number its place among the group's checkpoints, whose ops never fall
+ * @param waitsFromOp as in {@link Mark}
+ * @param parts the chunks of a snapshot, in order
+ */
+public record ArchivedCheckpoint(
+    long number, Checkpoint checkpoint, long wallMillis, long waitsFromOp, List<Part> parts) {
+  /**
+   * One chunk.
+   *
+   * @param owner the number of the checkpoint that it was uploaded for. Later ones may share it.
+   * @param digest of a sealed file's identity, or else of the chunk's bytes
+   */
+  public record Part(long owner, String digest, int bytes) {}
+
+  public long op() {
+    return checkpoint.op();
+  }
+
+  public long bytes() {
+    return parts.stream().mapToLong(Part::bytes).sum();
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().varint(number);
+    checkpoint.writeTo(out);
+    return out.varint(wallMillis)
+        .varint(waitsFromOp)
+        .list(
+            parts,
+            (part, item) -> item.varint(part.owner()).text(part.digest()).varint(part.bytes()))
+        .toArray();
+  }
+
+  static ArchivedCheckpoint readFrom(ByteReader in) {
+    return new ArchivedCheckpoint(
+        in.varint(),
+        Checkpoint.readFrom(in),
+        in.varint(),
+        in.varint(),
+        in.list(item -> new Part(item.varint(), item.text(), item.varint32())));
+  }
+}

@@ -1,0 +1,120 @@
+package dev.semel.backup.layout;
+
+import dev.semel.backup.layout.HistoryManifest.Description;
+import dev.semel.backup.layout.HistoryManifest.Span;
+import dev.semel.backup.store.Vault;
+import dev.semel.base.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The objects of one cluster. It keeps nothing in memory, so any thread may call it. */
+public final class ArchivedHistory {
+  private final Vault vault;
+  private final String folder;
+
+  ArchivedHistory(Vault vault, String folder) {
+    this.vault = vault;
+    this.folder = folder;
+  }
+
+  public Series<HistoryManifest> manifests() {
+    return new Series<>(vault, folder + "/manifests", HistoryManifest::readFrom);
+  }
+
+  public CheckpointShelf checkpoints(int group) {
+    return new CheckpointShelf(vault, folder + "/groups/" + group);
+  }
+
+  /** A node keeps its stream across boots and disks. */
+  public Series<StreamSegment> stream(int node) {
+    return new Series<>(vault, folder + "/streams/" + node, StreamSegment::readFrom);
+  }
+
+  /** Where each stream ends now, by node. */
+  public SortedMap<Integer, StreamEnd> streamEnds() throws IOException {
+    SortedMap<Integer, StreamEnd> ends = new TreeMap<>();
+    for (long node : Series.numbersIn(vault, folder + "/streams")) {
+      ends.put((int) node, StreamEnd.of(stream((int) node)));
+    }
+    return ends;
+  }
+
+  /**
+   * Ends the history. Once this has returned, no entry is added to it, by a running node or by one
+   * that starts later. It can be repeated.
+   */
+  public void seal() throws IOException {
+    vault.put(folder + "/sealed", new byte[0]);
+    byte[] seal = StreamSegment.SEAL.encode(new ByteWriter());
+    for (long node : Series.numbersIn(vault, folder + "/streams")) {
+      Series<StreamSegment> stream = stream((int) node);
+      for (StreamEnd end = StreamEnd.of(stream); !end.sealed(); end = StreamEnd.of(stream)) {
+        // A running node may take each number first, but only until it next looks for the seal.
+        long number = end.number() + 1;
+        while (!stream.put(number, seal)) {
+          number++;
+        }
+      }
+    }
+  }
+
+  /** Whether {@link #seal} has begun. */
+  public boolean isSealed() throws IOException {
+    return vault.find(folder + "/sealed") != null;
+  }
+
+  /** Stores an application's jar unless it is there, and returns its digest. */
+  public String putJar(byte[] jar) throws IOException {
+    String digest = vault.digest(jar);
+    if (!vault.list(folder + "/jars").contains(digest)) {
+      vault.put(folder + "/jars/" + digest, jar);
+    }
+    return digest;
+  }
+
+  public byte[] jar(String digest) throws IOException {
+    return vault.get(folder + "/jars/" + digest);
+  }
+
+  /** Stores a manifest of all that the history holds now. */
+  public void publish(Description description, long wallMillis) throws IOException {
+    boolean stored = false;
+    while (!stored) {
+      stored = publish(nextManifest(description, wallMillis));
+    }
+  }
+
+  /** Returns false if another manifest has taken this one's number. */
+  public boolean publish(HistoryManifest manifest) throws IOException {
+    return manifests().put(manifest.number(), manifest.encode());
+  }
+
+  /** A manifest that keeps what the latest keeps, and all that has been added since. */
+  public HistoryManifest nextManifest(Description description, long wallMillis) throws IOException {
+    HistoryManifest latest = manifests().latest();
+    if (latest == null) {
+      latest =
+          new HistoryManifest(
+              0, 0, description, Map.of(), Collections.nCopies(description.groups(), Span.EMPTY));
+    }
+    Map<Integer, Span> streams = new TreeMap<>(latest.streams());
+    for (long node : Series.numbersIn(vault, folder + "/streams")) {
+      streams.put((int) node, extended(latest.stream((int) node), stream((int) node)));
+    }
+    List<Span> checkpoints = new ArrayList<>();
+    for (Span kept : latest.checkpoints()) {
+      checkpoints.add(extended(kept, checkpoints(checkpoints.size()).series()));
+    }
+    return new HistoryManifest(latest.number() + 1, wallMillis, description, streams, checkpoints);
+  }
+
+  /** A span never shrinks at its end, so that a lost object stays on record. */
+  private static Span extended(Span kept, Series<?> series) throws IOException {
+    return new Span(kept.first(), Math.max(kept.last(), series.last()));
+  }
+}

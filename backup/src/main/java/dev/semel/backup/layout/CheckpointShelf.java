@@ -1,0 +1,105 @@
+package dev.semel.backup.layout;
+
+import dev.semel.backup.layout.ArchivedCheckpoint.Part;
+import dev.semel.backup.store.Vault;
+import dev.semel.storage.StateStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * One group's checkpoints. A new one shares parts only with the one just before it, and takes the
+ * next number. So a part of an earlier number that no kept checkpoint lists is never needed again.
+ */
+public final class CheckpointShelf {
+  private static final int PART_BYTES = 4 << 20;
+
+  private final Vault vault;
+  private final String partsFolder;
+  private final Series<ArchivedCheckpoint> series;
+
+  CheckpointShelf(Vault vault, String folder) {
+    this.vault = vault;
+    partsFolder = folder + "/parts";
+    series = new Series<>(vault, folder + "/checkpoints", ArchivedCheckpoint::readFrom);
+  }
+
+  public Series<ArchivedCheckpoint> series() {
+    return series;
+  }
+
+  /**
+   * Stores a snapshot, apart from the parts that the last checkpoint or an interrupted upload has.
+   *
+   * @param snapshot opened with an empty inventory. The caller closes it.
+   * @return the group's latest checkpoint, which is another if that is no older or was stored first
+   */
+  public ArchivedCheckpoint upload(StateStore.Snapshot snapshot, long wallMillis, long waitsFromOp)
+      throws IOException {
+    ArchivedCheckpoint previous = series.latest();
+    if (previous != null && previous.op() >= snapshot.checkpoint().op()) {
+      return previous;
+    }
+    long number = previous == null ? 1 : previous.number() + 1;
+    Map<String, Part> shared = new HashMap<>();
+    if (previous != null) {
+      previous.parts().forEach(part -> shared.put(part.digest(), part));
+    }
+    Set<String> begun = Set.copyOf(vault.list(partsFolder + "/" + number));
+    List<Part> parts = new ArrayList<>();
+    for (StateStore.Chunk chunk = snapshot.nextChunk(PART_BYTES);
+        chunk != null;
+        chunk = snapshot.nextChunk(PART_BYTES)) {
+      byte[] identity = chunk.identity();
+      String digest = vault.digest(identity == null ? chunk.bytes().get() : identity);
+      Part part = shared.get(digest);
+      if (part == null) {
+        byte[] bytes = chunk.bytes().get();
+        part = new Part(number, digest, bytes.length);
+        if (!begun.contains(digest)) {
+          vault.put(nameOf(part), bytes); // Another node's copy of a sealed file serves as well.
+        }
+      }
+      parts.add(part);
+    }
+    ArchivedCheckpoint made =
+        new ArchivedCheckpoint(number, snapshot.checkpoint(), wallMillis, waitsFromOp, parts);
+    return series.put(number, made.encode()) ? made : series.get(number);
+  }
+
+  /** Gives a checkpoint's chunks in order, as {@link StateStore.Install#add} takes them. */
+  public void read(ArchivedCheckpoint checkpoint, Consumer<byte[]> chunks) throws IOException {
+    for (Part part : checkpoint.parts()) {
+      chunks.accept(read(part));
+    }
+  }
+
+  public byte[] read(Part part) throws IOException {
+    return vault.get(nameOf(part));
+  }
+
+  /** Deletes the checkpoints before this one, and the parts that only they needed. */
+  public void deleteBefore(ArchivedCheckpoint first) throws IOException {
+    series.deleteBefore(first.number());
+    Set<String> needed = first.parts().stream().map(this::nameOf).collect(Collectors.toSet());
+    for (long owner : Series.numbersIn(vault, partsFolder)) {
+      if (owner <= first.number()) {
+        for (String digest : vault.list(partsFolder + "/" + owner)) {
+          String name = nameOf(new Part(owner, digest, 0));
+          if (!needed.contains(name)) {
+            vault.delete(name);
+          }
+        }
+      }
+    }
+  }
+
+  private String nameOf(Part part) {
+    return partsFolder + "/" + part.owner() + "/" + part.digest();
+  }
+}

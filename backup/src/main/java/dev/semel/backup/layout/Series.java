@@ -1,0 +1,94 @@
+package dev.semel.backup.layout;
+
+import dev.semel.backup.store.Vault;
+import dev.semel.base.ByteReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Objects that are numbered from 1 without gaps. A writer claims the next number by storing it.
+ * They lie a thousand to a folder, so that two short listings find the last.
+ */
+public final class Series<T> {
+  private static final int FOLDER_SIZE = 1000;
+  private static final Predicate<String> IS_NUMBER =
+      Pattern.compile("0|[1-9][0-9]{0,17}").asMatchPredicate();
+
+  private final Vault vault;
+  private final String folder;
+  private final Function<ByteReader, T> decoder;
+
+  Series(Vault vault, String folder, Function<ByteReader, T> decoder) {
+    this.vault = vault;
+    this.folder = folder;
+    this.decoder = decoder;
+  }
+
+  public String nameOf(long number) {
+    return folder + "/" + number / FOLDER_SIZE + "/" + number;
+  }
+
+  public T get(long number) throws IOException {
+    return vault.read(nameOf(number), decoder);
+  }
+
+  /** The highest number, or 0 if there is no object. */
+  public long last() throws IOException {
+    for (long thousand : numbersIn(vault, folder).reversed()) {
+      List<Long> numbers = numbersIn(vault, folder + "/" + thousand);
+      if (!numbers.isEmpty()) {
+        return numbers.getLast();
+      }
+    }
+    return 0;
+  }
+
+  /** The object with the highest number, if there is one. */
+  public @Nullable T latest() throws IOException {
+    long last = last();
+    return last == 0 ? null : get(last);
+  }
+
+  /**
+   * The first number in a range whose object passes a test, or {@code last + 1}. Every object after
+   * one that passes must pass too.
+   */
+  public long search(long first, long last, Predicate<T> test) throws IOException {
+    long low = first;
+    for (long high = last + 1; low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (test.test(get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  public void deleteBefore(long first) throws IOException {
+    for (long thousand : numbersIn(vault, folder)) {
+      if (thousand * FOLDER_SIZE < first) {
+        for (long number : numbersIn(vault, folder + "/" + thousand)) {
+          if (number < first) {
+            vault.delete(nameOf(number));
+          }
+        }
+      }
+    }
+  }
+
+  /** See {@link Vault#put}. */
+  boolean put(long number, byte[] encoded) throws IOException {
+    return vault.put(nameOf(number), encoded);
+  }
+
+  /** The names in a folder that are numbers, in order. */
+  static List<Long> numbersIn(Vault vault, String folder) throws IOException {
+    return vault.list(folder).stream().filter(IS_NUMBER).map(Long::valueOf).sorted().toList();
+  }
+}

@@ -1,0 +1,127 @@
+package dev.semel.backup.read;
+
+import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.backup.layout.HistoryManifest.Span;
+import dev.semel.backup.layout.Mark;
+import dev.semel.backup.layout.StreamEnd;
+import dev.semel.backup.layout.StreamSegment;
+import dev.semel.backup.store.BadArchive;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/** One history, as far as its streams reached when this reader was made. Thread-safe. */
+public final class HistoryReader {
+  private final ArchivedHistory history;
+  private final HistoryManifest manifest;
+  private final SortedMap<Integer, StreamEnd> ends;
+
+  /** Takes runs of entries. Each group's come in order, with no gap and no overlap. */
+  public interface Sink {
+    void accept(StreamSegment.Run run) throws IOException;
+  }
+
+  /** Throws {@link BadArchive} if the history has no manifest, or has lost the end of a stream. */
+  public HistoryReader(ArchivedHistory history) throws IOException {
+    this.history = history;
+    HistoryManifest latest = history.manifests().latest();
+    if (latest == null) {
+      throw new BadArchive(
+          "the history has no manifest: its first upload, import or copy has not finished");
+    }
+    manifest = latest;
+    ends = history.streamEnds();
+    for (int node : manifest.streams().keySet()) {
+      StreamEnd end = ends.get(node);
+      long listed = manifest.stream(node).last();
+      if (listed > (end == null ? 0 : end.number() + (end.sealed() ? 1 : 0))) {
+        throw BadArchive.object(history.stream(node).nameOf(listed), "is missing");
+      }
+    }
+  }
+
+  public HistoryManifest manifest() {
+    return manifest;
+  }
+
+  public SortedMap<Integer, StreamEnd> streamEnds() {
+    return ends;
+  }
+
+  /** The numbers of a group's checkpoints that are kept. There is at least one. */
+  private Span keptCheckpoints(int group) throws IOException {
+    Span listed = manifest.checkpoints().get(group);
+    long last = Math.max(listed.last(), history.checkpoints(group).series().last());
+    if (last == 0) {
+      throw new BadArchive(
+          "the archive has no checkpoint of group "
+              + group
+              + ": its first upload has not finished");
+    }
+    return new Span(listed.first(), last);
+  }
+
+  /** A group's checkpoints, oldest first. There is at least one. */
+  public List<ArchivedCheckpoint> checkpoints(int group) throws IOException {
+    Span kept = keptCheckpoints(group);
+    List<ArchivedCheckpoint> all = new ArrayList<>();
+    for (long number = kept.first(); number <= kept.last(); number++) {
+      all.add(history.checkpoints(group).series().get(number));
+    }
+    return all;
+  }
+
+  public GroupEnd end(int group) throws IOException {
+    ArchivedCheckpoint latest =
+        history.checkpoints(group).series().get(keptCheckpoints(group).last());
+    long op = latest.op();
+    long commit = latest.op();
+    long waitsFromOp = latest.waitsFromOp();
+    for (StreamEnd end : ends.values()) {
+      for (Mark mark : end.marks()) {
+        if (mark.group() == group) {
+          op = Math.max(op, mark.archivedOp());
+          if (mark.commit() > commit || (mark.commit() == commit && mark.waitsFromOp() == 0)) {
+            commit = mark.commit();
+            waitsFromOp = mark.waitsFromOp();
+          }
+        }
+      }
+    }
+    return new GroupEnd(latest, op, Math.min(op, commit), waitsFromOp != 0 && waitsFromOp <= op);
+  }
+
+  /**
+   * Gives each group's entries with {@code afterOps[group] < op <= throughOps[group]}, in one pass
+   * over the streams. It throws {@link BadArchive} if any of them is not there.
+   */
+  public void replay(long[] afterOps, long[] throughOps, Sink sink) throws IOException {
+    long[] reached = replayAvailable(afterOps, throughOps, sink);
+    for (int group = 0; group < reached.length; group++) {
+      if (reached[group] < throughOps[group]) {
+        throw new BadArchive(
+            "the archive lacks entry "
+                + (reached[group] + 1)
+                + " of group "
+                + group
+                + ": an object is missing, or the archive was out of reach at that time");
+      }
+    }
+  }
+
+  /** Like {@link #replay}, but a group stops at a gap. Returns the op that each has reached. */
+  public long[] replayAvailable(long[] afterOps, long[] throughOps, Sink sink) throws IOException {
+    StreamMerge merge = new StreamMerge(history, afterOps, throughOps);
+    for (Map.Entry<Integer, StreamEnd> end : ends.entrySet()) {
+      merge.add(end.getKey(), manifest.stream(end.getKey()).first(), end.getValue().number());
+    }
+    for (StreamSegment.Run run = merge.next(); run != null; run = merge.next()) {
+      sink.accept(run);
+    }
+    return merge.reachedOps();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.semel.backup.store;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Objects in an S3-compatible bucket that has conditional writes. */
+public final class BucketStore implements ObjectStore {
+  /** A connection that is silent for this long is given up, and the request is tried again. */
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  /** This also ends a write that the server has stopped reading. */
+  private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(60);
+
+  /**
+   * How to reach a bucket. The keys are asked for with each request, so they can be rotated.
+   *
+   * @param endpoint null for Amazon's own in that region
+   */
+  public record Access(
+      @Nullable URI endpoint,
+      String region,
+      Supplier<String> accessKey,
+      Supplier<String> secretKey) {}
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  /** The prefix is empty, or ends with a slash. */
+  public BucketStore(Access access, String bucket, String prefix) {
+    this.bucket = bucket;
+    this.prefix = prefix;
+    client =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.of(access.region()))
+            .endpointOverride(access.endpoint())
+            .forcePathStyle(access.endpoint() != null)
+            .credentialsProvider(
+                () ->
+                    AwsBasicCredentials.create(access.accessKey().get(), access.secretKey().get()))
+            // Objects carry their own checksums, and many compatible servers refuse the SDK's.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(
+                it -> it.chunkedEncodingEnabled(false).expectContinueEnabled(false))
+            .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SILENCE))
+            .overrideConfiguration(it -> it.apiCallAttemptTimeout(LONGEST_ATTEMPT))
+            .build();
+  }
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] contents) throws IOException {
+    try {
+      client.putObject(
+          it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+          RequestBody.fromBytes(contents));
+      return true;
+    } catch (SdkException e) {
+      if (e instanceof S3Exception refusal && refusal.statusCode() == 412) {
+        return false;
+      }
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) throws IOException {
+    try {
+      return client
+          .getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name))
+          .asByteArrayUnsafe();
+    } catch (NoSuchKeyException absent) {
+      return null;
+    } catch (SdkException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    String start = prefix + folder + "/";
+    List<String> keys = new ArrayList<>();
+    try {
+      for (ListObjectsV2Response page :
+          client.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(start).delimiter("/"))) {
+        page.contents().forEach(object -> keys.add(object.key()));
+        page.commonPrefixes().forEach(inner -> keys.add(inner.prefix()));
+      }
+    } catch (SdkException e) {
+      throw failure(e);
+    }
+    return keys.stream()
+        .map(key -> key.substring(start.length()).replace("/", ""))
+        .filter(name -> !name.isEmpty())
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    try {
+      client.deleteObject(it -> it.bucket(bucket).key(prefix + name));
+    } catch (SdkException e) {
+      throw failure(e);
+    }
+  }
+
+  private IOException failure(SdkException cause) {
+    return new IOException("the bucket " + bucket + ": " + cause.getMessage(), cause);
+  }
+}

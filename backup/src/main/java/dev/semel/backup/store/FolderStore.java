@@ -1,0 +1,79 @@
+package dev.semel.backup.store;
+
+import dev.semel.storage.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Objects as files. Each is written under a temporary name and then linked to its own, which fails
+ * if that is taken, on NFS too.
+ */
+public record FolderStore(Path root) implements ObjectStore {
+  private static final String TEMPORARY = ".incoming-";
+
+  @Override
+  public boolean putIfAbsent(String name, byte[] contents) throws IOException {
+    Path file = root.resolve(name);
+    Path folder = file.resolveSibling("");
+    Folders.create(folder);
+    Path temporary = folder.resolve(TEMPORARY + UUID.randomUUID());
+    boolean stored = true;
+    try {
+      Files.write(temporary, contents, StandardOpenOption.CREATE_NEW);
+      Folders.sync(temporary);
+      Files.createLink(file, temporary);
+    } catch (FileAlreadyExistsException taken) {
+      stored = false;
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    // A name that is taken may be that of an earlier attempt, which failed before this sync.
+    Folders.sync(folder);
+    return stored;
+  }
+
+  @Override
+  public byte @Nullable [] get(String name) throws IOException {
+    try {
+      return Files.readAllBytes(root.resolve(name));
+    } catch (NoSuchFileException absent) {
+      return null;
+    }
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve(folder))) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> !name.startsWith("."))
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Path file = root.resolve(name);
+    Files.deleteIfExists(file);
+    try {
+      Files.deleteIfExists(file.resolveSibling(""));
+    } catch (DirectoryNotEmptyException inUse) {
+      // A folder goes with its last object.
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.semel.backup.store;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable objects, whose names are paths with slashes. Any thread may call, and every call may
+ * block. A read sees every write that has returned. A write that throws may still take effect.
+ */
+public interface ObjectStore {
+  /** Stores an object atomically and durably, or returns false because the name is taken. */
+  boolean putIfAbsent(String name, byte[] contents) throws IOException;
+
+  /** Null if there is no such object. */
+  byte @Nullable [] get(String name) throws IOException;
+
+  /**
+   * The last parts of the names of the objects and folders directly in a folder, sorted. A folder
+   * that is listed may be empty.
+   */
+  List<String> list(String folder) throws IOException;
+
+  /** Does nothing if there is no such object. */
+  void delete(String name) throws IOException;
+}
