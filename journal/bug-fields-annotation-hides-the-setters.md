@@ -1,5 +1,7 @@
 # A field's annotation hid its setter's
 
+**Fixed** by [a closed set of types](closed-set-of-types.md). `put` takes no bean any more, and says so; `tx.toJson` stores one with no read-back (`RecordsReadBackTest`). The rest of this page is from when it was open.
+
 Open, for a pattern.
 
 **Found by** a model, testing the read-back's fixes from outside.

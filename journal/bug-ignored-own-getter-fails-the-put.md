@@ -1,5 +1,7 @@
 # A field's own ignored accessor passed for a helper
 
+**Fixed** by [a closed set of types](closed-set-of-types.md). `put` takes no bean any more, and says so; `tx.toJson` stores one with no read-back (`RecordsReadBackTest`). The rest of this page is from when it was open.
+
 Open, for the generic setter.
 
 **Found by** a model, testing the read-back's fixes from outside. No release has it.

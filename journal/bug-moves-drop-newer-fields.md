@@ -1,5 +1,7 @@
 # An older jar's move to another record drops the newer fields
 
+**Fixed** by [a closed set of types](closed-set-of-types.md). A run that has met an undeclared field can neither replace nor delete that record (`UndeclaredFieldsTest`). The rest of this page is from when it was open.
+
 Open, as in every release. Its fix was undone.
 
 **Found by** a model, testing [the keeping of unknown fields](bug-older-jar-drops-fields.md) from outside.

@@ -1,5 +1,7 @@
 # A removed field freezes a list's elements
 
+**Fixed** by [a closed set of types](closed-set-of-types.md). Nothing is guessed or carried along any more. Every write of such a record is refused, with the cure, until the class names the removed field (`UndeclaredFieldsTest`). The rest of this page is from when it was open.
+
 Open, for the changes that cannot be told from replacements.
 
 **Found by** a model, testing [the keeping of unknown fields](bug-older-jar-drops-fields.md) from outside.

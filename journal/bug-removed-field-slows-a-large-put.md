@@ -1,5 +1,7 @@
 # A removed field slowed a large put
 
+**Fixed** by [a closed set of types](closed-set-of-types.md). Nothing is guessed or carried along any more. Every write of such a record is refused, with the cure, until the class names the removed field (`UndeclaredFieldsTest`). The rest of this page is from when it was open.
+
 Open, for a node that has just started.
 
 **Found by** a model, testing from outside.

@@ -1,5 +1,7 @@
 # An object that replaces another takes its unknown fields
 
+**Fixed** by [a closed set of types](closed-set-of-types.md). A run that has met an undeclared field can neither replace nor delete that record (`UndeclaredFieldsTest`). The rest of this page is from when it was open.
+
 Open, for one case that has no fix.
 
 **Found by** a model, reading the code.

@@ -9,8 +9,9 @@ public interface Records {
 
   /**
    * Reads a record, seeing this handler's own writes. Stored fields that {@code type} lacks are
-   * ignored, so that old and new code can run side by side. {@code byte[].class} gives a copy of
-   * the stored bytes.
+   * ignored, and the run can then neither replace nor delete the record. A primitive that is
+   * missing throws, unless it has {@code @JsonProperty(defaultValue)}. {@code byte[].class} gives a
+   * copy of the stored bytes.
    *
    * <p>Here and in a write, a name with half of a surrogate pair fails the run: a command gets 400.
    */

@@ -4,7 +4,13 @@ import java.time.Duration;
 
 /** One key's records, and the changes that a handler decides on. They all commit, or none does. */
 public interface Transaction extends Records {
-  /** Writes a record that stays until it is deleted or replaced. */
+  /**
+   * Writes a record that stays until it is deleted or replaced. The value is a {@code byte[]}, or
+   * is made of Java records, sealed interfaces of those, enums, strings, numbers, times and
+   * collections.
+   *
+   * @throws IllegalArgumentException naming the field that would not read back as it is
+   */
   void put(String name, Object value);
 
   /**

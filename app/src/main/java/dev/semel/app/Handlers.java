@@ -36,8 +36,7 @@ public final class Handlers {
   /** Why no handler can be given a request. If it is not too large, it is malformed. */
   public record BadRequest(boolean tooLarge, String detail) {}
 
-  private record GivenOutcome(Transaction transaction, ServiceAnswer answer, String context)
-      implements Outcome {
+  private record GivenOutcome(ServiceAnswer answer, String context) implements Outcome {
     @Override
     public boolean succeeded() {
       return answer.succeeded();
@@ -56,7 +55,7 @@ public final class Handlers {
     @Override
     public <T> T body(Class<T> type) {
       HandlerStack.requireRoom();
-      return WriteSet.given(transaction, ValueJson.readAnswer(answer.body(), type));
+      return ValueJson.readAnswer(answer.body(), type);
     }
   }
 
@@ -109,9 +108,7 @@ public final class Handlers {
 
   /** Binds a command's input, and gives it to its handler. */
   public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
-    return handler.handle(
-        transaction,
-        WriteSet.given(transaction, ValueJson.readInput(transaction.rawInput(), input)));
+    return handler.handle(transaction, ValueJson.readInput(transaction.rawInput(), input));
   }
 
   /** Why a request with this key and body cannot be given to any handler; or null. */
@@ -145,7 +142,7 @@ public final class Handlers {
     QueryHandler handler = queries.get(name);
     return handler == null
         ? null
-        : records -> handler.handle(WriteSet.readOnly(records), new LinkedHashMap<>(parameters));
+        : records -> handler.handle(records, new LinkedHashMap<>(parameters));
   }
 
   /** The outcome handler that an effect names, ready to run on this answer. */
@@ -155,7 +152,7 @@ public final class Handlers {
       return null;
     }
     return transaction -> {
-      handler.handle(transaction, new GivenOutcome(transaction, answer, effect.context()));
+      handler.handle(transaction, new GivenOutcome(answer, effect.context()));
       return NO_REPLY;
     };
   }

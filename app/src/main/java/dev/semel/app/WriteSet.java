@@ -3,8 +3,9 @@ package dev.semel.app;
 import dev.semel.api.Effect;
 import dev.semel.api.Refusal;
 import dev.semel.api.Transaction;
+import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.MalformedInput;
-import dev.semel.app.json.PartlyKnownRecords;
+import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.AppKey;
@@ -77,8 +78,9 @@ public abstract class WriteSet<R> implements Transaction {
   /** The places of the records after the usual few, which are searched in order. */
   private Map<String, Integer> laterPlaces = Map.of();
 
-  private final PartlyKnownRecords partlyKnown = new PartlyKnownRecords();
-  private final ReadLimit readLimit;
+  /** By a record's name, what a class that the run has read it as lacks. */
+  private Map<String, String> partlyRead = Map.of();
+
   private List<Emitted> emitted = List.of();
   private long decidedBytes;
 
@@ -95,14 +97,9 @@ public abstract class WriteSet<R> implements Transaction {
    * Begins a run. This object is never used for another, because a handler may keep it.
    *
    * @param allowedDestinations null allows all
-   * @param mostRunBytes what the records of one run may come to
    */
   protected WriteSet(
-      AppKey appKey,
-      byte[] input,
-      @Nullable Collection<String> allowedDestinations,
-      long mostRunBytes) {
-    readLimit = new ReadLimit(partlyKnown, mostRunBytes);
+      AppKey appKey, byte[] input, @Nullable Collection<String> allowedDestinations) {
     this.appKey = appKey;
     this.input = input;
     this.allowedDestinations = allowedDestinations;
@@ -172,26 +169,6 @@ public abstract class WriteSet<R> implements Transaction {
     return reply;
   }
 
-  /** Notes a value that came from outside, so that it passes for no edited record. */
-  static <T> T given(Transaction transaction, T value) {
-    if (transaction instanceof WriteSet<?> run && run.isOnOwnThread()) {
-      run.partlyKnown.onGiven(value);
-    }
-    return value;
-  }
-
-  /** Notes that the run is a query's. */
-  static Transaction readOnly(Transaction transaction) {
-    if (transaction instanceof WriteSet<?> run) {
-      run.partlyKnown.onReadOnly();
-    }
-    return transaction;
-  }
-
-  private boolean isOnOwnThread() {
-    return isOnOwnThread.getAsBoolean();
-  }
-
   public final List<Touched<R>> records() {
     return records;
   }
@@ -212,15 +189,20 @@ public abstract class WriteSet<R> implements Transaction {
     if (stored == null) {
       return Optional.empty();
     }
-    return Optional.of(
-        type == byte[].class
-            ? partlyKnown.read(name, stored, type)
-            : readLimit.read(name, stored, type));
+    if (type == byte[].class) {
+      return Optional.of(type.cast(stored));
+    }
+    StoredJson.Bound<T> record = StoredJson.read(stored, type);
+    if (record.lacks() != null) {
+      partlyRead = partlyRead.isEmpty() ? new HashMap<>() : partlyRead;
+      partlyRead.put(name, record.lacks());
+    }
+    return Optional.of(record.value());
   }
 
   @Override
   public final void put(String name, Object value) {
-    write(name, toRecord(name, value), null);
+    write(name, toRecord(value), null);
   }
 
   @Override
@@ -228,14 +210,13 @@ public abstract class WriteSet<R> implements Transaction {
     if (!lifetime.isPositive()) {
       throw new IllegalArgumentException("a record's lifetime must be above zero");
     }
-    write(name, toRecord(name, value), lifetime);
+    write(name, toRecord(value), lifetime);
   }
 
   @Override
   public final void delete(String name) {
     HandlerStack.requireRoom();
     write(name, null, null);
-    readLimit.onDeleted(name);
   }
 
   @Override
@@ -304,11 +285,10 @@ public abstract class WriteSet<R> implements Transaction {
     return ValueJson.write(value);
   }
 
-  private byte[] toRecord(String name, Object value) {
+  private byte[] toRecord(Object value) {
     HandlerStack.requireRoom();
     checkRunning();
-    readLimit.checkWrite(name, value);
-    return partlyKnown.write(name, value);
+    return Codecs.write(value);
   }
 
   /** Effects with equal bytes share one copy, since a body stays in memory until its call ends. */
@@ -332,6 +312,11 @@ public abstract class WriteSet<R> implements Transaction {
 
   private void write(String name, byte @Nullable [] value, @Nullable Duration lifetime) {
     int index = touch(name);
+    String lacks = partlyRead.get(name);
+    if (lacks != null) {
+      throw new IllegalStateException(
+          "this run cannot replace or delete the record " + name + ", because " + lacks);
+    }
     spend(value == null ? 0 : value.length);
     records.set(index, new Touched<>(name, records.get(index).row, true, value, lifetime));
   }

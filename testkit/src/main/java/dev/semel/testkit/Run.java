@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a handler over the sandbox's records, which change only in {@link #commit}. */
 final class Run extends WriteSet<Store.Name> {
-  /** What a node with the default heap allows the records of one run. */
-  private static final long MOST_RUN_BYTES = 512 << 20;
-
   private final Store store;
   private final Set<String> destinations;
 
@@ -20,7 +17,7 @@ final class Run extends WriteSet<Store.Name> {
       AppKey appKey,
       byte[] input,
       @Nullable List<String> allowedDestinations) {
-    super(appKey, input, allowedDestinations, MOST_RUN_BYTES);
+    super(appKey, input, allowedDestinations);
     this.store = store;
     this.destinations = destinations;
     Thread own = Thread.currentThread();

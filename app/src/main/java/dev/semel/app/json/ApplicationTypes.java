@@ -1,10 +1,14 @@
 package dev.semel.app.json;
 
 import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Executable;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Tells the classes of an application and its libraries from those of the JDK. */
-final class ApplicationTypes {
+public final class ApplicationTypes {
   private static final ClassValue<List<Class<?>>> HIERARCHIES =
       new ClassValue<>() {
         @Override
@@ -23,7 +27,18 @@ final class ApplicationTypes {
   }
 
   /** The type and then all that it extends or implements, but for the JDK's. */
-  static List<Class<?>> of(Class<?> type) {
+  public static List<Class<?>> of(Class<?> type) {
     return HIERARCHIES.get(type);
+  }
+
+  /** A new list of the class and of all that it declares, where an annotation can stand. */
+  public static List<AnnotatedElement> partsOf(Class<?> type) {
+    List<Executable> methods = new ArrayList<>(List.of(type.getDeclaredMethods()));
+    Collections.addAll(methods, type.getDeclaredConstructors());
+    List<AnnotatedElement> parts = new ArrayList<>(List.of(type.getDeclaredFields()));
+    parts.addAll(methods);
+    methods.forEach(method -> Collections.addAll(parts, method.getParameters()));
+    parts.add(type);
+    return parts;
   }
 }

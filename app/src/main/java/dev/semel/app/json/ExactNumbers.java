@@ -65,12 +65,11 @@ final class ExactNumbers extends BeanDeserializerModifier {
    * 20.0 as a whole number, and seconds since 1970 as an instant.
    */
   static Module module(JsonSource source) {
-    boolean lenient = source != JsonSource.INPUT;
     return new SimpleModule("exact-numbers")
         .setDeserializerModifier(new ExactNumbers(source))
         .setSerializerModifier(new BoundedDecimals())
-        .addDeserializer(double[].class, new Fractions<>(double[].class, Double[].class, lenient))
-        .addDeserializer(float[].class, new Fractions<>(float[].class, Float[].class, lenient));
+        .addDeserializer(double[].class, new Fractions<>(double[].class, Double[].class))
+        .addDeserializer(float[].class, new Fractions<>(float[].class, Float[].class));
   }
 
   @Override
@@ -174,7 +173,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
         if (!quoted || !JSON_NUMBER.matcher(parser.getText()).matches()) {
           return context.reportInputMismatch(this, "a string is not a number");
         }
-        try (JsonParser unquoted = JsonSource.INPUT.newFactory().createParser(parser.getText())) {
+        try (JsonParser unquoted = JsonSource.INPUT.factoryFor(0).createParser(parser.getText())) {
           unquoted.nextToken();
           return deserialize(unquoted, context);
         }
@@ -253,13 +252,11 @@ final class ExactNumbers extends BeanDeserializerModifier {
 
     private final Class<T> type;
     private final Class<? extends Number[]> boxedType;
-    private final boolean lenient;
 
-    Fractions(Class<T> type, Class<? extends Number[]> boxedType, boolean lenient) {
+    Fractions(Class<T> type, Class<? extends Number[]> boxedType) {
       super(type);
       this.type = type;
       this.boxedType = boxedType;
-      this.lenient = lenient;
     }
 
     @Override
@@ -269,7 +266,7 @@ final class ExactNumbers extends BeanDeserializerModifier {
       for (int i = 0; i < boxed.length; i++) {
         if (boxed[i] != null) {
           Array.set(array, i, boxed[i]);
-        } else if (!lenient) {
+        } else {
           context.reportInputMismatch(type.componentType(), "null is not a number");
         }
       }

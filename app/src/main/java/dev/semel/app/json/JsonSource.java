@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Where JSON comes from, which decides how strictly it is read. */
 enum JsonSource {
@@ -35,6 +36,19 @@ enum JsonSource {
                   .build()));
 
   static final int MAX_INPUT_DEPTH = 32;
+  static final int BYTES_PER_FACTORY = 64 << 10;
+
+  private static final class Shared {
+    final JsonFactory factory;
+    int bytesLeft = BYTES_PER_FACTORY;
+
+    Shared(JsonFactory factory) {
+      this.factory = factory;
+    }
+  }
+
+  @SuppressWarnings({"ImmutableEnumChecker", "ThreadLocalUsage"}) // One for each constant.
+  private final ThreadLocal<@Nullable Shared> shared = new ThreadLocal<>();
 
   @SuppressWarnings("ImmutableEnumChecker") // It is only ever copied.
   private final JsonFactory template;
@@ -44,16 +58,24 @@ enum JsonSource {
   }
 
   /**
-   * A factory for one document. A factory keeps thousands of the field names that it has parsed,
-   * however long they are, so a shared one would let clients fill the heap.
+   * A factory for a document of this size. A factory keeps thousands of the field names that it has
+   * parsed, however long, so one that was shared for good would let clients fill the heap.
    */
-  JsonFactory newFactory() {
-    return template.copy();
+  JsonFactory factoryFor(int bytes) {
+    Shared own = shared.get();
+    if (bytes > BYTES_PER_FACTORY) {
+      return template.copy();
+    } else if (own == null || own.bytesLeft < bytes) {
+      own = new Shared(template.copy());
+      shared.set(own);
+    }
+    own.bytesLeft -= bytes;
+    return own.factory;
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals") // The reader has the type.
   <T> T bind(byte[] json, ObjectReader reader) throws IOException {
-    try (JsonParser parser = newFactory().createParser(json)) {
+    try (JsonParser parser = factoryFor(json.length).createParser(json)) {
       return reader.readValue(parser);
     }
   }

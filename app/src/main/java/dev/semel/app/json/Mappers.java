@@ -21,7 +21,7 @@ import java.util.Set;
 final class Mappers {
   /** Reads commands' inputs. */
   static final Binder INPUTS =
-      new Binder(
+      strict(
           common(JsonSource.INPUT)
               .annotationIntrospector(new RequiredFields())
               .addModule(OwnJackson.module(true))
@@ -30,23 +30,21 @@ final class Mappers {
                       .setDeserializerModifier(new Aliases(JsonSource.INPUT)))
               .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-              .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
               .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
               .withCoercionConfig(
                   LogicalType.Textual,
                   text ->
                       text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
                           .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
-                          .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-              .build());
+                          .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail)));
 
   /** Reads providers' answers, and writes replies and effects' bodies. */
   static final Binder MESSAGES =
-      new Binder(common(JsonSource.ANSWER).addModule(OwnJackson.module(true)).build());
+      strict(common(JsonSource.ANSWER).addModule(OwnJackson.module(true)));
 
   /**
-   * Reads and writes records. They keep a time's zone ID, so that they read back as written.
-   * Replies and effects leave it out, because their readers expect plain ISO 8601.
+   * Reads records. They keep a time's zone ID, so that they read back as written. Replies and
+   * effects leave it out, because their readers expect plain ISO 8601.
    */
   static final Binder RECORDS = records(new NoFallbacks());
 
@@ -63,7 +61,7 @@ final class Mappers {
   private Mappers() {}
 
   private static Binder records(RecordAnnotations annotations) {
-    return new Binder(
+    return strict(
         common(JsonSource.RECORD)
             .annotationIntrospector(annotations)
             .addModule(OwnJackson.module(false))
@@ -71,13 +69,17 @@ final class Mappers {
             .addModule(
                 new SimpleModule("aliases").setDeserializerModifier(new Aliases(JsonSource.RECORD)))
             .addModule(
-                new SimpleModule("unknown-fields")
-                    .setDeserializerModifier(new UnknownFields.Collecting()))
+                new SimpleModule("undeclared-fields")
+                    .setDeserializerModifier(new UndeclaredFields.Watching()))
             .addModule(
                 new SimpleModule("sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
             .enable(SerializationFeature.WRITE_DATES_WITH_ZONE_ID)
-            .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES)
-            .build());
+            .disable(MapperFeature.REQUIRE_TYPE_ID_FOR_SUBTYPES));
+  }
+
+  /** A binder for handlers, which get no primitive that nobody wrote. */
+  private static Binder strict(JsonMapper.Builder rules) {
+    return new Binder(rules.enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build());
   }
 
   private static JsonMapper.Builder common(JsonSource source) {
@@ -85,6 +87,8 @@ final class Mappers {
         JsonMapper.builder()
             .accessorNaming(new RecordComponents.Naming())
             .addModule(new JavaTimeModule())
+            .addModule(
+                new SimpleModule("primitives").setDeserializerModifier(new MissingPrimitives()))
             .addModule(ExactNumbers.module(source))
             .addModule(
                 new SimpleModule("objects")

@@ -2,14 +2,11 @@ package dev.semel.app.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DatabindContext;
-import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.introspect.Annotated;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.PolymorphicTypeValidator;
 import com.fasterxml.jackson.databind.jsontype.TypeIdResolver;
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fails on a constant or a type ID that a class lacks, although an annotation gives a fallback for
- * it. That is how {@link RecordBinding} learns of one, since Jackson reports none.
+ * it. That is how {@link StoredJson} learns of one, since Jackson reports none.
  */
 final class NoFallbacks extends RecordAnnotations {
   private static final long serialVersionUID = 1;
@@ -51,28 +48,9 @@ final class NoFallbacks extends RecordAnnotations {
           boolean writes,
           boolean reads) {
         TypeIdResolver ids = super.idResolver(config, base, validator, subtypes, writes, reads);
-        return config instanceof DeserializationConfig reading
-                && getDefaultImpl() != null
-                && !defaultCarriesItsId(reading)
+        return reads && getDefaultImpl() != null
             ? new KnownIds(base, config, ids, getDefaultImpl())
             : ids;
-      }
-
-      // Whether the default class reads any type ID as a field, and so writes it back.
-      private boolean defaultCarriesItsId(DeserializationConfig config) {
-        if (!isTypeIdVisible() || _includeAs != JsonTypeInfo.As.EXISTING_PROPERTY) {
-          return false;
-        }
-        BeanDescription type = config.introspect(config.constructType(getDefaultImpl()));
-        for (BeanPropertyDefinition property : RecordComponents.written(config, type)) {
-          if (property.getName().equals(getTypeProperty())) {
-            return property.couldDeserialize();
-          }
-        }
-        return type.findAnySetterAccessor() != null
-            && type.findAnyGetter() != null
-            && !type.getIgnoredPropertyNames().contains(getTypeProperty())
-            && !RecordComponents.ignored(config, type).contains(getTypeProperty());
       }
     };
   }

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Which numbers a handler may be given, whatever their type and however they were spelt. */
-final class NumberBounds {
+public final class NumberBounds {
   /**
    * Rounding or adding a {@code BigDecimal} writes out its exponent as digits, in code of the JDK
    * that cannot be stopped. This many take microseconds. Jackson allows a number as many digits.
@@ -43,7 +43,7 @@ final class NumberBounds {
         && (size.signum() == 0 || size.compareTo(ONE_NANOSECOND) >= 0);
   }
 
-  static boolean fits(BigDecimal decimal) {
+  public static boolean fits(BigDecimal decimal) {
     return Math.abs(decimal.precision() - 1L - decimal.scale()) <= MAX_EXPONENT;
   }
 

@@ -12,9 +12,6 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Executable;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -125,12 +122,7 @@ final class OwnJackson extends NopAnnotationIntrospector {
 
   private static boolean check(Class<?> type) {
     for (Class<?> each : ApplicationTypes.of(type)) {
-      List<Executable> methods = new ArrayList<>(List.of(each.getDeclaredMethods()));
-      Collections.addAll(methods, each.getDeclaredConstructors());
-      List<AnnotatedElement> parts = new ArrayList<>(methods);
-      methods.forEach(method -> Collections.addAll(parts, method.getParameters()));
-      Collections.addAll(parts, each.getDeclaredFields());
-      parts.add(each);
+      List<AnnotatedElement> parts = ApplicationTypes.partsOf(each);
       for (int i = 0; i < parts.size(); i++) {
         for (Annotation annotation : parts.get(i).getDeclaredAnnotations()) {
           Class<?> kind = annotation.annotationType();

@@ -1,22 +1,51 @@
 package dev.semel.app.json;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
 import java.lang.annotation.Annotation;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How Jackson's annotations apply to stored records. */
 class RecordAnnotations extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
 
-  /** With {@code ignoreUnknown}, Jackson would not report a field to {@link UnknownFields}. */
+  /** With {@code ignoreUnknown}, Jackson would not report a field to {@link UndeclaredFields}. */
   @Override
   public JsonIgnoreProperties.Value findPropertyIgnoralByName(
       MapperConfig<?> config, Annotated annotated) {
     return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+  }
+
+  /**
+   * Jackson would drop a stored field that has the name of the map which is to carry it. So the map
+   * gets a name that no JSON can hold.
+   */
+  @Override
+  public @Nullable PropertyName findNameForDeserialization(Annotated annotated) {
+    return annotated instanceof AnnotatedParameter && annotated.hasAnnotation(JsonAnySetter.class)
+        ? new PropertyName(String.valueOf(Character.MIN_SURROGATE))
+        : super.findNameForDeserialization(annotated);
+  }
+
+  /** A sealed type lists its subtypes itself. */
+  @Override
+  public @Nullable List<NamedType> findSubtypes(Annotated annotated) {
+    List<NamedType> listed = super.findSubtypes(annotated);
+    return listed == null
+            && annotated instanceof AnnotatedClass
+            && annotated.getRawType().isSealed()
+        ? Stream.of(annotated.getRawType().getPermittedSubclasses()).map(NamedType::new).toList()
+        : listed;
   }
 
   /** A time's zone ID is stored in ISO 8601, which would take the place of its pattern. */

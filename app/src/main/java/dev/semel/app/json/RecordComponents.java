@@ -14,7 +14,6 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +30,7 @@ final class RecordComponents extends BeanDeserializerModifier {
     this.forStoredRecords = forStoredRecords;
   }
 
-  /** A helper method's field is written afresh each time, so it is no unknown field to be kept. */
+  /** A helper method's field is written afresh each time, so it is not an undeclared one. */
   @Override
   public BeanDeserializerBuilder updateBuilder(
       DeserializationConfig config, BeanDescription description, BeanDeserializerBuilder builder) {
@@ -57,21 +56,6 @@ final class RecordComponents extends BeanDeserializerModifier {
           property -> !property.couldDeserialize() && property.getPrimaryType().isContainerType());
     }
     return kept;
-  }
-
-  /** The fields that a class writes, with those of its helper methods. */
-  static List<BeanPropertyDefinition> written(DeserializationConfig config, BeanDescription type) {
-    Set<String> ignored = ignored(config, type);
-    return type.findProperties().stream()
-        .filter(property -> property.couldSerialize() && !ignored.contains(property.getName()))
-        .toList();
-  }
-
-  static Set<String> ignored(DeserializationConfig config, BeanDescription type) {
-    return config
-        .getAnnotationIntrospector()
-        .findPropertyIgnoralByName(config, type.getClassInfo())
-        .getIgnored();
   }
 
   /** Gives a helper method no component's name, unless an annotation asks for that. */

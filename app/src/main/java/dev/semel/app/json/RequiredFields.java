@@ -23,7 +23,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes each component of an input record required and not null, unless it is {@code @Nullable}.
+ * Makes each component of an input record required and not null, unless it is {@code @Nullable} or
+ * a primitive with a default.
  */
 final class RequiredFields extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
@@ -35,7 +36,7 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
         ? super.hasRequiredMarker(member)
         : Boolean.valueOf(
             Boolean.TRUE.equals(super.hasRequiredMarker(member))
-                || (!isNullable(component) && !isIgnored(component)));
+                || (!isOptional(component) && !isIgnored(component)));
   }
 
   /** Jackson would give an ignored component null, which an input's primitives refuse. */
@@ -56,7 +57,7 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
     return component == null
         ? super.findSetterInfo(annotated)
         : JsonSetter.Value.construct(
-                isNullable(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component))
+                isOptional(component) ? Nulls.SET : Nulls.FAIL, contentNulls(component))
             .withOverrides(super.findSetterInfo(annotated));
   }
 
@@ -96,7 +97,13 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
 
   private static String nameOf(RecordComponent component) {
     JsonProperty named = component.getAccessor().getAnnotation(JsonProperty.class);
-    return Property.nameIn(named, component.getName());
+    return named == null || named.value().isEmpty() ? component.getName() : named.value();
+  }
+
+  /** Whether it is a constructor's parameter for a component that Jackson never sets. */
+  static boolean isIgnored(Annotated parameter) {
+    RecordComponent component = componentOf(parameter);
+    return component != null && isIgnored(component);
   }
 
   /** An input cannot set such a component, so it must not have to. */
@@ -112,7 +119,11 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
             .contains(component.getName());
   }
 
-  private static boolean isNullable(RecordComponent component) {
+  private static boolean isOptional(RecordComponent component) {
+    if (component.getType().isPrimitive()) {
+      JsonProperty declared = component.getAccessor().getAnnotation(JsonProperty.class);
+      return declared != null && !declared.defaultValue().isEmpty();
+    }
     return hasNullable(component.getAnnotatedType()) || hasNullable(component.getAccessor());
   }
 

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,19 +82,6 @@ public final class ValueJson {
   /** Writes as {@link #write} does, for code outside a handler, which shares this Jackson. */
   public static byte[] writePlain(Object value) {
     return write(value, Mappers.PLAIN);
-  }
-
-  /** Writes a record, unless it would not read back as it is. */
-  public static byte[] writeRecord(Object value) {
-    byte[] json = write(Objects.requireNonNull(value, "value"), Mappers.RECORDS);
-    try {
-      if (!(value instanceof byte[])) {
-        RoundTrip.check(value, json);
-      }
-      return json;
-    } catch (IOException e) {
-      throw new UncheckedIOException("a record could not be read back: " + reason(e), e);
-    }
   }
 
   /** Obeying it would change what jars already send. It never applies to a field's value. */

@@ -24,7 +24,7 @@ public record Verbatim(@JsonValue @JsonRawValue String json) {
   /** Empty unless the text is exactly one JSON value, after any byte-order mark. */
   public static Optional<Verbatim> parse(String text) {
     String unmarked = text.startsWith("\uFEFF") ? text.substring(1) : text;
-    try (JsonParser parser = JsonSource.ANSWER.newFactory().createParser(unmarked)) {
+    try (JsonParser parser = JsonSource.ANSWER.factoryFor(text.length()).createParser(unmarked)) {
       if (parser.nextToken() == null) {
         return Optional.empty();
       }

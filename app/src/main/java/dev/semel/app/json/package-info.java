@@ -1,6 +1,4 @@
-/**
- * Binds applications' values to JSON and back, and refuses any value that would change on the way.
- */
+/** Binds applications' values with Jackson, and refuses any value that would change on the way. */
 @NullMarked
 package dev.semel.app.json;
 

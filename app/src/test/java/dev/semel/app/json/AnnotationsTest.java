@@ -25,6 +25,7 @@ import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.semel.app.codec.Codecs;
 import java.io.UncheckedIOException;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -34,17 +35,11 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Month;
-import java.time.OffsetDateTime;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import java.util.Calendar;
 import java.util.Date;
-import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,16 +136,18 @@ class AnnotationsTest {
     byte[] json = json(field, value);
     assertThat(ValueJson.write(ValueJson.readInput(json, Fields.class))).isEqualTo(json);
     assertThat(ValueJson.write(ValueJson.readAnswer(json, Fields.class))).isEqualTo(json);
-    assertThat(ValueJson.writeRecord(new StoredRecord<>(json, Fields.class).value()))
-        .isEqualTo(json);
+    assertThat(ValueJson.write(StoredJson.read(json, Fields.class).value())).isEqualTo(json);
   }
 
   @Test
   void emptyTextIsNeitherZeroNorFalse() {
-    record Payment(long cents, boolean paid, Long tip) {}
+    record Payment(
+        @JsonProperty(defaultValue = "0") long cents,
+        @JsonProperty(defaultValue = "false") boolean paid,
+        Long tip) {}
     for (String field : List.of("cents", "paid")) {
       for (String blank : List.of("\"\"", "\" \"")) {
-        assertThatThrownBy(() -> new StoredRecord<>(json(field, blank), Payment.class))
+        assertThatThrownBy(() -> StoredJson.read(json(field, blank), Payment.class))
             .isInstanceOf(UncheckedIOException.class);
       }
     }
@@ -206,7 +203,7 @@ class AnnotationsTest {
 
   @Test
   void aStoredConstantThatAJarLacksIsNotTakenForTheDefaultOne() {
-    assertThatThrownBy(() -> new StoredRecord<>("\"LATER\"".getBytes(UTF_8), Plain.class))
+    assertThatThrownBy(() -> StoredJson.read("\"LATER\"".getBytes(UTF_8), Plain.class))
         .hasMessageContaining("LATER");
   }
 
@@ -271,58 +268,6 @@ class AnnotationsTest {
   }
 
   @Test
-  void aFormatDropsATimesZoneOnlyIfItNamesAnother() {
-    record Zoned(@JsonFormat(shape = Shape.NUMBER) ZonedDateTime at) {}
-    record Offset(@JsonFormat(shape = Shape.NUMBER_INT) List<OffsetDateTime> at) {}
-    record Dated(@JsonFormat(shape = Shape.STRING) Calendar at) {}
-    record Patterned(@JsonFormat(pattern = "yyyy-MM-dd HH:mmXXX") Calendar at) {}
-    record InUtc(@JsonFormat(shape = Shape.NUMBER, timezone = "UTC") ZonedDateTime at) {}
-    record Text(@JsonFormat(pattern = "yyyy-MM-dd HH:mmXXX") ZonedDateTime at) {}
-    Function<ZonedDateTime, List<Object>> records =
-        at ->
-            List.of(
-                new Zoned(at),
-                new Offset(List.of(at.toOffsetDateTime())),
-                new Dated(GregorianCalendar.from(at)),
-                new Patterned(GregorianCalendar.from(at)));
-    ZonedDateTime berlin = ZonedDateTime.parse("2027-01-08T00:30+01:00[Europe/Berlin]");
-
-    for (Object value : records.apply(berlin)) {
-      assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining("as another");
-    }
-    records.apply(berlin.withZoneSameInstant(ZoneId.of("Etc/UTC"))).forEach(ValueJson::writeRecord);
-    assertThat(ValueJson.writeRecord(new InUtc(berlin)))
-        .isEqualTo(json("at", "1799364600.000000000"));
-    assertThat(ValueJson.writeRecord(new Text(berlin)))
-        .isEqualTo(json("at", "\"2027-01-08 00:30+01:00\""));
-  }
-
-  @Test
-  void aZonesShortNameMayNotReadBackAsARegionWithOtherSummerTimes() {
-    record Named(@JsonFormat(pattern = "yyyy-MM-dd HH:mm z", locale = "en") ZonedDateTime at) {}
-    LocalDateTime ten = LocalDateTime.parse("2027-01-08T10:00");
-    for (String zone : List.of("America/Phoenix", "Europe/London")) {
-      assertThatThrownBy(() -> ValueJson.writeRecord(new Named(ten.atZone(ZoneId.of(zone)))))
-          .hasMessageContaining("as another");
-    }
-    assertThat(ValueJson.writeRecord(new Named(ten.atZone(ZoneId.of("Europe/Berlin")))))
-        .isEqualTo(json("at", "\"2027-01-08 10:00 CET\""));
-  }
-
-  @Test
-  void unlessTheFormatAsksForThatOrKeepsOnlyTheOffset() {
-    record Stamp(
-        @JsonFormat(pattern = "yyyy-MM-dd HH:mm z", locale = "en", timezone = "Europe/Berlin")
-            ZonedDateTime a,
-        @JsonFormat(pattern = "yyyy-MM-dd HH:mmXXX") ZonedDateTime b) {}
-    ZonedDateTime utc = ZonedDateTime.parse("2027-01-08T10:00Z");
-    assertThat(
-            ValueJson.writeRecord(
-                new Stamp(utc, utc.withZoneSameInstant(ZoneId.of("Europe/London")))))
-        .isEqualTo(json("a", "\"2027-01-08 11:00 CET\",\"b\":\"2027-01-08 10:00Z\""));
-  }
-
-  @Test
   void aRootNameIsRefusedWhereItWouldApply() {
     @JsonRootName("payment")
     record Payment(long cents) {}
@@ -334,7 +279,7 @@ class AnnotationsTest {
     assertThatThrownBy(() -> ValueJson.readInput(json, Payment.class)).hasMessageContaining(why);
     assertThatThrownBy(() -> ValueJson.write(new Payment(5))).hasMessageContaining(why);
     assertThat(ValueJson.write(ValueJson.readAnswer(json, Wrapper.class))).isEqualTo(json);
-    assertThat(new StoredRecord<>(ValueJson.writeRecord(new Payment(5)), Payment.class).value())
+    assertThat(StoredJson.read(Codecs.write(new Payment(5)), Payment.class).value())
         .isEqualTo(new Payment(5));
   }
 
@@ -355,7 +300,7 @@ class AnnotationsTest {
     for (Object value : List.of(new Named(1), new Bundled(1), new Custom(1))) {
       String why = "has @com.fasterxml.jackson.databind.annotation.Json";
       assertThatThrownBy(() -> ValueJson.write(List.of(value))).hasMessageContaining(why);
-      assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining(why);
+      assertThatThrownBy(() -> Codecs.write(value)).hasMessageContaining("because it has @");
       assertThatThrownBy(() -> ValueJson.readAnswer(json, value.getClass()))
           .hasMessageContaining(why);
       assertThatThrownBy(() -> ValueJson.readInput(json, value.getClass()))
@@ -374,14 +319,14 @@ class AnnotationsTest {
 
     for (Object value : List.of(tree, new Receipt(tree), Map.of("a", tree))) {
       assertThatThrownBy(() -> ValueJson.write(value)).hasMessageContaining(why);
-      assertThatThrownBy(() -> ValueJson.writeRecord(value)).hasMessageContaining(why);
+      assertThatThrownBy(() -> Codecs.write(value)).hasMessageContaining("cannot be stored");
     }
     assertThatThrownBy(() -> ValueJson.readInput(json, Receipt.class)).hasMessageContaining(why);
     assertThatThrownBy(() -> ValueJson.readAnswer(json, Receipt.class)).hasMessageContaining(why);
-    assertThatThrownBy(() -> new StoredRecord<>(json, JsonNode.class)).hasMessageContaining(why);
+    assertThatThrownBy(() -> StoredJson.read(json, JsonNode.class)).hasMessageContaining(why);
 
-    byte[] empty = ValueJson.writeRecord(new Receipt(null));
-    assertThat(new StoredRecord<>(empty, Receipt.class).value().body()).isNull();
+    byte[] empty = ValueJson.write(new Receipt(null));
+    assertThat(StoredJson.read(empty, Receipt.class).value().body()).isNull();
     assertThat(ValueJson.read(json, Receipt.class).body()).as("outside a handler").isEqualTo(tree);
   }
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.app.codec.Codecs;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -215,10 +216,10 @@ class ExactNumbersTest {
   void aDecimalThatCouldNotBeReadBackIsNotWritten() {
     record Amount(BigDecimal euros, @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal text) {}
     BigDecimal price = new BigDecimal("4.50");
-    assertThat(ValueJson.writeRecord(new Amount(price, price)))
+    assertThat(Codecs.write(new Amount(price, price)))
         .asString(UTF_8)
         .isEqualTo("{\"euros\":4.50,\"text\":\"4.50\"}");
-    assertThatThrownBy(() -> ValueJson.writeRecord(new Amount(new BigDecimal("1e1001"), price)))
+    assertThatThrownBy(() -> Codecs.write(new Amount(new BigDecimal("1e1001"), price)))
         .hasMessageContaining("out of range");
   }
 
@@ -237,8 +238,6 @@ class ExactNumbersTest {
   void primitivesAndWholeDocumentsFollowTheSameRules() {
     record Amount(long cents) {}
     assertThat(readBothWays(json("cents", "20.0"), Amount.class).cents()).isEqualTo(20);
-    assertThat(readBothWays(json("cents", "null"), Amount.class).cents()).isZero();
-    assertThat(readBothWays(json("other", "1"), Amount.class).cents()).isZero();
     assertThatThrownBy(() -> readBothWays(json("cents", "19.99"), Amount.class))
         .hasMessageContaining("19.99 is not a whole number");
     assertThatThrownBy(() -> readBothWays("1 299".getBytes(UTF_8), Long.class))
@@ -277,7 +276,7 @@ class ExactNumbersTest {
     assertThatThrownBy(() -> ValueJson.readInput(json, Guessed.class))
         .isInstanceOf(MalformedInput.class)
         .hasMessageStartingWith(field);
-    assertThat(new StoredRecord<>(json, Guessed.class).value()).extracting(field).isNotNull();
+    assertThat(StoredJson.read(json, Guessed.class).value()).extracting(field).isNotNull();
   }
 
   @Test
@@ -290,12 +289,13 @@ class ExactNumbersTest {
         @JsonFormat(pattern = "yyyyMMdd u") Calendar day) {}
     String rest = ",\"grade\":\"A\",\"due\":1799224906104,\"day\":\"20270106 3\"";
     assertThat(
-            ValueJson.write(
-                readBothWays(json("paid", "1,\"flags\":[0,1,null]" + rest), Answer.class)))
-        .isEqualTo(json("paid", "true,\"flags\":[false,true,false]" + rest));
+            ValueJson.write(readBothWays(json("paid", "1,\"flags\":[0,1]" + rest), Answer.class)))
+        .isEqualTo(json("paid", "true,\"flags\":[false,true]" + rest));
     for (String field : List.of("paid", "grade")) {
       assertThatThrownBy(() -> ValueJson.readAnswer(json(field, "2"), Answer.class))
-          .isInstanceOf(UncheckedIOException.class);
+          .isInstanceOf(UncheckedIOException.class)
+          .message()
+          .doesNotContain("is missing");
     }
   }
 
@@ -327,7 +327,7 @@ class ExactNumbersTest {
     record Flat(@JsonUnwrapped Rate part) {}
     // The nearest double is half-way between this float and the next.
     float rate = 7.038531E-26f;
-    byte[] json = ValueJson.writeRecord(new Renamed(rate, new float[] {rate}, Map.of(rate, 1L)));
+    byte[] json = Codecs.write(new Renamed(rate, new float[] {rate}, Map.of(rate, 1L)));
 
     assertThat(ValueJson.write(readBothWays(json, Renamed.class))).isEqualTo(json);
     assertThat(ValueJson.write(ValueJson.readInput(json, Renamed.class))).isEqualTo(json);
@@ -344,14 +344,14 @@ class ExactNumbersTest {
     try {
       answer = ValueJson.readAnswer(json, type);
     } catch (UncheckedIOException failure) {
-      Throwable stored = catchThrowable(() -> new StoredRecord<>(json, type));
+      Throwable stored = catchThrowable(() -> StoredJson.read(json, type));
       // An AssertionError would pass for the failure that the caller expects.
       throw stored instanceof UncheckedIOException
               && stored.getMessage().equals(failure.getMessage())
           ? failure
           : new IllegalStateException("a stored record is read otherwise", stored);
     }
-    assertThat(ValueJson.write(new StoredRecord<>(json, type).value()))
+    assertThat(ValueJson.write(StoredJson.read(json, type).value()))
         .isEqualTo(ValueJson.write(answer));
     return answer;
   }

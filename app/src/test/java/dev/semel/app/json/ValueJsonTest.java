@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.app.codec.Codecs;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
@@ -124,7 +125,7 @@ class ValueJsonTest {
   @Test
   void aRecordKeepsATimesRegionAndAReplyIsPlainIso() {
     ZonedDateTime time = ZonedDateTime.parse("2027-01-05T09:30:00+01:00[Europe/Paris]");
-    assertThat(ValueJson.read(ValueJson.writeRecord(time), ZonedDateTime.class).getZone())
+    assertThat(ValueJson.read(Codecs.write(time), ZonedDateTime.class).getZone())
         .isEqualTo(time.getZone());
     assertThat(ValueJson.write(time)).asString(UTF_8).isEqualTo("\"2027-01-05T09:30:00+01:00\"");
   }
@@ -148,15 +149,18 @@ class ValueJsonTest {
   }
 
   @Test
-  void theNamesOfFieldsAreNotKeptAfterTheyAreBound() {
+  void theNamesOfFieldsAreKeptOnlyForAFewKilobytesOfDocuments() {
     byte[] json = "{\"a name that a client chose\":1}".getBytes(UTF_8);
     List<Supplier<Map<?, ?>>> readers =
         List.of(
             () -> ValueJson.readInput(json, Map.class),
             () -> ValueJson.readAnswer(json, Map.class),
-            () -> new StoredRecord<>(json, Map.class).value());
+            () -> StoredJson.read(json, Map.class).value());
     for (Supplier<Map<?, ?>> reader : readers) {
       Object name = reader.get().keySet().iterator().next();
+      for (int bytes = 0; bytes < JsonSource.BYTES_PER_FACTORY; bytes += json.length) {
+        var _ = reader.get();
+      }
       assertThat((Object) reader.get().keySet().iterator().next())
           .isEqualTo(name)
           .isNotSameAs(name);

@@ -97,7 +97,7 @@ final class HandlerRun extends WriteSet<RowRef> {
       byte[] input,
       @Nullable List<String> allowedDestinations,
       Restarts restarts) {
-    super(appKey, input, allowedDestinations, primary.pending.mostRunBytes());
+    super(appKey, input, allowedDestinations);
     this.restarts = restarts;
     this.primary = primary;
     beganNanos = primary.pending.nanosLessWaits();

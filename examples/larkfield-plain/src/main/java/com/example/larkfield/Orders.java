@@ -1,5 +1,6 @@
 package com.example.larkfield;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.semel.api.Outcome;
 import dev.semel.api.Records;
@@ -28,7 +29,8 @@ final class Orders {
    * @param withProgress false if an earlier release placed it, which wrote no progress until the
    *     first outcome
    */
-  record Placed(@JsonUnwrapped Order order, boolean withProgress) {}
+  record Placed(
+      @JsonUnwrapped Order order, @JsonProperty(defaultValue = "false") boolean withProgress) {}
 
   private final Calls calls;
   private final Duration retention;

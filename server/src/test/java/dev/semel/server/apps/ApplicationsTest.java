@@ -64,12 +64,12 @@ class ApplicationsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Ada", "Bob"})
-  void aJarsInputTakesNoUnknownFieldsOfTheObjectThatItReplaces(String holder) throws IOException {
+  void aJarCannotOverwriteTheFieldsOfANewerOne(String holder) throws IOException {
     Sandbox semel = new Sandbox(load(Payees.class, "payees"));
     String account = "{\"holder\":\"%s\",\"number\":2}".formatted(holder);
 
-    assertThat(semel.command("key", "change", account).json())
-        .isEqualTo("{\"name\":\"Ada\",\"account\":" + account + ",\"tier\":2}");
+    assertThatThrownBy(() -> semel.command("key", "change", account))
+        .hasStackTraceContaining("Payees$Account does not declare its field verified");
   }
 
   @Test

@@ -1,0 +1,240 @@
+package dev.semel.app.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Parameter;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.UndeclaredThrowableException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a Java record writes, as its annotations say.
+ *
+ * @param all its components in order, and then the fields that its getters add, which nobody reads
+ * @param ignored the names that it drops from a stored record
+ * @param isWhole whether its one component is its whole JSON, by {@code @JsonValue}
+ */
+record RecordFields(
+    List<Part> all,
+    int components,
+    Set<String> ignored,
+    boolean isWhole,
+    MethodHandle constructor) {
+  static final RecordFields NONE =
+      new RecordFields(List.of(), 0, Set.of(), false, MethodHandles.zero(Object.class));
+
+  /** How a field appears in its record's JSON. */
+  enum Role {
+    ALWAYS,
+    UNLESS_NULL,
+    WHOLE,
+    UNWRAPPED,
+    /** A map that carries the fields which the record does not declare. */
+    REST,
+    IGNORED
+  }
+
+  /**
+   * One field.
+   *
+   * @param place its class and its Java name, for errors
+   * @param namesRead its name and its aliases
+   */
+  record Part(
+      String place,
+      String name,
+      Set<String> namesRead,
+      Role role,
+      MethodHandle getter,
+      ValueCodec codec) {
+    @Nullable Object valueIn(Object record) {
+      return call(getter, record);
+    }
+  }
+
+  Object construct(@Nullable Object[] arguments) {
+    return requireNonNull(call(constructor, arguments));
+  }
+
+  static RecordFields of(
+      JavaType type,
+      ObjectMapper mapper,
+      BiFunction<JavaType, @Nullable JsonFormat, ValueCodec> codecs) {
+    Class<?> raw = type.getRawClass();
+    BeanDescription description = mapper.getSerializationConfig().introspect(type);
+    RecordComponent[] components = raw.getRecordComponents();
+    try {
+      Constructor<?> canonical =
+          raw.getDeclaredConstructor(
+              Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+      canonical.setAccessible(true);
+      StoredAnnotations.check(raw, canonical);
+      List<Part> all = new ArrayList<>();
+      for (int i = 0; i < components.length; i++) {
+        Field field = raw.getDeclaredField(components[i].getName());
+        try {
+          all.add(component(field, canonical.getParameters()[i], description, codecs));
+        } catch (NotStorable e) {
+          throw e.at(raw.getName() + "." + field.getName());
+        }
+      }
+      boolean isWhole = description.findJsonValueAccessor() != null;
+      var listed = description.getClassAnnotations().get(JsonIgnoreProperties.class);
+      Set<String> ignored = JsonIgnoreProperties.Value.from(listed).getIgnored();
+      if (!isWhole) {
+        all.addAll(getters(description, ignored, mapper));
+      }
+      MethodHandle make = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
+      return new RecordFields(
+          List.copyOf(all),
+          components.length,
+          ignored,
+          isWhole,
+          generic(make.asSpreader(Object[].class, components.length)));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("an application's records are open to Semel", e);
+    }
+  }
+
+  private static Part component(
+      Field field,
+      Parameter parameter,
+      BeanDescription owner,
+      BiFunction<JavaType, @Nullable JsonFormat, ValueCodec> codecs)
+      throws IllegalAccessException {
+    AnnotatedMethod accessor = owner.findMethod(field.getName(), null);
+    var annotations = new StoredAnnotations(field, accessor, parameter);
+    JsonProperty property = annotations.get(JsonProperty.class);
+    String name =
+        property == null || property.value().isEmpty() ? field.getName() : property.value();
+    String place = owner.getBeanClass().getName() + "." + field.getName();
+    Role role = roleOf(annotations, owner);
+    Set<String> namesRead =
+        new HashSet<>(role == Role.UNWRAPPED || role == Role.REST ? Set.of() : Set.of(name));
+    JsonAlias aliases = annotations.get(JsonAlias.class);
+    Collections.addAll(namesRead, aliases == null ? new String[0] : aliases.value());
+    if (role == Role.IGNORED) {
+      MethodHandle zero = MethodHandles.empty(MethodType.methodType(field.getType(), Object.class));
+      return new Part(place, name, namesRead, role, generic(zero), (_, out) -> out.writeNull());
+    } else if ((role == Role.ALWAYS || role == Role.UNLESS_NULL)
+        && owner.findProperties().stream().noneMatch(it -> it.getName().equals(name))) {
+      throw new NotStorable("is renamed or hidden by another member", "Annotate the component");
+    } else if (role == Role.REST && !accessor.getType().isMapLikeType()) {
+      throw new NotStorable("has @JsonAnySetter", "Declare it as a Map<String, Object>");
+    }
+    field.setAccessible(true);
+    return new Part(
+        place,
+        name,
+        namesRead,
+        role,
+        generic(MethodHandles.lookup().unreflectGetter(field)),
+        codecs.apply(accessor.getType(), annotations.get(JsonFormat.class)));
+  }
+
+  private static Role roleOf(StoredAnnotations annotations, BeanDescription owner) {
+    JsonIgnore ignore = annotations.get(JsonIgnore.class);
+    JsonProperty property = annotations.get(JsonProperty.class);
+    boolean takesRest = annotations.get(JsonAnySetter.class) != null;
+    if (ignore != null && ignore.value()) {
+      return Role.IGNORED;
+    } else if (takesRest) {
+      return Role.REST;
+    } else if (annotations.get(JsonAnyGetter.class) != null) {
+      throw new NotStorable("has @JsonAnyGetter alone", "Add @JsonAnySetter");
+    } else if (annotations.get(JsonValue.class) != null) {
+      return Role.WHOLE;
+    } else if (annotations.get(JsonUnwrapped.class) != null) {
+      return Role.UNWRAPPED;
+    }
+    return property != null && property.required()
+        ? Role.ALWAYS
+        : inclusion(annotations.get(JsonInclude.class), owner);
+  }
+
+  /** Only a null is ever left out, since an empty list or a 0 would read back as null. */
+  private static Role inclusion(@Nullable JsonInclude own, BeanDescription owner) {
+    JsonInclude include = own == null ? owner.getClassAnnotations().get(JsonInclude.class) : own;
+    return include == null || include.value() == JsonInclude.Include.ALWAYS
+        ? Role.ALWAYS
+        : Role.UNLESS_NULL;
+  }
+
+  private static List<Part> getters(BeanDescription owner, Set<String> ignored, ObjectMapper mapper)
+      throws IllegalAccessException {
+    List<Part> added = new ArrayList<>();
+    List<String> components =
+        Stream.of(owner.getBeanClass().getRecordComponents())
+            .map(RecordComponent::getName)
+            .toList();
+    for (BeanPropertyDefinition property : owner.findProperties()) {
+      AnnotatedMethod getter = property.getGetter();
+      if (getter != null
+          && !components.contains(getter.getName())
+          && !components.contains(property.getInternalName())
+          && !ignored.contains(property.getName())) {
+        getter.fixAccess(true);
+        added.add(
+            new Part(
+                owner.getBeanClass().getName() + "." + getter.getName(),
+                property.getName(),
+                Set.of(property.getName()),
+                inclusion(getter.getAnnotation(JsonInclude.class), owner),
+                generic(MethodHandles.lookup().unreflect(getter.getAnnotated())),
+                (value, out) -> out.writeRawValue(anyJson(value, mapper))));
+      }
+    }
+    return added;
+  }
+
+  private static String anyJson(Object value, ObjectMapper mapper) {
+    try {
+      return new String(mapper.writeValueAsBytes(value), UTF_8);
+    } catch (JacksonException e) {
+      throw new NotStorable("is not JSON (" + e.getOriginalMessage() + ")", "Add @JsonIgnore");
+    }
+  }
+
+  private static MethodHandle generic(MethodHandle handle) {
+    return handle.asType(MethodType.genericMethodType(1));
+  }
+
+  private static @Nullable Object call(MethodHandle handle, Object argument) {
+    try {
+      return (Object) handle.invokeExact(argument);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable checked) {
+      throw new UndeclaredThrowableException(checked);
+    }
+  }
+}

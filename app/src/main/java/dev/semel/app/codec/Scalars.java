@@ -1,0 +1,153 @@
+package dev.semel.app.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import dev.semel.app.json.NumberBounds;
+import dev.semel.app.json.StoredJson;
+import dev.semel.app.json.Verbatim;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Codecs for the values that hold no others. */
+final class Scalars {
+  /** Jackson reads no longer number in an input or an answer, and computing with one is slow. */
+  private static final int MOST_DIGITS = StreamReadConstraints.DEFAULT_MAX_NUM_LEN;
+
+  /** The types that are written as text, in the form that Jackson gives them. */
+  private static final Map<Class<?>, Function<Object, String>> TEXTS = texts();
+
+  private static final Map<Class<?>, ValueCodec> CODECS = codecs();
+
+  private Scalars() {}
+
+  static @Nullable ValueCodec of(Class<?> type) {
+    return CODECS.get(boxed(type));
+  }
+
+  static @Nullable Function<Object, String> textOf(Class<?> type) {
+    return TEXTS.get(type);
+  }
+
+  /** An enum has few values, so each is read back once, whatever annotations shape it. */
+  @SuppressWarnings("EnumOrdinal") // It only indexes the constants.
+  static ValueCodec ofEnum(Class<?> type, ObjectMapper mapper) {
+    String[] constants =
+        Stream.of(type.getEnumConstants())
+            .map(it -> readBack(it, type, mapper, "Give each constant a text of its own"))
+            .toArray(String[]::new);
+    return (value, out) -> out.writeRawValue(constants[((Enum<?>) value).ordinal()]);
+  }
+
+  /** Whether a format keeps a value depends on the value, so each one under it is read back. */
+  static ValueCodec formatted(Class<?> declared, JsonFormat annotation) {
+    Class<?> type = boxed(declared);
+    JsonFormat.Value format = JsonFormat.Value.from(annotation);
+    ObjectMapper mapper = StoredJson.newMapper();
+    mapper.configOverride(type).setFormat(format);
+    mapper.configure(SerializationFeature.WRITE_DATES_WITH_ZONE_ID, !format.hasPattern());
+    String cure = "Remove its @JsonFormat, or round the value to what that keeps";
+    return (value, out) -> out.writeRawValue(readBack(value, type, mapper, cure));
+  }
+
+  static String digitsOf(Object number) {
+    String text = number.toString();
+    if (text.length() > MOST_DIGITS
+        || (number instanceof BigDecimal decimal && !NumberBounds.fits(decimal))) {
+      throw new NotStorable(
+          "has a number whose length or exponent is out of range", "Keep both within 1000");
+    }
+    return text;
+  }
+
+  private static String readBack(Object value, Class<?> type, ObjectMapper mapper, String cure) {
+    try {
+      byte[] json = mapper.writeValueAsBytes(value);
+      Object copy = mapper.readValue(json, type);
+      if (!Objects.deepEquals(value, copy)) {
+        throw new NotStorable("has " + value + ", which would read back as " + copy, cure);
+      }
+      return new String(json, UTF_8);
+    } catch (IOException e) {
+      throw new NotStorable("has " + value + ", which could not be read back", cure);
+    }
+  }
+
+  private static Class<?> boxed(Class<?> type) {
+    return type.isPrimitive() ? ClassUtil.wrapperType(type) : type;
+  }
+
+  private static Map<Class<?>, Function<Object, String>> texts() {
+    Map<Class<?>, Function<Object, String>> all = new HashMap<>();
+    Stream.of(
+            String.class,
+            Character.class,
+            UUID.class,
+            Currency.class,
+            Instant.class,
+            LocalDate.class,
+            YearMonth.class,
+            MonthDay.class,
+            Year.class,
+            Duration.class,
+            Period.class,
+            OffsetTime.class,
+            ZoneId.class,
+            ZoneOffset.class)
+        .forEach(type -> all.put(type, Object::toString));
+    Map.of(
+            LocalTime.class, DateTimeFormatter.ISO_LOCAL_TIME,
+            LocalDateTime.class, DateTimeFormatter.ISO_LOCAL_DATE_TIME,
+            OffsetDateTime.class, DateTimeFormatter.ISO_OFFSET_DATE_TIME,
+            ZonedDateTime.class, DateTimeFormatter.ISO_ZONED_DATE_TIME)
+        .forEach((type, iso) -> all.put(type, time -> iso.format((TemporalAccessor) time)));
+    return Map.copyOf(all);
+  }
+
+  private static Map<Class<?>, ValueCodec> codecs() {
+    Map<Class<?>, ValueCodec> all = new HashMap<>();
+    TEXTS.forEach((type, text) -> all.put(type, (it, out) -> out.writeString(text.apply(it))));
+    for (Class<?> whole : List.of(Byte.class, Short.class, Integer.class, Long.class)) {
+      all.put(whole, (it, out) -> out.writeNumber(((Number) it).longValue()));
+    }
+    all.put(Boolean.class, (it, out) -> out.writeBoolean((Boolean) it));
+    all.put(Float.class, (it, out) -> out.writeNumber((Float) it));
+    all.put(Double.class, (it, out) -> out.writeNumber((Double) it));
+    all.put(BigInteger.class, (it, out) -> out.writeNumber(digitsOf(it)));
+    all.put(BigDecimal.class, (it, out) -> out.writeNumber(digitsOf(it)));
+    all.put(byte[].class, (it, out) -> out.writeBinary((byte[]) it));
+    all.put(char[].class, (it, out) -> out.writeString(new String((char[]) it)));
+    all.put(Verbatim.class, (it, out) -> out.writeRawValue(((Verbatim) it).json()));
+    return Map.copyOf(all);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.semel.app.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads stored records as any class that Jackson can bind, so that all that jars stored opens. */
+public final class StoredJson {
+  /**
+   * A stored record, bound to a class.
+   *
+   * @param lacks the first thing in the record that the value does not hold, and the cure; or null
+   */
+  public record Bound<T>(T value, @Nullable String lacks) {}
+
+  /** An escaped backslash, which must be passed over, or an escaped surrogate. */
+  private static final Pattern ESCAPES =
+      Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
+
+  private StoredJson() {}
+
+  public static <T> Bound<T> read(byte[] json, Class<T> type) {
+    try {
+      try {
+        return bind(json, Mappers.RECORDS.reader(type));
+      } catch (MismatchedInputException misfit) {
+        Bound<T> fallback = bind(json, Mappers.RECORDS_WITH_FALLBACKS.reader(type));
+        return new Bound<>(
+            fallback.value,
+            "%s has only a fallback for one of its values (%s). Declare that constant or subtype"
+                .formatted(type.getName(), misfit.getOriginalMessage()));
+      }
+    } catch (IOException e) {
+      throw ValueJson.doesNotFit(type, e);
+    }
+  }
+
+  /** A mapper with the rules for records, which tells how a class's values would be read. */
+  public static ObjectMapper newMapper() {
+    return Mappers.RECORDS.newMapper();
+  }
+
+  private static <T> Bound<T> bind(byte[] json, ObjectReader reader) throws IOException {
+    try {
+      return bind(JsonSource.RECORD.factoryFor(json.length).createParser(json), reader);
+    } catch (IOException e) {
+      // Jackson tells this failure from others only in its message.
+      if (String.valueOf(e.getMessage()).contains("surrogate")) {
+        return bind(parserOfText(json), reader);
+      }
+      throw e;
+    }
+  }
+
+  private static <T> Bound<T> bind(JsonParser parser, ObjectReader reader) throws IOException {
+    try (parser) {
+      UndeclaredFields undeclared = new UndeclaredFields();
+      T value = reader.withHandler(undeclared).readValue(parser);
+      return new Bound<>(value, undeclared.first());
+    }
+  }
+
+  /**
+   * A parser that also takes a map's key with half of a surrogate pair, which earlier releases
+   * stored. Jackson refuses that as an escape, so it is given the character itself.
+   */
+  private static JsonParser parserOfText(byte[] record) throws IOException {
+    String text =
+        ESCAPES
+            .matcher(new String(record, UTF_8).replaceFirst("^\uFEFF", ""))
+            .replaceAll(
+                it ->
+                    it.group(1) == null
+                        ? "$0"
+                        : Character.toString(HexFormat.fromHexDigits(it.group(1))));
+    return JsonSource.RECORD.factoryFor(record.length).createParser(text);
+  }
+}

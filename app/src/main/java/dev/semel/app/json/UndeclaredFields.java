@@ -1,0 +1,144 @@
+package dev.semel.app.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
+import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import com.fasterxml.jackson.databind.util.NameTransformer;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices, while one record is read, a field that its class neither declares nor ignores by name. A
+ * field whose value is null does not count, since it reads the same as a missing one.
+ */
+final class UndeclaredFields extends DeserializationProblemHandler {
+  /** Those of the object that is being bound, or null if none has been reported. */
+  private @Nullable Set<String> current;
+
+  private @Nullable String first;
+
+  /** Names the first such field, its class and the cure; or is null. */
+  @Nullable String first() {
+    return first;
+  }
+
+  @Override
+  public boolean handleUnknownProperty(
+      DeserializationContext context,
+      JsonParser parser,
+      JsonDeserializer<?> deserializer,
+      Object bean,
+      String name)
+      throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
+      return true;
+    } else if (ClassUtil.isNonStaticInnerClass(bean.getClass())) {
+      note(bean.getClass(), name);
+    } else {
+      current = current == null ? new LinkedHashSet<>() : current;
+      current.add(name);
+    }
+    parser.skipChildren();
+    return true;
+  }
+
+  private void note(Class<?> type, String field) {
+    // The field may be named by an annotation that a node cannot obey.
+    OwnJackson.checkAnnotations(type);
+    if (first == null) {
+      first =
+          type.getName()
+              + " does not declare its field "
+              + field
+              + ". Declare the field, or drop it with @JsonIgnoreProperties(\""
+              + field
+              + "\")";
+    }
+  }
+
+  /** Has each object's deserializer say where the object begins and ends. */
+  static final class Watching extends BeanDeserializerModifier {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public JsonDeserializer<?> modifyDeserializer(
+        DeserializationConfig config, BeanDescription description, JsonDeserializer<?> standard) {
+      // Jackson can construct an inner class only if it sees its own deserializer.
+      return standard instanceof BeanDeserializerBase && !description.isNonStaticInnerClass()
+          ? new Watched(standard, false)
+          : standard;
+    }
+  }
+
+  private static final class Watched extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1;
+
+    /** Whether the object is an unwrapped part of another. */
+    private final boolean isPart;
+
+    Watched(JsonDeserializer<?> standard, boolean isPart) {
+      super(standard);
+      this.isPart = isPart;
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+      return new Watched(standard, isPart);
+    }
+
+    @Override
+    public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer names) {
+      var part = (BeanDeserializerBase) _delegatee.unwrappingDeserializer(names);
+      return new Watched(part.withIgnoreAllUnknown(false), true);
+    }
+
+    @Override
+    public @Nullable Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      return deserialize(parser, context, null);
+    }
+
+    @Override
+    public @Nullable Object deserialize(
+        JsonParser parser, DeserializationContext context, @Nullable Object merged)
+        throws IOException {
+      var handlers = context.getConfig().getProblemHandlers();
+      var fields = handlers == null ? new UndeclaredFields() : (UndeclaredFields) handlers.value();
+      Set<String> outer = fields.current;
+      fields.current = null;
+      JsonStreamContext object = parser.getParsingContext();
+      Object value =
+          merged == null
+              ? super.deserialize(parser, context)
+              : super.deserialize(parser, context, merged);
+      Set<String> own = fields.current;
+      fields.current = outer;
+      if (isPart) {
+        // Each part is offered all that its owner lacks, so a field counts if every part lacks it.
+        Set<String> lacked = own == null ? new LinkedHashSet<>() : own;
+        if (outer != null) {
+          lacked.retainAll(outer);
+        }
+        fields.current = lacked;
+      } else if (own != null && !own.isEmpty()) {
+        fields.note(handledType(), own.iterator().next());
+      } else if (_delegatee instanceof BeanAsArrayDeserializer array
+          && object.getEntryCount() > array.getPropertyCount()) {
+        fields.first = handledType().getName() + " has fewer fields than its array. Declare them";
+      }
+      return value;
+    }
+  }
+}

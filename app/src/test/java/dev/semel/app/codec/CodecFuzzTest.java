@@ -1,0 +1,157 @@
+package dev.semel.app.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.app.json.StoredJson;
+import dev.semel.app.json.ValueJson;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Currency;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Holds the codecs against Jackson, on random values. */
+class CodecFuzzTest {
+  enum Size {
+    SMALL,
+    @JsonProperty("x-large é")
+    LARGE {}
+  }
+
+  record Sku(@JsonValue String text) {}
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Line(
+      String item,
+      int count,
+      @Nullable Size size,
+      @JsonAlias("pence") long cents,
+      @Nullable Boolean gift) {}
+
+  record Basket(
+      @JsonUnwrapped Line first, List<Line> lines, @Nullable Set<Size> sizes, boolean paid) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = Box.class, name = "box"),
+    @JsonSubTypes.Type(Empty.class)
+  })
+  sealed interface Parcel {}
+
+  record Box(@JsonProperty("n\"ame") Sku name, List<Parcel> parts, Map<String, Line> byName)
+      implements Parcel {}
+
+  record Empty() implements Parcel {}
+
+  record Numbers(
+      byte a, short b, Integer c, Long d, float e, double f, BigInteger g, BigDecimal h, char i) {}
+
+  record Texts(UUID a, Currency c, Character d, Duration e, Period f, ZoneId g, ZoneOffset h) {}
+
+  record Times(
+      Instant a, LocalDate b, LocalTime c, LocalDateTime d, OffsetDateTime e, MonthDay f) {}
+
+  /** Jackson writes some of these in a form that it does not read, and a reply has no region. */
+  record RareTimes(ZonedDateTime a, Year b, YearMonth c, OffsetTime d) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Series(byte[] a, char[] b, long[] c, double[] d, boolean[] e, Line[] f) {}
+
+  record Keys(
+      Map<Size, Long> a,
+      Map<Long, Long> b,
+      Map<Double, Long> c,
+      Map<Float, Long> d,
+      Map<BigDecimal, Long> e,
+      Map<Character, Long> f,
+      Map<Boolean, Long> g,
+      Map<UUID, Long> h,
+      Map<Byte, Long> i) {}
+
+  record TimeKeys(
+      Map<Instant, Long> a,
+      Map<LocalDate, Long> b,
+      Map<LocalTime, Long> c,
+      Map<LocalDateTime, Long> d,
+      Map<OffsetDateTime, Long> e,
+      Map<ZonedDateTime, Long> f,
+      Map<Year, Long> g,
+      Map<YearMonth, Long> h,
+      Map<MonthDay, Long> i,
+      Map<Duration, Long> j,
+      Map<Period, Long> k,
+      Map<ZoneId, Long> l,
+      Map<OffsetTime, Long> m) {}
+
+  private static final int VALUES = 3_000;
+
+  private final Random random = new Random(1);
+  private final RandomValues values = new RandomValues(random);
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Basket.class,
+        Parcel.class,
+        Numbers.class,
+        Texts.class,
+        Times.class,
+        RareTimes.class,
+        Keys.class,
+        TimeKeys.class
+      })
+  void jacksonReadsEachValueBackWhole(Class<?> type) throws ReflectiveOperationException {
+    for (int i = 0; i < VALUES; i++) {
+      Object value = values.of(type, 0);
+      assertThat(StoredJson.read(Codecs.write(value), type))
+          .isEqualTo(new StoredJson.Bound<>(value, null));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Basket.class,
+        Parcel.class,
+        Numbers.class,
+        Texts.class,
+        Times.class,
+        Series.class,
+        Keys.class
+      })
+  void jacksonWritesTheSameJson(Class<?> type) throws ReflectiveOperationException {
+    for (int i = 0; i < VALUES; i++) {
+      Object value = values.of(type, 0);
+      assertThat(new String(Codecs.write(value), UTF_8))
+          .isEqualTo(new String(ValueJson.write(value), UTF_8));
+    }
+  }
+}
