@@ -14,7 +14,7 @@ public final class ThreadAbandoned extends Throwable {
   }
 
   /** Throws it undeclared. */
-  @SuppressWarnings("unchecked")
+  @SuppressWarnings({"unchecked", "DoNotCallSuggester"})
   public static <T extends Throwable> void raise() throws T {
     throw (T) new ThreadAbandoned();
   }

@@ -83,7 +83,7 @@ class PacedLoopTest {
         .containsExactly(false, false, true);
     assertThat(loop.schedule(() -> steps, 1, MILLISECONDS).get())
         .containsExactly("end", "end", "end", "queued", "queued");
-    workCountsWhileASocketsHandlerIsStillRunning();
+    assertThat(busyNanosWhileAccepting()).isPositive();
     loops.shutdownGracefully(0, 1, SECONDS).sync();
     first.join();
     third.join();
@@ -104,6 +104,10 @@ class PacedLoopTest {
   /** This rests on when Netty asks its questions, so it must be seen to hold after an upgrade. */
   @Test
   void workCountsWhileASocketsHandlerIsStillRunning() throws Exception {
+    assertThat(busyNanosWhileAccepting()).isGreaterThanOrEqualTo(1_000);
+  }
+
+  private long busyNanosWhileAccepting() throws Exception {
     CompletableFuture<Long> seen = new CompletableFuture<>();
     Channel listener =
         new ServerBootstrap()
@@ -129,7 +133,7 @@ class PacedLoopTest {
     int port = ((InetSocketAddress) listener.localAddress()).getPort();
     try (Socket caller = new Socket(InetAddress.getLoopbackAddress(), port)) {
       assertThat(caller.isConnected()).isTrue();
-      assertThat(seen.join()).isGreaterThanOrEqualTo(1_000);
+      return seen.join();
     }
   }
 }
