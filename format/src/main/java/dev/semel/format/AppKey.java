@@ -38,6 +38,16 @@ public record AppKey(String app, String key, byte[] prefix) {
     return row(IDEMPOTENCY_RECORD, idempotencyKey);
   }
 
+  static boolean isIdempotencyRecord(byte[] rowKey) {
+    ByteReader in = new ByteReader(rowKey);
+    if (in.int8() != RowKey.APP_KEY) {
+      return false;
+    }
+    in.skip(in.varint32());
+    in.skip(in.varint32());
+    return in.int8() == IDEMPOTENCY_RECORD;
+  }
+
   private byte[] row(byte kind, String name) {
     byte[] text = name.getBytes(UTF_8);
     byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + text.length);

@@ -23,7 +23,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,10 @@ public final class Applier {
   private final List<Block> blocks = new ArrayList<>();
   private final InheritedRows inherited = new InheritedRows(permanent, blocks);
   private long effectBytes;
+
+  /** While an entry is being {@link #describe}d, its steps. Their rows come after them all. */
+  private @Nullable List<Supplier<EffectStep>> described;
+
   private byte @Nullable [] storedHeldKeys;
   private final Map<SystemTable, List<Row>> storedTables = new EnumMap<>(SystemTable.class);
 
@@ -119,6 +125,18 @@ public final class Applier {
     return IntStream.rangeClosed(1, metadata.destinations.size())
         .mapToObj(number -> new PageChanges(rows, number, destination(number), recent, changes))
         .toList();
+  }
+
+  /** Follows one entry, and returns what it does to effects. */
+  List<EffectStep> describe(Entry entry) {
+    List<Supplier<EffectStep>> steps = new ArrayList<>();
+    described = steps;
+    follow(List.of(entry), new PackedEffects(), _ -> true);
+    return steps.stream().map(Supplier::get).toList();
+  }
+
+  void forEachBlock(Consumer<Block> action) {
+    blocks.forEach(action);
   }
 
   public GroupMetadata metadata() {
@@ -322,10 +340,20 @@ public final class Applier {
           key = nextKey(key, number, in, steps);
           permanent.put(key, null);
         }
-        case EMIT -> destination(number).emit(effects.claim(), false);
-        case EMIT_WITH_HANDLER -> destination(number).emit(effects.claim(), true);
-        case AMEND -> destination(number).amend(sequence(number, in), effects.claim());
-        case CLOSE -> destination(number).close(sequence(number, in));
+        case EMIT, EMIT_WITH_HANDLER -> {
+          int row = effects.claim();
+          destination(number).emit(row, STEPS[kind] == Step.EMIT_WITH_HANDLER);
+          noteRow(number, destination(number).sequences().issued(), true, effects, row);
+        }
+        case AMEND -> {
+          long sequence = sequence(number, in);
+          int row = effects.claim();
+          destination(number).amend(sequence, row);
+          noteRow(number, sequence, false, effects, row);
+        }
+        case CLOSE -> close(number, sequence(number, in), null);
+        case CLOSE_WITH_ANSWER -> close(number, sequence(number, in), answer(in));
+        case UNCERTAIN -> destination(number).sequences().markUncertainAbove(in.varint());
         case DESTINATION ->
             declare(
                 number,
@@ -340,6 +368,29 @@ public final class Applier {
         case GROUP_FIELD -> metadata.fields = metadata.fields.with(number, in.bytes());
       }
     }
+  }
+
+  private void noteRow(int number, long sequence, boolean emits, PackedEffects effects, int row) {
+    if (described != null) {
+      described.add(() -> new EffectStep(number, sequence, emits, effects.row(row), null));
+    }
+  }
+
+  private void close(int number, long sequence, @Nullable ServiceAnswer answer) {
+    destination(number).close(sequence);
+    if (described != null) {
+      described.add(() -> new EffectStep(number, sequence, false, null, answer));
+    }
+  }
+
+  /** Passes over a logged answer, unless the entry is being described. */
+  private @Nullable ServiceAnswer answer(ByteReader in) {
+    int head = in.varint32();
+    if (described == null) {
+      in.skip(in.varint32());
+      return null;
+    }
+    return new ServiceAnswer((head & 1) != 0, head >> 2, in.bytes(), (head & 2) != 0);
   }
 
   private static byte[] nextKey(byte[] last, int shared, ByteReader in, byte[] steps) {

@@ -2,6 +2,10 @@ package dev.semel.format;
 
 /** The optional fields of an {@link EffectRow}. */
 public enum EffectField implements Fields.Field {
+  /**
+   * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
+   */
+  DOUBTS_CLEARED(8),
   ;
 
   private final int tag;

@@ -35,7 +35,11 @@ final class EntryFormat {
     /** Passes over a destination's next sequences, which a lost part of the log had issued. */
     SKIP,
     /** Sets the {@link GroupField} whose tag is the number. */
-    GROUP_FIELD
+    GROUP_FIELD,
+    /** Closes an effect, and logs the answer that its handler got. Only a restore reads that. */
+    CLOSE_WITH_ANSWER,
+    /** Makes a destination's sequences above a given one {@link Sequences#timesUncertain}. */
+    UNCERTAIN
   }
 
   private EntryFormat() {}

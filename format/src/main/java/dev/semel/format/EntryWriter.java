@@ -99,6 +99,19 @@ public final class EntryWriter {
     begin(Step.CLOSE, destination).varint(distanceTo(destination, sequence));
   }
 
+  /** Also logs the answer, so that a restore to an earlier time can run the handler again. */
+  public void close(int destination, long sequence, ServiceAnswer answer) {
+    begin(Step.CLOSE_WITH_ANSWER, destination).varint(distanceTo(destination, sequence));
+    steps.varint(
+        answer.status() << 2 | (answer.truncated() ? 2 : 0) | (answer.succeeded() ? 1 : 0));
+    steps.bytes(answer.body());
+  }
+
+  /** See {@link Sequences#timesUncertain}. */
+  public void uncertainAbove(int destination, long sequence) {
+    begin(Step.UNCERTAIN, destination).varint(sequence);
+  }
+
   /** Replaces an effect's whole row, since the applier never reads one from the store. */
   public void amend(int destination, long sequence, EffectRow effect) {
     begin(Step.AMEND, destination).varint(distanceTo(destination, sequence));

@@ -42,7 +42,7 @@ public final class GroupMetadata {
     return decode(toChange().value());
   }
 
-  private static GroupMetadata decode(byte @Nullable [] value) {
+  static GroupMetadata decode(byte @Nullable [] value) {
     GroupMetadata metadata = new GroupMetadata();
     if (value != null) {
       ByteReader in = new ByteReader(value);
@@ -71,6 +71,11 @@ public final class GroupMetadata {
   }
 
   Change toChange() {
+    return new Change(RowKey.ofMetadata(), encode(), Row.PERMANENT);
+  }
+
+  /** The row's value. */
+  public byte[] encode() {
     ByteWriter out = new ByteWriter();
     FeatureLevel.write(featureLevel, out);
     out.varint(op)
@@ -86,7 +91,7 @@ public final class GroupMetadata {
     if (destinations.stream().anyMatch(each -> !each.sequences().uncertain.isEmpty())) {
       destinations.forEach(each -> out.list(each.sequences().uncertain, SequenceSet::writeRange));
     }
-    return new Change(RowKey.ofMetadata(), out.toArray(), Row.PERMANENT);
+    return out.toArray();
   }
 
   /** The last entry that this reflects. */
@@ -122,6 +127,11 @@ public final class GroupMetadata {
    */
   public long restoredCommandId() {
     return restoredCommandId;
+  }
+
+  /** Whether a release below feature level 5 has restored the log under the same cluster's name. */
+  public boolean wasRestoredInPlace() {
+    return restoredCommandId != CommandId.NONE;
   }
 
   void onRestore() {

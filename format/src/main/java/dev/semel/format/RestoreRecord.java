@@ -19,13 +19,15 @@ public record RestoreRecord(long through, String address, boolean jumped, List<R
 
   static final RestoreRecord NONE = new RestoreRecord(NOT_RESTORED, "", false, List.of());
 
+  static final String UNNAMED_ADDRESS = "an address that the restored copy does not name";
+
   public boolean isPending() {
     return through != NOT_RESTORED;
   }
 
   /** Where the copy's effects may have gone. If the copy did not say, it matches no address. */
   public String origin() {
-    return address.isEmpty() ? "an address that the restored copy does not name" : address;
+    return address.isEmpty() ? UNNAMED_ADDRESS : address;
   }
 
   /** Another restore. If the last is pending, its effects may have gone to either address. */

@@ -7,6 +7,8 @@ import dev.semel.base.ByteWriter;
  * records, permanently or with a lifetime, and checkpoints and snapshots carry them.
  */
 public enum SystemTable {
+  /** For each command, its {@link LedgerCall}s. */
+  LEDGER(4, Access.BY_KEY),
   ;
 
   /** How a primary gets at a table's rows. */
