@@ -64,7 +64,7 @@ class AnswerMemoryTest {
   }
 
   @Test
-  void aThirdPartyIsCalledOnlyWithRoomForItsAnswer() {
+  void onAFullDiskAThirdPartyIsCalledOnlyWithMemoryForItsAnswer() {
     pay.instead = _ -> new Result.Response(200, _ -> null, LARGE.body(), false, 0);
     pay.delayMillis = _ -> 100;
     startWithABacklog(
@@ -78,13 +78,13 @@ class AnswerMemoryTest {
     assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
   }
 
-  @Test
-  void aThirdPartyWhoseAnswersSuddenlyGrowFindsRoomForThemAll() {
+  /** All calls are in flight when the disk fills, so no handler can take their answers. */
+  private void letAThirdPartysAnswersSuddenlyGrow() {
     group.limits = Limits.DEFAULT.withMemory(8 << 20, MEMORY_BYTES, 0);
     group.destinations =
         List.of(
             Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
-                .withConcurrency(EFFECTS),
+                .withConcurrency(2 * EFFECTS),
             Destination.fenced("ship"));
     group.newView();
     IntStream.range(0, 500).forEach(i -> group.order("small" + i));
@@ -97,12 +97,40 @@ class AnswerMemoryTest {
     IntStream.range(0, EFFECTS).forEach(i -> group.order("o" + i));
     group.diskRoom = new DiskRoom(0, 0, 1L << 40);
     group.runSeconds(10);
-    assertThat(pay.calls.size()).isBetween(1, MOST_HELD);
+    assertThat(pay.calls).as("calls in flight reserve nothing").hasSize(EFFECTS);
+  }
+
+  @Test
+  void answersThatFindNoMemoryWaitInTheSpoolAndNoneIsDropped() {
+    letAThirdPartysAnswersSuddenlyGrow();
+    assertThat(EFFECTS - group.services.spooled).isBetween(1, MOST_HELD);
+
+    group.diskRoom = DiskRoom.AMPLE;
+    group.runSeconds(60);
+    assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
+    assertThat(group.services.get("ship").actions).hasSize(500 + EFFECTS);
+    assertThat(group.services.spooled).isZero();
+  }
+
+  @Test
+  void aViewThatEndsEmptiesItsSpool() {
+    letAThirdPartysAnswersSuddenlyGrow();
+    assertThat(group.services.spooled).isPositive();
+
+    group.primary.close();
+    assertThat(group.services.spooled).isZero();
+  }
+
+  @Test
+  void anAnswerThatFitsNeitherInMemoryNorInTheSpoolIsAskedForAgain() {
+    group.services.spoolIsFull = true;
+    letAThirdPartysAnswersSuddenlyGrow();
 
     group.diskRoom = DiskRoom.AMPLE;
     pay.delayMillis = _ -> 0;
-    group.runSeconds(60);
-    assertThat(pay.calls).hasSize(EFFECTS).doesNotHaveDuplicates();
+    group.runSeconds(120);
+    assertThat(pay.calls.size()).isGreaterThan(2 * EFFECTS - MOST_HELD - 1);
+    assertThat(group.services.get("ship").actions).hasSize(500 + EFFECTS);
   }
 
   @Test

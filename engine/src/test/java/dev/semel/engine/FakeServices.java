@@ -11,6 +11,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.SpoolFile;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,11 @@ import java.util.stream.LongStream;
 
 /** Outside services. A call arrives in one task of the queue, and its reply in another. */
 final class FakeServices implements Sender {
+  /** How many answers are in the spool. */
+  int spooled;
+
+  boolean spoolIsFull;
+
   static final ServiceAnswer OK = new ServiceAnswer(true, 200, "{}".getBytes(UTF_8));
   static final Result.Failed REFUSED = new Result.Failed("connection refused", false, 0);
   static final Result.Failed TIMED_OUT = new Result.Failed("timed out", true, 0);
@@ -276,5 +282,30 @@ final class FakeServices implements Sender {
     }
     service.fence = channel.view();
     return null;
+  }
+
+  @Override
+  public SpoolFile newSpoolFile() {
+    return new SpoolFile() {
+      private byte[] held;
+
+      @Override
+      public boolean append(byte[] bytes) {
+        held = bytes;
+        spooled += spoolIsFull ? 0 : 1;
+        return !spoolIsFull;
+      }
+
+      @Override
+      public byte[] take() {
+        discard();
+        return held;
+      }
+
+      @Override
+      public void discard() {
+        spooled--;
+      }
+    };
   }
 }

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
 /** A message body as it arrives. One that comes in a single piece is copied only once. */
-public final class Body {
+public class Body {
   public static final byte[] EMPTY = {};
 
   /** The most that a request line, or the header fields of a message, may take. */
@@ -33,9 +33,14 @@ public final class Body {
     return length;
   }
 
+  /** What has arrived. The caller must not change it. */
+  protected final byte[] peek() {
+    return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
   /** Hands over what has arrived and starts afresh. */
   public byte[] take() {
-    byte[] whole = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    byte[] whole = peek();
     bytes = EMPTY;
     length = 0;
     return whole;

@@ -133,13 +133,14 @@ final class QueueDriver {
   }
 
   boolean needsPromptTicks() {
-    return unfinished || ready.hasCommitted() || dispatcher.isMarking();
+    return unfinished || ready.hasCommitted() || dispatcher.isMarking() || dispatcher.hasSpooled();
   }
 
   void tick(long nowNanos) {
     drain.tick(drain.isRunning() && hasRoomToDrain(nowNanos), nowNanos, ports.busyNanos());
     permits.tick(ready.hasCommitted() || scheduler.hasBacklog(), nowNanos);
     scheduler.tick(nowNanos);
+    dispatcher.readSpooled();
     advance(nowNanos);
     table.counts().moveTo(counters);
   }
@@ -147,6 +148,7 @@ final class QueueDriver {
   void stop() {
     permits.close();
     drain.stop();
+    dispatcher.stop();
     table.counts().moveTo(counters);
     table.memory().close();
   }

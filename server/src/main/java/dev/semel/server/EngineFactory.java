@@ -7,7 +7,9 @@ import dev.semel.server.admin.MapAuthority;
 import dev.semel.server.apps.Applications;
 import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.config.ClusterFile;
+import dev.semel.server.data.DataFolder;
 import dev.semel.server.destinations.Destinations;
+import dev.semel.server.destinations.Spool;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,9 +33,10 @@ record EngineFactory(Engine engine, List<Sender> senders) {
     Engine engine =
         new Engine(
             all, applications.settings(), destinations.declared(), budget.fit(file.limits()));
+    Spool spool = new Spool(DataFolder.spoolOf(options.data()));
     List<Sender> senders =
         threads.loops().stream()
-            .map(loop -> ports.sender(destinations.sender(loop), loop))
+            .map(loop -> ports.sender(destinations.sender(loop, spool), loop))
             .toList();
     destinations.watch(
         threads.bulk(),

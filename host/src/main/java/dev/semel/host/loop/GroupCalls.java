@@ -7,6 +7,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.SpoolFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -120,5 +121,10 @@ final class GroupCalls implements Sender {
 
   private <R> Consumer<R> asTask(Consumer<R> then) {
     return result -> executor.execute(() -> then.accept(result));
+  }
+
+  @Override
+  public SpoolFile newSpoolFile() {
+    return executor.sender().newSpoolFile();
   }
 }

@@ -13,6 +13,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.SpoolFile;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -178,6 +179,11 @@ class GroupExecutorTest implements Resident.Work {
   /** Keeps the latest listener, as the real sender does. */
   private static final class CachingSender implements Sender {
     CallListener listener;
+
+    @Override
+    public SpoolFile newSpoolFile() {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
     public void send(DestinationChannel channel, EffectCall call, CallListener listener) {

@@ -80,6 +80,11 @@ public abstract class Exchange implements ResponseHandler {
   /** Writes the request's header fields. It is called at most once, on the client's loop. */
   protected abstract void writeFields(FieldWriter out);
 
+  /** Where the response's body goes. It is called at most once, when the head has come. */
+  protected Body newBody() {
+    return new Body();
+  }
+
   final boolean hasDeadline() {
     return deadlinePassed != null;
   }
@@ -137,7 +142,7 @@ public abstract class Exchange implements ResponseHandler {
     if (this.headers == null && status >= 200) {
       this.status = status;
       this.headers = headers;
-      this.body = new Body();
+      this.body = newBody();
     }
   }
 

@@ -12,7 +12,7 @@ public final class MemoryShare {
   private long bytes;
   private long reportedBytes;
   private long activeBytes;
-  private long marginBytes;
+  private long answerBytes;
   private boolean closed;
 
   /** The primary's own part of the budget is divided evenly among its {@code queues}. */
@@ -39,14 +39,12 @@ public final class MemoryShare {
   public void addAnswer(long changeBytes) {
     add(changeBytes);
     addActive(changeBytes);
+    answerBytes += changeBytes;
   }
 
-  /** Counts by how much an answer that cannot be dropped may exceed the room held for it. */
-  public void addMargin(long changeBytes) {
-    if (changeBytes != 0 && !closed) {
-      marginBytes += changeBytes;
-      budget.addMargin(changeBytes);
-    }
+  /** Whether another answer of a third party may be in memory. One always may. */
+  public boolean hasRoomForResponse() {
+    return !budget.isTight() || answerBytes < ownBytes();
   }
 
   /** Whether an answer may be kept that needs this much more than was reserved for it. */
@@ -65,8 +63,12 @@ public final class MemoryShare {
 
   /** Whether another call may start. It always may when none is active. */
   public boolean hasRoomForCall() {
-    return (!budget.isTight() && (marginBytes == 0 || budget.coversMargins()))
-        || activeBytes + marginBytes < ownBytes();
+    return !budget.isTight() || activeBytes < ownBytes();
+  }
+
+  /** Whether the queue's own part would hold this many bytes, whatever the others use. */
+  public boolean owns(long someBytes) {
+    return someBytes < ownBytes();
   }
 
   /**
@@ -88,7 +90,6 @@ public final class MemoryShare {
   public void close() {
     closed = true;
     budget.use(-reportedBytes);
-    budget.addMargin(-marginBytes);
   }
 
   private long ownBytes() {

@@ -21,6 +21,7 @@ import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
+import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.Counters.Event;
 import dev.semel.primary.state.DecisionLog;
@@ -71,6 +72,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   private final MemoryShare memory;
   private final EffectTable table;
   private final EndedCalls ended;
+  private final SpooledAnswers spooled;
   private final EffectCounts counts;
 
   private final ConcurrencyLimit concurrency;
@@ -80,7 +82,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   private final boolean atMostOnce;
 
-  /** What a call reserves for its answer: about the size of the largest that came lately. */
+  /** What a fenced call reserves for its answer: about the size of the largest that came lately. */
   private int expectedBytes;
 
   private int inFlight;
@@ -122,8 +124,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     this.concurrency = new ConcurrencyLimit(destinationState.channel().destination());
     this.heldUntilNanos = ports.nanos();
     this.atMostOnce = destinationState.record().kind() == DestinationKind.AT_MOST_ONCE;
-    // An answer that cannot be dropped must have its room even if it is the first.
-    this.expectedBytes = protocol.keepsAnswers() ? 0 : ServiceAnswer.MAX_BODY_BYTES;
+    this.spooled = new SpooledAnswers(ports);
   }
 
   public int inFlight() {
@@ -166,12 +167,10 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (nowNanos - heldUntilNanos < 0) {
       return;
     }
-    while (isMarking() && log.isCommitted(marking.getFirst().op) && memory.hasRoomForCall()) {
+    while (isMarking() && log.isCommitted(marking.getFirst().op) && hasRoomForCall()) {
       send(takeMarked(), nowNanos);
     }
-    for (int started = 1;
-        ready.size() > 0 && memory.hasRoomForCall() && startNext(nowNanos);
-        started++) {
+    for (int started = 1; ready.size() > 0 && hasRoomForCall() && startNext(nowNanos); started++) {
       if (started % CALLS_A_CLOCK_READING == 0 && ports.nanos() - nowNanos > SLICE_NANOS) {
         return;
       }
@@ -196,10 +195,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
    */
   public EffectProgress.@Nullable Marked markAtOnce(long nowNanos) {
     boolean free =
-        nowNanos - heldUntilNanos >= 0
-            && !isScarce()
-            && !ready.hasFresh()
-            && memory.hasRoomForCall();
+        nowNanos - heldUntilNanos >= 0 && !isScarce() && !ready.hasFresh() && hasRoomForCall();
     return free && permits.tryAcquire(1, Priority.NEW_EFFECTS, nowNanos) ? protocol.mark() : null;
   }
 
@@ -279,17 +275,54 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     effect.reservedBytes = expectedBytes;
     memory.addActive(effect.bytes);
     memory.addAnswer(effect.reservedBytes);
-    memory.addMargin(marginBytes(effect));
     ports.sender().send(destinationState.channel(), protocol.call(effect), this);
   }
 
-  /** An answer that cannot be asked for again is kept even if it is far larger than expected. */
-  private int marginBytes(OpenEffect effect) {
-    return protocol.keepsAnswers() ? 0 : ServiceAnswer.MAX_BODY_BYTES - effect.reservedBytes;
+  /**
+   * A third party's answer that finds no memory goes to the spool. A full disk has no room for
+   * that, so then only as many calls run as the queue's own memory has room for at their largest.
+   */
+  private boolean hasRoomForCall() {
+    return memory.hasRoomForCall()
+        && spooled.isEmpty()
+        && (protocol.keepsAnswers()
+            || !ports.diskRoom().isShort()
+            || memory.owns((long) inFlight * ServiceAnswer.MAX_BODY_BYTES));
+  }
+
+  /** Takes answers back from the spool, for as long as they find memory. */
+  public void readSpooled() {
+    long startNanos = ports.nanos();
+    while (!spooled.isEmpty()
+        && memory.hasRoomForResponse()
+        && ports.nanos() - startNanos <= SLICE_NANOS) {
+      spooled.passOldestTo(this::onEnded);
+    }
+  }
+
+  public boolean hasSpooled() {
+    return !spooled.isEmpty();
+  }
+
+  public void stop() {
+    spooled.discardAll();
   }
 
   @Override
   public void accept(long sequence, Result.OfSend result) {
+    if (log.isStopped()) {
+      return;
+    } else if (!(result instanceof Result.Response response) || memory.hasRoomForResponse()) {
+      onEnded(sequence, result);
+    } else if (!spooled.add(sequence, response)) {
+      onEnded(sequence, memory.hasRoomForAnswer(response.body().length) ? result : SpoolFile.LOST);
+    }
+  }
+
+  private void onEnded(long sequence, Result.OfSend result) {
+    if (result instanceof Result.Response response) {
+      memory.addAnswer(response.body().length);
+    }
     // A failure may have to stop other calls, and effects may be waiting for any call to end.
     boolean urgent =
         result instanceof Result.Failure || (inFlight >= halfConcurrency && ready.size() > 0);
@@ -307,7 +340,9 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     concurrency.onCallEnded(effect);
     memory.addActive(-effect.bytes);
     memory.addAnswer(-effect.reservedBytes);
-    memory.addMargin(-marginBytes(effect));
+    if (result instanceof Result.Response response) {
+      memory.addAnswer(-response.body().length);
+    }
     if (result instanceof Result.Accepted accepted && accepted.duplicate()) {
       counters.count(Event.CALL_DUPLICATE);
     }
@@ -346,9 +381,13 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
   }
 
   private void onAnswer(OpenEffect effect, ServiceAnswer answer) {
+    if (!protocol.keepsAnswers()) {
+      acknowledgements.acknowledge(effect, answer);
+      return;
+    }
     int bytes = answer.body().length;
     expectedBytes = Math.max(bytes, expectedBytes - Math.ceilDiv(expectedBytes, PARTS_OF_DECAY));
-    if (protocol.keepsAnswers() && !memory.hasRoomForAnswer(bytes - effect.reservedBytes)) {
+    if (!memory.hasRoomForAnswer(bytes - effect.reservedBytes)) {
       effect.addDoubt(Doubt.UNANSWERED);
       backOff(effect, "the receiver has answered, and will be asked again when memory allows", 0);
     } else {

@@ -48,10 +48,8 @@ public final class EndedCalls {
   }
 
   void add(Caller caller, long sequence, Result.OfSend result, boolean urgent) {
-    if (!log.isStopped()) {
-      ended.add(new Ended(caller, sequence, result));
-      log.requestWork(urgent || ended.size() >= WORTH_AN_ENTRY ? Urgency.PROMPT : Urgency.LAZY);
-    }
+    ended.add(new Ended(caller, sequence, result));
+    log.requestWork(urgent || ended.size() >= WORTH_AN_ENTRY ? Urgency.PROMPT : Urgency.LAZY);
   }
 
   /** Has each result judged, which queues its outcome, or schedules or parks its effect. */

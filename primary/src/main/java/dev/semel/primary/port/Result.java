@@ -46,6 +46,10 @@ public sealed interface Result {
       boolean truncated,
       long retryAfterMillis)
       implements OfSend {
+    public Response withBody(byte[] other) {
+      return new Response(status, headers, other, truncated, retryAfterMillis);
+    }
+
     @Override
     public String toString() {
       return "HTTP " + status; // Services echo credentials in their errors.

@@ -35,4 +35,7 @@ public interface Sender {
       List<Range> ranges,
       long acceptedAbove,
       Consumer<Result.OfFence> then);
+
+  /** An empty file, for an answer that finds no memory. */
+  SpoolFile newSpoolFile();
 }

@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
  * outlive the process. One thread uses a spool file at a time.
  */
 public interface SpoolFile {
+  /** How a call ends whose answer neither memory nor the disk could keep. It may have acted. */
+  Result.Failed LOST =
+      new Result.Failed("the service answered, but memory was full and the disk failed", true, 0);
+
   /** Returns false, and holds what it held before, if the disk cannot take the bytes. */
   boolean append(byte[] bytes);
 

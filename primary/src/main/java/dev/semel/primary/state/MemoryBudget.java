@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryBudget {
   private final long bytes;
   private final AtomicLong usedBytes = new AtomicLong();
-  private final AtomicLong marginBytes = new AtomicLong();
   private final AtomicInteger primaries = new AtomicInteger();
 
   public MemoryBudget(long bytes) {
@@ -31,19 +30,6 @@ public final class MemoryBudget {
     if (change != 0) {
       usedBytes.addAndGet(change);
     }
-  }
-
-  /**
-   * Counts by how much the answers to calls in flight could exceed the room that they hold. This
-   * memory is seldom needed, so it holds back only further such calls.
-   */
-  public void addMargin(long change) {
-    marginBytes.addAndGet(change);
-  }
-
-  /** Whether memory would be left if every margin were needed. */
-  public boolean coversMargins() {
-    return usedBytes() + marginBytes.get() < bytes;
   }
 
   /** Takes these bytes only if they fit. */

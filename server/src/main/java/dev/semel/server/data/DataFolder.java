@@ -56,7 +56,18 @@ public final class DataFolder implements Closeable {
       throw new IOException("the data folder " + root + " is a file");
     }
     Folders.create(root);
-    return locked(root, FileChannel.open(root.resolve(LOCK), CREATE, WRITE), false);
+    DataFolder folder = locked(root, FileChannel.open(root.resolve(LOCK), CREATE, WRITE), false);
+    try (Stream<Path> leftOver = Files.list(Files.createDirectories(spoolOf(root)))) {
+      for (Path answer : leftOver.toList()) {
+        Files.delete(answer);
+      }
+    }
+    return folder;
+  }
+
+  /** Where answers wait that find no memory. {@link #open} empties it. */
+  public static Path spoolOf(Path root) {
+    return root.resolve("spool");
   }
 
   private static DataFolder locked(Path root, FileChannel lock, boolean shared) throws IOException {

@@ -33,6 +33,7 @@ final class DestinationClient {
   private final HttpClient effectClient;
   private final HttpClient controlClient;
   private final String basePath;
+  private final ArrivingBodies bodies;
   private final String idPrefix;
   private final String source;
   private final AsciiString view;
@@ -49,7 +50,9 @@ final class DestinationClient {
       Endpoint endpoint,
       HttpClient effectClient,
       HttpClient controlClient,
-      String basePath) {
+      String basePath,
+      ArrivingBodies bodies) {
+    this.bodies = bodies;
     this.channel = channel;
     this.endpoint = endpoint;
     this.settings = endpoint.settings;
@@ -77,7 +80,11 @@ final class DestinationClient {
       }
       head =
           new EffectExchange.Head(
-              settings, fields.shared(), AsciiString.cached(idPrefix), endpoint.maxReplyBytes());
+              settings,
+              fields.shared(),
+              AsciiString.cached(idPrefix),
+              endpoint.maxReplyBytes(),
+              bodies);
       headLease = lease;
       headConfigured = configured;
     }

@@ -57,8 +57,8 @@ public final class Destinations implements AutoCloseable {
   }
 
   /** Makes the sender for one event loop, to be used on that loop alone. */
-  public Sender sender(EventLoop loop) {
-    HttpSender sender = new HttpSender(loop, endpoints);
+  public Sender sender(EventLoop loop, Spool spool) {
+    HttpSender sender = new HttpSender(loop, endpoints, spool);
     senders.add(sender);
     return sender;
   }

@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import dev.semel.http.Body;
 import dev.semel.http.FieldWriter;
 import dev.semel.http.Headers;
 import dev.semel.http.HttpResponse;
@@ -8,6 +9,7 @@ import dev.semel.http.client.HttpFailure;
 import dev.semel.primary.port.CallListener;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.Result;
+import dev.semel.primary.port.SpoolFile;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class EffectExchange extends Exchange {
   /** What a channel's calls have in common until its lease or a secret changes. */
   record Head(
-      DestinationSettings settings, Headers fields, AsciiString idPrefix, int maxReplyBytes) {}
+      DestinationSettings settings,
+      Headers fields,
+      AsciiString idPrefix,
+      int maxReplyBytes,
+      ArrivingBodies bodies) {}
 
   private final Head head;
   private final CallListener listener;
@@ -24,6 +30,8 @@ final class EffectExchange extends Exchange {
 
   /** Null for a fenced receiver. */
   private final @Nullable String idempotencyKey;
+
+  private ArrivingBodies.@Nullable Arriving reply;
 
   EffectExchange(Head head, String target, EffectCall call, CallListener listener) {
     super(
@@ -51,7 +59,17 @@ final class EffectExchange extends Exchange {
   }
 
   @Override
+  protected Body newBody() {
+    reply = head.bodies.new Arriving();
+    return reply;
+  }
+
+  @Override
   public void onResponse(HttpResponse response) {
+    if (reply != null && reply.isLost()) {
+      listener.accept(sequence, SpoolFile.LOST);
+      return;
+    }
     Result.OfSend result;
     try {
       result = read(ReplyBodies.decode(response, head.maxReplyBytes));
@@ -63,6 +81,9 @@ final class EffectExchange extends Exchange {
 
   @Override
   public void onFailure(HttpFailure failure) {
+    if (reply != null) {
+      reply.discard();
+    }
     listener.accept(sequence, CallFailures.of(failure));
   }
 

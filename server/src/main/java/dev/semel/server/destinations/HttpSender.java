@@ -8,6 +8,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.SpoolFile;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.Arrays;
@@ -25,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpSender implements Sender {
   private final Map<String, Route> routes = new HashMap<>();
+  private final Spool spool;
+  private final ArrivingBodies bodies;
 
   /** By group, and then by the destination's number there: the client of the latest channel. */
   private @Nullable DestinationClient[][] clients = {};
 
-  HttpSender(EventLoop loop, Collection<Endpoint> endpoints) {
+  HttpSender(EventLoop loop, Collection<Endpoint> endpoints, Spool spool) {
+    this.spool = spool;
+    bodies = new ArrivingBodies(spool);
     for (Endpoint endpoint : endpoints) {
       routes.put(
           endpoint.settings.name(),
@@ -93,7 +98,7 @@ final class HttpSender implements Sender {
     DestinationClient client = clients[group][number];
     if (client == null || client.channel != channel) {
       String name = channel.destination().name();
-      client = Objects.requireNonNull(routes.get(name), name).newClient(channel);
+      client = Objects.requireNonNull(routes.get(name), name).newClient(channel, bodies);
       clients[group][number] = client;
     }
     return client;
@@ -112,11 +117,21 @@ final class HttpSender implements Sender {
       controlClients.forEach(HttpClient::close);
     }
 
-    DestinationClient newClient(DestinationChannel channel) {
+    DestinationClient newClient(DestinationChannel channel, ArrivingBodies bodies) {
       int index = channel.group() % effectClients.size();
       URI url = endpoint.settings.urls.get(index);
       return new DestinationClient(
-          channel, endpoint, effectClients.get(index), controlClients.get(index), url.getRawPath());
+          channel,
+          endpoint,
+          effectClients.get(index),
+          controlClients.get(index),
+          url.getRawPath(),
+          bodies);
     }
+  }
+
+  @Override
+  public SpoolFile newSpoolFile() {
+    return spool.newFile();
   }
 }

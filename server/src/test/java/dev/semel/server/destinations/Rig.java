@@ -85,12 +85,12 @@ final class Rig implements AutoCloseable {
       destinations.close();
     }
     destinations = configure(folder, String.join("\n", settings));
-    sender = destinations.sender(loop);
+    sender = destinations.sender(loop, new Spool(folder));
   }
 
   void addSenders(int count) {
     for (int i = 0; i < count; i++) {
-      destinations.sender(loop);
+      destinations.sender(loop, new Spool(folder));
     }
   }
 

@@ -19,6 +19,7 @@ import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
 import dev.semel.server.destinations.DestinationSettings;
 import dev.semel.server.destinations.Destinations;
+import dev.semel.server.destinations.Spool;
 import dev.semel.server.settings.SettingsTable;
 import io.netty.channel.EventLoop;
 import io.netty.util.AsciiString;
@@ -73,7 +74,7 @@ final class CallCost implements CallListener {
   private volatile boolean calling = true;
 
   private CallCost(Destinations destinations, EventLoop loop) {
-    sender = destinations.sender(loop);
+    sender = destinations.sender(loop, new Spool(Path.of(".")));
     for (int group = 0; group < GROUPS; group++) {
       int number = 0;
       for (Destination each : destinations.declared()) {

@@ -19,6 +19,7 @@ import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.SpoolFile;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.rows.KeyPage;
@@ -359,6 +360,11 @@ final class PrimaryCost {
     }
 
     @Override
+    public SpoolFile newSpoolFile() {
+      throw new UnsupportedOperationException("every answer here is small");
+    }
+
+    @Override
     public Sender sender() {
       return this;
     }
@@ -390,7 +396,8 @@ final class PrimaryCost {
     }
 
     @Override
-    public KeyPage expiringKeys(byte[] family, long throughSeconds, byte[] cursor, int limit) {
+    public KeyPage expiringKeys(
+        byte[] family, long throughSeconds, byte @Nullable [] cursor, int limit) {
       return new KeyPage(List.of(), null);
     }
   }

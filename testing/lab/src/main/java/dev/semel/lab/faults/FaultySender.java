@@ -10,6 +10,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.SpoolFile;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -121,5 +122,10 @@ final class FaultySender implements Sender {
       LockSupport.parkNanos(owedNanos);
       owedNanos -= System.nanoTime() - beganNanos;
     }
+  }
+
+  @Override
+  public SpoolFile newSpoolFile() {
+    return real.newSpoolFile();
   }
 }

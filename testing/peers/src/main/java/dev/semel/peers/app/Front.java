@@ -12,6 +12,7 @@ import dev.semel.server.api.Router;
 import dev.semel.server.api.Tokens;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.destinations.Destinations;
+import dev.semel.server.destinations.Spool;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import io.netty.channel.EventLoop;
@@ -28,6 +29,7 @@ public final class Front implements ClusterAccess {
   private final int self;
   private final ClusterMap map;
   private final Destinations destinations;
+  private final Spool spool;
   private final Map<Integer, Partition> partitions = new HashMap<>();
 
   /** {@code leaders} has, for each group, the number of the node that serves it. */
@@ -36,6 +38,7 @@ public final class Front implements ClusterAccess {
     String cluster = HexFormat.of().toHexDigits(PeerStateMachine.CLUSTER, 12);
     List<List<Integer>> placement = leaders.stream().map(List::of).toList();
     map = new ClusterMap(ClusterMap.FORMAT, cluster, 2, file.nodes(), placement, Map.of());
+    spool = new Spool(file.folder());
     destinations = new Destinations(file.destinations(), file.folder(), Map.of());
   }
 
@@ -53,7 +56,7 @@ public final class Front implements ClusterAccess {
     for (int group = 0; group < map.groups(); group++) {
       if (primary(group) == self) {
         EventLoop loop = loops.next();
-        Sender sender = senders.computeIfAbsent(loop, destinations::sender);
+        Sender sender = senders.computeIfAbsent(loop, it -> destinations.sender(it, spool));
         Partition partition =
             new Partition(group, map.groups(), loop, sender, destinations.declared(), connector);
         partition.fence();

@@ -7,6 +7,7 @@ import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.ReceiverTime;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.port.Sender;
+import dev.semel.primary.port.SpoolFile;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.history.Provider;
@@ -204,5 +205,10 @@ final class FakeSender implements Sender {
             }
           });
     }
+  }
+
+  @Override
+  public SpoolFile newSpoolFile() {
+    return new FakeSpoolFile(world);
   }
 }

@@ -9,10 +9,17 @@ import java.util.Map;
 
 /** What third parties and their gateways put on the wire. */
 final class Responses {
+  /** One such answer fills a queue's own memory in the runs that have little. */
+  private static final String LONG_RECEIPT = ",\"receipt\":\"" + "x".repeat(30_000) + "\"";
+
   private Responses() {}
 
   static Response json(int status, String result, int serial) {
-    return of(status, "application/json", "{\"result\":\"" + result + "\",\"id\":" + serial + "}");
+    String receipt = serial % 2 == 0 ? "" : LONG_RECEIPT;
+    return of(
+        status,
+        "application/json",
+        "{\"result\":\"" + result + "\",\"id\":" + serial + receipt + "}");
   }
 
   static Response markedAsReplay(Response first) {

@@ -1,0 +1,81 @@
+package dev.semel.server.destinations;
+
+import dev.semel.http.Body;
+import dev.semel.primary.port.SpoolFile;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bodies of the replies that have begun to arrive on one event loop. Every call in flight may
+ * be halfway through a large one, so those beyond a fixed amount of memory arrive in the spool.
+ */
+final class ArrivingBodies {
+  private static final long MOST_MEMORY_BYTES = 16 << 20;
+
+  /** A write to the spool is worth no less, and a call in flight takes about this much anyway. */
+  private static final int LEAST_WRITE_BYTES = 4 << 10;
+
+  private final Spool spool;
+  private long memoryBytes;
+
+  ArrivingBodies(Spool spool) {
+    this.spool = spool;
+  }
+
+  /** One reply's body. Its start may be in a spool file, and the rest is in memory. */
+  final class Arriving extends Body {
+    private @Nullable SpoolFile start;
+    private int spooledBytes;
+    private boolean lost;
+
+    @Override
+    public boolean fill(ByteBuf piece, int maxBytes) {
+      memoryBytes -= capacity();
+      boolean whole = super.fill(piece, maxBytes - spooledBytes);
+      if (memoryBytes > MOST_MEMORY_BYTES && super.length() >= LEAST_WRITE_BYTES) {
+        start = start == null ? spool.newFile() : start;
+        if (start.append(peek())) {
+          spooledBytes += super.take().length;
+        }
+      }
+      memoryBytes += capacity();
+      return whole;
+    }
+
+    @Override
+    public int length() {
+      return spooledBytes + super.length();
+    }
+
+    @Override
+    public byte[] take() {
+      memoryBytes -= capacity();
+      byte[] rest = super.take();
+      if (start == null || spooledBytes == 0) {
+        return rest;
+      }
+      byte[] first = start.take();
+      if (first == null) {
+        lost = true;
+        return EMPTY;
+      }
+      byte[] whole = Arrays.copyOf(first, first.length + rest.length);
+      System.arraycopy(rest, 0, whole, first.length, rest.length);
+      return whole;
+    }
+
+    /** Whether {@link #take} could not read the start back, and so gave nothing. */
+    boolean isLost() {
+      return lost;
+    }
+
+    /** Frees what has come of a reply that will not end. */
+    void discard() {
+      memoryBytes -= capacity();
+      if (start != null) {
+        start.discard();
+      }
+    }
+  }
+}

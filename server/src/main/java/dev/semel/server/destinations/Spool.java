@@ -1,0 +1,78 @@
+package dev.semel.server.destinations;
+
+import dev.semel.primary.port.SpoolFile;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The folder in which outside services' answers wait while memory is short. Thread-safe. */
+public final class Spool {
+  /** The spool leaves this much of the disk to the log and the store, which halt without room. */
+  private static final long LEFT_FREE_BYTES = 256 << 20;
+
+  private final File folder;
+  private final AtomicLong lastNumber = new AtomicLong();
+
+  /** By the first call the folder must exist, and be this process's alone. */
+  public Spool(Path folder) {
+    this.folder = folder.toFile();
+  }
+
+  SpoolFile newFile() {
+    return new OnDisk(new File(folder, lastNumber.incrementAndGet() + ".answer"));
+  }
+
+  /** It keeps no descriptor open, since there may be one for every call in flight. */
+  private final class OnDisk implements SpoolFile {
+    private final File file;
+    private final CRC32C written = new CRC32C();
+    private int length;
+
+    OnDisk(File file) {
+      this.file = file;
+    }
+
+    @Override
+    public boolean append(byte[] bytes) {
+      if (folder.getUsableSpace() < LEFT_FREE_BYTES) {
+        return false;
+      }
+      try (RandomAccessFile out = new RandomAccessFile(file, "rw")) {
+        out.seek(length);
+        out.write(bytes);
+      } catch (IOException full) {
+        if (length == 0) {
+          discard();
+        }
+        return false;
+      }
+      written.update(bytes);
+      length += bytes.length;
+      return true;
+    }
+
+    @Override
+    public byte @Nullable [] take() {
+      try (RandomAccessFile in = new RandomAccessFile(file, "r")) {
+        byte[] bytes = new byte[length];
+        in.readFully(bytes);
+        CRC32C read = new CRC32C();
+        read.update(bytes);
+        return read.getValue() == written.getValue() ? bytes : null;
+      } catch (IOException unreadable) {
+        return null;
+      } finally {
+        discard();
+      }
+    }
+
+    @Override
+    public void discard() {
+      file.delete(); // If this fails, the node's next start empties the folder.
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.semel.server.destinations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.server.destinations.ArrivingBodies.Arriving;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Many large replies that arrive side by side. */
+class ArrivingBodiesTest {
+  private static final int REPLIES = 400;
+  private static final int PIECE_BYTES = 20_000;
+  private static final int REPLY_BYTES = 5 * PIECE_BYTES + 100;
+
+  @TempDir Path folder;
+  private final byte[] noise = new byte[REPLY_BYTES + REPLIES];
+
+  /** Reply number n is the noise from its byte n on. */
+  private List<Arriving> receive(ArrivingBodies bodies) {
+    new SplittableRandom(1).nextBytes(noise);
+    List<Arriving> replies = Stream.generate(() -> bodies.new Arriving()).limit(REPLIES).toList();
+    for (int at = 0; at < REPLY_BYTES; at += PIECE_BYTES) {
+      for (int n = 0; n < REPLIES; n++) {
+        int length = Math.min(PIECE_BYTES, REPLY_BYTES - at);
+        replies.get(n).fill(Unpooled.wrappedBuffer(noise, n + at, length), REPLY_BYTES);
+      }
+    }
+    return replies;
+  }
+
+  private void assertAllAreWhole(List<Arriving> replies) {
+    for (int n = 0; n < REPLIES; n++) {
+      assertThat(replies.get(n).length()).isEqualTo(REPLY_BYTES);
+      assertThat(replies.get(n).take()).isEqualTo(Arrays.copyOfRange(noise, n, n + REPLY_BYTES));
+    }
+  }
+
+  private static int memoryOf(List<Arriving> replies) {
+    return replies.stream().mapToInt(Arriving::capacity).sum();
+  }
+
+  @Test
+  void theyTakeBoundedMemoryAndEndWhole() {
+    List<Arriving> replies = receive(new ArrivingBodies(new Spool(folder)));
+
+    assertThat(memoryOf(replies)).isLessThan(17 << 20);
+    assertThat(replies.getLast().fill(Unpooled.wrappedBuffer(noise), REPLY_BYTES)).isFalse();
+    assertAllAreWhole(replies);
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void failedRepliesGiveTheirMemoryAndFilesBack() {
+    ArrivingBodies bodies = new ArrivingBodies(new Spool(folder));
+    List<Arriving> failed = receive(bodies);
+    failed.forEach(Arriving::discard);
+
+    assertThat(folder).isEmptyDirectory();
+    assertThat(memoryOf(receive(bodies))).isEqualTo(memoryOf(failed));
+  }
+
+  @Test
+  void theyStayInMemoryIfTheSpoolTakesNothing() {
+    assertAllAreWhole(receive(new ArrivingBodies(new Spool(folder.resolve("absent")))));
+  }
+
+  @Test
+  void aDamagedSpoolFileGivesNoAnswer() throws IOException {
+    List<Arriving> replies = receive(new ArrivingBodies(new Spool(folder)));
+    Files.write(folder.resolve("1.answer"), new byte[REPLY_BYTES]);
+
+    assertThat(replies.stream().filter(each -> each.take().length == 0))
+        .singleElement()
+        .matches(Arriving::isLost);
+  }
+}
