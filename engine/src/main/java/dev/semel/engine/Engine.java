@@ -112,7 +112,8 @@ public final class Engine {
     return apply(rows, entries, Long.MAX_VALUE);
   }
 
-  private static Applied apply(Rows rows, List<Entry> entries, long mostBytes) {
+  /** Like {@link #applySome}, within this much memory. */
+  public static Applied apply(Rows rows, List<Entry> entries, long mostBytes) {
     for (int count = entries.size(); ; ) {
       Applier applier = new Applier(rows);
       long storedOp = applier.metadata().op();

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -152,7 +153,9 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
   }
 
   private Result prepare(NodeLog opened, Replay replay, int groups) throws DamagedDisk {
-    Map<Integer, StoredReplica> replicas = replay.replicas();
+    boolean founding = replay.identity() == null && !bootstrap.founders().isEmpty();
+    records.add(opened.identity());
+    Map<Integer, StoredReplica> replicas = founding ? found(opened.self()) : replay.replicas();
 
     // Drop the groups that only the store knows. A crash may have come after a group was stored and
     // before it was logged, or after it was left and before it was dropped.
@@ -165,11 +168,6 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
       } else {
         store.drop(group);
       }
-    }
-    records.add(opened.identity());
-    boolean founding = replay.identity() == null && !bootstrap.founders().isEmpty();
-    if (founding) {
-      found(opened.self(), replicas);
     }
 
     if (replay.identity() != null && origin.showsCopyOf(opened.identity())) {
@@ -192,16 +190,27 @@ final class Boot implements SharedLog.Listener, AutoCloseable {
     records.addAll(copyRecords);
   }
 
-  private void found(Member self, Map<Integer, StoredReplica> replicas) {
+  /** A founder's store is empty, unless a restore has filled it for these very members. */
+  private Map<Integer, StoredReplica> found(Member self) throws DamagedDisk {
+    Map<Integer, StoredReplica> replicas = new TreeMap<>();
+    Map<Integer, Checkpoint> restored = Map.copyOf(store.checkpoints());
     for (int group = 0; group < bootstrap.founders().size(); group++) {
       Members members = bootstrap.founders().get(group);
       if (members.contains(self)) {
-        StoredReplica stored = StoredReplica.of(new Checkpoint(0, 0, members));
-        store.write(group, stored.checkpoint(), new GroupChanges(List.of(), List.of(), 0));
+        Checkpoint first = restored.getOrDefault(group, new Checkpoint(0, 0, members));
+        if (bootstrap.restored()
+            ? first.op() == 0 || first.view() != first.members().foundingView()
+            : first.op() > 0) {
+          throw new DamagedDisk("the log is gone, and the store is not as the cluster began");
+        } else if (first.op() == 0) {
+          store.write(group, first, new GroupChanges(List.of(), List.of(), 0));
+        }
+        StoredReplica stored = StoredReplica.of(first);
         replicas.put(group, stored);
-        records.add(new Entered(group, stored.view(), 0, 0));
+        records.add(new Entered(group, stored.view(), first.op(), first.view()));
       }
     }
     store.flush();
+    return replicas;
   }
 }

@@ -107,7 +107,9 @@ public final class HostSupervisor {
   private void open(ClusterMap current) throws IOException {
     long identity = nextDisk;
     boolean founding = current.foundsWith(node, identity);
-    Bootstrap bootstrap = new Bootstrap(identity, founding ? current.firstMembers() : List.of());
+    Bootstrap bootstrap =
+        new Bootstrap(
+            identity, founding ? current.firstMembers() : List.of(), current.origin() != null);
     long cluster = HexFormat.fromHexDigitsToLong(current.cluster());
     int earlierBadDisks = badDisks;
     try {

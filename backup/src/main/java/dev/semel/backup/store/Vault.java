@@ -50,6 +50,11 @@ public final class Vault {
     }
   }
 
+  /** Another store, under the same key. */
+  public Vault on(ObjectStore other) {
+    return new Vault(other, key);
+  }
+
   /** See {@link ObjectStore#list}. */
   public List<String> list(String folder) throws IOException {
     return store.list(folder);

@@ -9,5 +9,6 @@ import java.util.List;
  * @param disk a random identity that no disk has had before
  * @param founders every group's first members if the cluster is being founded; otherwise empty, and
  *     the host waits for reconfigurations to add it
+ * @param restored whether the founders start from a restored state, and not from none
  */
-public record Bootstrap(long disk, List<Members> founders) {}
+public record Bootstrap(long disk, List<Members> founders, boolean restored) {}

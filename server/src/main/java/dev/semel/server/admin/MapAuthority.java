@@ -7,9 +7,11 @@ import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.client.Keys;
+import dev.semel.format.AppKey;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,6 +30,12 @@ public final class MapAuthority implements Application {
   /** The group that holds the map. */
   public static int groupIn(ClusterMap map) {
     return Keys.groupOf(KEY, map.groups());
+  }
+
+  /** The keys of the rows that hold the map. */
+  public static List<byte[]> rowKeys() {
+    AppKey key = AppKey.of(APP, KEY);
+    return List.of(key.record(MAP), key.record(VERSION));
   }
 
   public static boolean isFor(GroupRequest request) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which nodes there are, and which of them should hold each group. It is only a target: who votes
@@ -24,6 +25,7 @@ import java.util.stream.Collectors;
  * @param version 1 when founded, and one more after each change
  * @param placement for each group its wanted nodes; in version 1, in the order in which they lead
  * @param founders in version 1 alone, the disk identity (in hex) that each node was founded with
+ * @param origin null unless a restore founded the cluster
  */
 public record ClusterMap(
     int format,
@@ -31,7 +33,14 @@ public record ClusterMap(
     long version,
     List<NodeEntry> nodes,
     List<List<Integer>> placement,
-    Map<Integer, String> founders) {
+    Map<Integer, String> founders,
+    @Nullable Origin origin) {
+  /** The kind of restore that founded a cluster. A drill calls nobody and archives nothing. */
+  public enum Origin {
+    TAKE_OVER,
+    DRILL
+  }
+
   public static final int FORMAT = 1;
   public static final int MAX_GROUPS = 1024;
 
@@ -55,6 +64,25 @@ public record ClusterMap(
     }
   }
 
+  /** A map of a cluster that no restore founded. */
+  public ClusterMap(
+      int format,
+      String cluster,
+      long version,
+      List<NodeEntry> nodes,
+      List<List<Integer>> placement,
+      Map<Integer, String> founders) {
+    this(format, cluster, version, nodes, placement, founders, null);
+  }
+
+  public boolean drill() {
+    return origin == Origin.DRILL;
+  }
+
+  public ClusterMap withOrigin(Origin restore) {
+    return new ClusterMap(format, cluster, version, nodes, placement, founders, restore);
+  }
+
   /**
    * The first map. The cluster is named after the blank disks, so two operators who found the same
    * nodes at the same moment found the same cluster.
@@ -67,7 +95,7 @@ public record ClusterMap(
 
   /** The version after this one. */
   public ClusterMap next(List<NodeEntry> nextNodes, List<List<Integer>> nextPlacement) {
-    return new ClusterMap(FORMAT, cluster, version + 1, nextNodes, nextPlacement, Map.of());
+    return new ClusterMap(FORMAT, cluster, version + 1, nextNodes, nextPlacement, Map.of(), origin);
   }
 
   /**
@@ -77,7 +105,7 @@ public record ClusterMap(
   public ClusterMap seenFrom(NodeEntry self, List<NodeEntry> listed) {
     return node(self.id()).filter(it -> !it.peer().equals(self.peer())).isEmpty()
         ? this
-        : new ClusterMap(format, cluster, version, nodesAt(listed), placement, founders);
+        : new ClusterMap(format, cluster, version, nodesAt(listed), placement, founders, origin);
   }
 
   /** The nodes, with the addresses of those entries that have their numbers. */

@@ -31,6 +31,14 @@ public record Members(int epoch, List<Member> slots) {
     return (long) epoch << Integer.SIZE;
   }
 
+  /**
+   * The view that founders start in. A replica never leads the view that it starts in, so this is
+   * one of the last slot, and slot 0 becomes the first primary.
+   */
+  public long foundingView() {
+    return nextViewLedBy(slots.getLast(), firstView() - 1);
+  }
+
   public int size() {
     return slots.size();
   }
