@@ -263,6 +263,24 @@ paths:
       security: [{ operatorToken: [] }]
       parameters: *destination
       responses: *effects
+  /v1/groups/{group}/destinations/{name}/release:
+    post:
+      operationId: releaseDestination
+      tags: [Effects]
+      summary: End a destination's hold; a pause and an alarm stay
+      description: It is safe to repeat. In a drill the answer is 409.
+      security: [{ operatorToken: [] }]
+      parameters: *destination
+      responses: *effects
+  /v1/groups/{group}/release:
+    post:
+      operationId: releaseGroup
+      tags: [Effects]
+      summary: End the hold of every destination
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+      responses: *effects
   /v1/groups/{group}/destinations/{name}/clear-alarm:
     post:
       operationId: clearAlarm
@@ -697,6 +715,7 @@ components:
         paused: { type: boolean }
         unreachable: { type: boolean }
         alarm: { type: string, description: Why the destination is halted. }
+        hold: { type: string, description: Why its calls are held until an operator releases them. }
         breaker: { type: string, description: Why its breaker is open. }
         undeclared: { type: boolean }
         outdatedReceiver: { type: boolean }

@@ -41,6 +41,12 @@ groups:
         annotations:
           summary: "An alarm has halted {{ $labels.destination }}. Run semel status."
 
+      - alert: SemelDestinationHeld
+        expr: sum by (destination) (semel_destination_held_groups) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Calls to {{ $labels.destination }} are held until an operator releases them. Run semel status."
+
       - alert: SemelBreakerOpen
         expr: max by (destination) (semel_destination_breaker_open) > 0
         for: 30s

@@ -14,8 +14,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Adds up what the groups' primaries report of destinations, and puts it into words. */
 final class DestinationText {
@@ -53,17 +55,48 @@ final class DestinationText {
 
   /** The alarms that halt a destination, by group. */
   static Map<Integer, String> alarms(ClusterStatus clusterStatus, String name) {
-    return alarms(
-        reports(clusterStatus).stream().filter(it -> it.report.name().equals(name)).toList());
+    return reasons(
+        reports(clusterStatus).stream().filter(it -> it.report.name().equals(name)).toList(),
+        DestinationReport::alarm);
   }
 
-  /** A line for each different alarm, which names its groups. */
-  static List<String> describeAlarms(Map<Integer, String> alarms) {
+  /** A line for each different reason, which names its groups. */
+  static List<String> describe(String state, Map<Integer, String> reasons) {
     Map<String, List<Integer>> groups = new TreeMap<>();
-    alarms.forEach(
+    reasons.forEach(
         (group, text) -> groups.computeIfAbsent(text, _ -> new ArrayList<>()).add(group));
     return groups.entrySet().stream()
-        .map(alarm -> "halted in groups " + alarm.getValue() + ": " + Columns.plain(alarm.getKey()))
+        .map(each -> state + " in groups " + each.getValue() + ": " + Columns.plain(each.getKey()))
+        .toList();
+  }
+
+  /** What waits for an operator, and the command that deals with it. */
+  static List<String> decisions(ClusterStatus clusterStatus) {
+    List<InGroup> reports = reports(clusterStatus);
+    List<String> decisions = new ArrayList<>();
+    long unknown = sum(reports, DestinationReport::unknown);
+    if (unknown > 0) {
+      decisions.add("Unknown effects: " + unknown + ". Run `semel effects list --stuck`.");
+    }
+    List<String> halted = names(clusterStatus, report -> report.alarm() != null);
+    if (!halted.isEmpty()) {
+      decisions.add(
+          "Halted: " + halted + ". Deal with the cause, and run `semel destinations clear-alarm`.");
+    }
+    List<String> held = names(clusterStatus, report -> report.hold() != null);
+    if (!held.isEmpty()) {
+      decisions.add(
+          "Held: " + held + ". Once the reason above allows it, run `semel destinations release`.");
+    }
+    return decisions;
+  }
+
+  /** The destinations of which some group's report passes a test. */
+  static List<String> names(ClusterStatus clusterStatus, Predicate<DestinationReport> test) {
+    return where(reports(clusterStatus), test).stream()
+        .map(it -> it.report.name())
+        .distinct()
+        .sorted()
         .toList();
   }
 
@@ -73,10 +106,12 @@ final class DestinationText {
   }
 
   static List<String> troubles(List<InGroup> reports) {
-    List<String> alarms = describeAlarms(alarms(reports));
-    List<String> troubles = new ArrayList<>(alarms.stream().limit(MOST_ALARMS).toList());
-    if (alarms.size() > MOST_ALARMS) {
-      troubles.add((alarms.size() - MOST_ALARMS) + " more alarms; --json shows them all");
+    List<String> stops =
+        new ArrayList<>(describe("held", reasons(reports, DestinationReport::hold)));
+    stops.addAll(describe("halted", reasons(reports, DestinationReport::alarm)));
+    List<String> troubles = new ArrayList<>(stops.stream().limit(MOST_ALARMS).toList());
+    if (stops.size() > MOST_ALARMS) {
+      troubles.add((stops.size() - MOST_ALARMS) + " more alarms and holds; --json shows them all");
     }
     List<InGroup> paused = where(reports, DestinationReport::paused);
     if (!paused.isEmpty()) {
@@ -125,14 +160,16 @@ final class DestinationText {
     return reports;
   }
 
-  private static Map<Integer, String> alarms(List<InGroup> reports) {
-    Map<Integer, String> alarms = new TreeMap<>();
+  private static Map<Integer, String> reasons(
+      List<InGroup> reports, Function<DestinationReport, @Nullable String> reasonOf) {
+    Map<Integer, String> reasons = new TreeMap<>();
     for (InGroup each : reports) {
-      if (each.report.alarm() != null) {
-        alarms.put(each.group, each.report.alarm());
+      String reason = reasonOf.apply(each.report);
+      if (reason != null) {
+        reasons.put(each.group, reason);
       }
     }
-    return alarms;
+    return reasons;
   }
 
   private static List<InGroup> where(List<InGroup> reports, Predicate<DestinationReport> holds) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
@@ -55,6 +56,9 @@ final class DestinationsCommand {
       Map<Integer, String> cleared,
       Map<Integer, String> failures,
       Map<Integer, String> alarms) {}
+
+  private record Released(
+      Set<Integer> groups, Map<Integer, String> failures, List<String> stillStopped) {}
 
   @Command(
       name = "pause",
@@ -147,6 +151,49 @@ final class DestinationsCommand {
   }
 
   @Command(
+      name = "release",
+      description = {
+        "Ends the hold that a restore, a rollback or a restart of a whole group has left. First read its reason in `semel status`.",
+        "A pause and an alarm stay. It is safe to run again."
+      })
+  int release(
+      @Parameters(paramLabel = "NAME", arity = "0..1", description = NAME) @Nullable String name,
+      @Option(names = "--all", description = "Every destination, in place of NAME.") boolean all)
+      throws IOException {
+    if (all == (name != null)) {
+      throw new IllegalArgumentException("give either a destination's name or --all");
+    }
+    try (GroupRequests primaries = new GroupRequests(config.read())) {
+      List<Integer> groups = primaries.groups(chosen);
+      GroupRequests.Round<Integer> round =
+          primaries.askEach(
+              groups,
+              group ->
+                  Request.post(
+                      name == null
+                          ? "/v1/groups/" + group + "/release"
+                          : path(name, group, "release")));
+      round.throwIfAllRefused();
+      List<String> stopped =
+          DestinationText.names(
+              primaries.latestStatus(),
+              it -> (all || it.name().equals(name)) && (it.paused() || it.alarm() != null));
+      output.result(
+          new Released(round.answers().keySet(), round.failures(), stopped),
+          "Released %s in %d of %d groups.%s%s"
+              .formatted(
+                  all ? "every destination" : name,
+                  round.answers().size(),
+                  groups.size(),
+                  round.describeFailures("in groups"),
+                  stopped.isEmpty()
+                      ? ""
+                      : "\nStill paused or halted: " + stopped + ". See `semel status`."));
+      return round.exitCode();
+    }
+  }
+
+  @Command(
       name = "discard-refusals",
       description =
           "Lists and then forgets its refused effects that have no outcome handler. It touches no"
@@ -210,7 +257,7 @@ final class DestinationsCommand {
       return "";
     }
     return "\nAn alarm still stops its calls. It is\n  "
-        + String.join("\n  ", DestinationText.describeAlarms(alarms))
+        + String.join("\n  ", DestinationText.describe("halted", alarms))
         + "\nOnce you have dealt with the cause, run `semel destinations clear-alarm` with the"
         + " alarm's first words.";
   }

@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
       "Shows the nodes, the backlog of each destination, and every group that is not whole.",
       "Exits with 0 if all is whole, 3 if every group serves but something is down, moving,"
           + " not ready, barred on every key, crowded into one zone or not at the map's address,"
+          + " or if effects are unknown or a destination is held or halted,"
           + " and 1 if a group does not serve."
     })
 final class StatusCommand implements Callable<Integer> {
@@ -87,7 +88,8 @@ final class StatusCommand implements Callable<Integer> {
           result.nodes().values().stream().anyMatch(it -> it.handlersBarredOnEveryKey() > 0);
       // A wait asks only whether one node may stop, which neither of these prevents.
       boolean mapIsRight = crowded.isEmpty() && clusterStatus.movedNodes().isEmpty();
-      return result.ready() && !barred && (waits || mapIsRight)
+      boolean decided = DestinationText.decisions(clusterStatus).isEmpty();
+      return result.ready() && !barred && (waits || (mapIsRight && decided))
           ? 0
           : result.serving() ? DEGRADED : 1;
     }
@@ -95,6 +97,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static List<String> advice(ClusterStatus clusterStatus, List<Integer> crowded) {
     List<String> advice = new ArrayList<>(clusterStatus.advice());
+    advice.addAll(DestinationText.decisions(clusterStatus));
     if (!crowded.isEmpty()) {
       advice.add(
           """

@@ -34,6 +34,7 @@ class DestinationTextTest {
             true,
             null,
             null,
+            null,
             false,
             false,
             lastError));

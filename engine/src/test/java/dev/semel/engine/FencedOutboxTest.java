@@ -9,6 +9,7 @@ import dev.semel.format.DestinationRecord;
 import dev.semel.format.EffectId;
 import dev.semel.format.EntryWriter;
 import dev.semel.format.GroupMetadata;
+import dev.semel.format.Hold;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.report.Counters;
@@ -302,7 +303,8 @@ class FencedOutboxTest {
     Destination unused = Destination.of("ship", DestinationKind.AT_MOST_ONCE, Duration.ZERO);
     writer.destination(
         3,
-        DestinationRecord.of(unused.name(), unused.kind(), unused.keyLifetime()).withPaused(true));
+        DestinationRecord.of(unused.name(), unused.kind(), unused.keyLifetime())
+            .withHold(Hold.PAUSE, ""));
     byte[] body = writer.seal(0, metadata.clockMillis(), metadata.watermarkSeconds());
     group.log.add(new Entry(metadata.op() + 1, group.view, group.view, Entry.Kind.DECISIONS, body));
     group.commit++;

@@ -282,7 +282,7 @@ final class TestGroup {
     primary.onCheckpoint(op);
   }
 
-  private long append(Entry.Kind kind, byte[] body) {
+  long append(Entry.Kind kind, byte[] body) {
     log.add(new Entry(log.size() + 1L, view, log.isEmpty() ? 0 : log.getLast().view(), kind, body));
     return log.size();
   }

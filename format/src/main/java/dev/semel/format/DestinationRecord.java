@@ -10,7 +10,6 @@ import java.util.List;
  *
  * @param keyLifetimeMillis the shortest that was declared since the destination last had no open
  *     effect. It holds for a mark that names none.
- * @param alarm why the destination is halted, or empty
  * @param receiver {@link ReceiverRecord#NONE} for a third party
  * @param stuck lets a new primary count them before it has loaded their rows
  */
@@ -18,8 +17,7 @@ public record DestinationRecord(
     String name,
     DestinationKind kind,
     long keyLifetimeMillis,
-    boolean paused,
-    String alarm,
+    Holds holds,
     ReceiverRecord receiver,
     CallRecord calls,
     RestoreRecord restore,
@@ -48,8 +46,7 @@ public record DestinationRecord(
         name,
         kind,
         keyLifetime.toMillis(),
-        false,
-        "",
+        Holds.NONE,
         ReceiverRecord.NONE,
         CallRecord.NONE,
         RestoreRecord.NONE,
@@ -58,7 +55,16 @@ public record DestinationRecord(
   }
 
   public boolean halted() {
-    return !alarm.isEmpty();
+    return holds.has(Hold.ALARM);
+  }
+
+  /** Why the destination is halted, or empty. */
+  public String alarm() {
+    return holds.reasons().getOrDefault(Hold.ALARM, "");
+  }
+
+  public boolean paused() {
+    return holds.has(Hold.PAUSE);
   }
 
   public long leaseMillis() {
@@ -67,22 +73,21 @@ public record DestinationRecord(
 
   public DestinationRecord withKeyLifetime(long millis) {
     return new DestinationRecord(
-        name, kind, millis, paused, alarm, receiver, calls, restore, stuck, fields);
+        name, kind, millis, holds, receiver, calls, restore, stuck, fields);
   }
 
-  public DestinationRecord withPaused(boolean pause) {
-    return new DestinationRecord(
-        name, kind, keyLifetimeMillis, pause, alarm, receiver, calls, restore, stuck, fields);
+  public DestinationRecord withHold(Hold hold, String why) {
+    return withHolds(holds.with(hold, why));
   }
 
-  public DestinationRecord withAlarm(String why) {
+  public DestinationRecord withHolds(Holds next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, why, receiver, calls, restore, stuck, fields);
+        name, kind, keyLifetimeMillis, next, receiver, calls, restore, stuck, fields);
   }
 
   public DestinationRecord withReceiver(ReceiverRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, next, calls, restore, stuck, fields);
+        name, kind, keyLifetimeMillis, holds, next, calls, restore, stuck, fields);
   }
 
   public DestinationRecord withLease(long millis) {
@@ -99,22 +104,22 @@ public record DestinationRecord(
 
   private DestinationRecord withCalls(CallRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, next, restore, stuck, fields);
+        name, kind, keyLifetimeMillis, holds, receiver, next, restore, stuck, fields);
   }
 
   public DestinationRecord withRestore(RestoreRecord next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, next, stuck, fields);
+        name, kind, keyLifetimeMillis, holds, receiver, calls, next, stuck, fields);
   }
 
   public DestinationRecord withStuck(Stuck counts) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, counts, fields);
+        name, kind, keyLifetimeMillis, holds, receiver, calls, restore, counts, fields);
   }
 
   public DestinationRecord withFields(Fields<DestinationField> next) {
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck, next);
+        name, kind, keyLifetimeMillis, holds, receiver, calls, restore, stuck, next);
   }
 
   /** The record once a copy of the log that had issued these sequences has been restored. */
@@ -127,7 +132,8 @@ public record DestinationRecord(
 
   void writeTo(ByteWriter out) {
     out.text(name).int8(kind.ordinal()).varint(keyLifetimeMillis);
-    out.text(receiver.store()).bool(paused).text(alarm).varint(receiver.forgivenThrough());
+    holds.writeTo(out.text(receiver.store()));
+    out.varint(receiver.forgivenThrough());
     out.varint(receiver.highest()).varint(calls.leaseMillis()).varint(restore.through() + 1);
     out.varint(stuck.unknown()).varint(stuck.pendingOutcomes()).varint(receiver.reservations());
     out.varint(calls.timeoutMillis()).text(calls.address()).text(restore.address());
@@ -141,8 +147,8 @@ public record DestinationRecord(
     DestinationKind kind = in.oneOf(KINDS);
     long keyLifetimeMillis = in.varint();
     String store = in.text();
-    boolean paused = in.bool();
-    String alarm = in.text();
+    Holds holds =
+        level >= FeatureLevel.TAGGED_FIELDS ? Holds.readFrom(in) : Holds.readPauseAndAlarm(in);
     long forgivenThrough = in.varint();
     long highest = level == 1 ? 0 : in.varint();
     long leaseMillis = level == 1 ? FORMAT_1_WAIT_MILLIS : in.varint();
@@ -165,6 +171,6 @@ public record DestinationRecord(
     Fields<DestinationField> fields =
         level >= FeatureLevel.TAGGED_FIELDS ? Fields.readFrom(in) : Fields.none();
     return new DestinationRecord(
-        name, kind, keyLifetimeMillis, paused, alarm, receiver, calls, restore, stuck, fields);
+        name, kind, keyLifetimeMillis, holds, receiver, calls, restore, stuck, fields);
   }
 }

@@ -4,9 +4,12 @@ import dev.semel.format.AppliedDestination;
 import dev.semel.format.CommandId;
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.GroupMetadata;
+import dev.semel.format.Hold;
+import dev.semel.format.Holds;
 import dev.semel.primary.port.Destination;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Compares the destinations that a node declares with those in a group's log. */
 final class DestinationMatching {
@@ -33,11 +36,24 @@ final class DestinationMatching {
     return metadata.restoredCommandId() == CommandId.NONE ? record : record.afterRestore(0);
   }
 
-  /** Whether a new kind starts paused. An operator pauses a name, of any kind. */
-  static boolean isPaused(String name, List<AppliedDestination> logged) {
-    return logged.stream()
-        .map(AppliedDestination::record)
-        .anyMatch(record -> record.name().equals(name) && record.paused());
+  /**
+   * The holds that a new destination starts with. An operator pauses a name, of any kind, and a
+   * rollback or a restore holds the whole group.
+   */
+  static Holds firstHolds(String name, List<AppliedDestination> logged) {
+    Holds holds = Holds.NONE;
+    for (AppliedDestination other : logged) {
+      for (Map.Entry<Hold, String> each : other.record().holds().reasons().entrySet()) {
+        boolean applies =
+            switch (each.getKey()) {
+              case PAUSE -> other.record().name().equals(name);
+              case ALARM, RESTART -> false;
+              case ROLLBACK, RESTORE, DRILL -> true;
+            };
+        holds = applies ? holds.with(each.getKey(), each.getValue()) : holds;
+      }
+    }
+    return holds;
   }
 
   /** Describes a destination that has open effects and that this node does not declare. */

@@ -2,6 +2,8 @@ package dev.semel.outbox;
 
 import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
+import dev.semel.format.Hold;
+import dev.semel.format.Holds;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
@@ -48,18 +50,19 @@ public final class OperatorControls {
     timesUncertain = parts.timesUncertain;
   }
 
-  public void setPaused(boolean paused) {
-    if (paused) {
+  void setHolds(Holds holds) {
+    if (holds.stop(Hold.Scope.EFFECTS)) {
       dispatcher.liftUnusedMarks();
     } else {
       destinationState.endControlWaits();
     }
-    destinationState.update(destinationState.record().withPaused(paused));
+    destinationState.update(destinationState.record().withHolds(holds));
   }
 
   /** Clears the alarm and accepts the receiver's present store, whatever it has lost. */
   public void clearAlarm() {
-    destinationState.update(destinationState.record().withAlarm(""));
+    destinationState.update(
+        destinationState.record().withHolds(destinationState.holds().without(Hold.ALARM::equals)));
     if (fence != null) {
       fence.acceptStore();
     }

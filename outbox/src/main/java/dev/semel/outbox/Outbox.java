@@ -7,6 +7,8 @@ import dev.semel.format.DestinationKind;
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.EffectId;
 import dev.semel.format.GroupMetadata;
+import dev.semel.format.Hold;
+import dev.semel.format.Holds;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
@@ -34,6 +36,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -148,9 +152,9 @@ public final class Outbox {
               common, gate, limiter, number == 0 ? ++lastNumber : number, inherited, false);
       DestinationRecord record = queue.destinationState.record();
       long lifetimeMillis = DestinationMatching.keyLifetimeMillis(destination, inherited);
-      boolean paused =
-          number == 0 ? DestinationMatching.isPaused(record.name(), logged) : record.paused();
-      DestinationRecord matched = record.withKeyLifetime(lifetimeMillis).withPaused(paused);
+      Holds holds =
+          number == 0 ? DestinationMatching.firstHolds(record.name(), logged) : record.holds();
+      DestinationRecord matched = record.withKeyLifetime(lifetimeMillis).withHolds(holds);
       if (number == 0 || !matched.equals(record)) {
         queue.destinationState.update(matched);
       }
@@ -214,13 +218,28 @@ public final class Outbox {
 
   /** Pauses or resumes every kind that has had this name, since any may be declared again. */
   public void setPaused(String destination, boolean paused) {
-    queuesNamed(destination).forEach(queue -> queue.controls.setPaused(paused));
-    unusedRecords.forEach(
-        (number, record) -> {
-          if (record.name().equals(destination)) {
-            log.entry().destination(number, record.withPaused(paused));
-          }
-        });
+    changeHolds(
+        destination::equals,
+        holds -> paused ? holds.with(Hold.PAUSE, "") : holds.without(Hold.PAUSE::equals));
+  }
+
+  public void release(Predicate<String> named) {
+    changeHolds(named, holds -> holds.without(Hold::endsOnRelease));
+  }
+
+  private void changeHolds(Predicate<String> named, UnaryOperator<Holds> change) {
+    for (DestinationQueue queue : queues) {
+      if (named.test(queue.name())) {
+        queue.controls.setHolds(change.apply(queue.destinationState.holds()));
+      }
+    }
+    for (Map.Entry<Integer, DestinationRecord> unused : unusedRecords.entrySet()) {
+      DestinationRecord record = unused.getValue();
+      if (named.test(record.name())) {
+        unused.setValue(record.withHolds(change.apply(record.holds())));
+        log.entry().destination(unused.getKey(), unused.getValue());
+      }
+    }
   }
 
   public DestinationQueue queueOf(OpenEffect effect) {

@@ -3,6 +3,7 @@ package dev.semel.outbox;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.DestinationKind;
+import dev.semel.format.Hold.Scope;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.EffectTable;
@@ -94,21 +95,20 @@ final class QueueDriver {
   /** Starts whatever loads, questions and calls are possible now. */
   void advance(long nowNanos) {
     loader.load(nowNanos);
-    if (undeclared) {
+    if (undeclared || destinationState.holds().stop(Scope.ALL)) {
       if (fence != null) {
         fence.letLeaseEnd(nowNanos);
       }
       return;
     }
-    boolean paused = destinationState.record().paused();
-    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !paused), nowNanos);
+    boolean held = destinationState.holds().stop(Scope.EFFECTS);
+    protocol.advance(!dispatcher.isIdle() || (ready.size() > 0 && !held), nowNanos);
     boolean fenced = fence == null || fence.isConfirmed();
     if (fenced && destinationState.allowsCalls()) {
       takeOver.ask(nowNanos);
     }
-    if (paused
+    if (held
         || !fenced
-        || destinationState.record().halted()
         || permits.isSlowed()
         || (destinationState.address().isFailing() && !protocol.maySend(nowNanos))) {
       ready.holdUp();
@@ -126,7 +126,7 @@ final class QueueDriver {
 
   boolean maySend(long nowNanos) {
     return destinationState.allowsCalls()
-        && !destinationState.record().paused()
+        && !destinationState.holds().stop(Scope.EFFECTS)
         && acknowledgements.hasRoom()
         && protocol.maySend(nowNanos)
         && gate.allows(ready.oldCount() > 0);

@@ -1,6 +1,7 @@
 package dev.semel.outbox;
 
 import dev.semel.format.DestinationRecord;
+import dev.semel.format.Hold.Scope;
 import dev.semel.format.Sequences;
 import dev.semel.outbox.close.KeptRefusals;
 import dev.semel.outbox.effect.DestinationState;
@@ -69,6 +70,8 @@ public final class QueueStatus {
       return "this node declares no destination of this name and kind";
     } else if (record.halted()) {
       return "the destination is halted: " + record.alarm();
+    } else if (record.holds().whyHeld() != null && record.holds().stop(Scope.EFFECTS)) {
+      return "the destination is held: " + record.holds().whyHeld();
     } else if (record.paused()) {
       return "the destination is paused";
     } else if (!destinationState.allows(ControlCall.FENCE, ports.nanos())
@@ -102,6 +105,7 @@ public final class QueueStatus {
         record.paused(),
         undeclared ? open > 0 : destinationState.isUnreachable(),
         record.halted() ? record.alarm() : null,
+        record.holds().whyHeld(),
         destinationState.address().whyOpen(),
         undeclared && open > 0,
         fence != null && fence.isOutdated(),

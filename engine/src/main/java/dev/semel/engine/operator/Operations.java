@@ -2,6 +2,7 @@ package dev.semel.engine.operator;
 
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.format.EffectId;
+import dev.semel.format.Hold;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
@@ -68,6 +69,7 @@ public final class Operations {
       case GroupRequest.EffectChange change -> fetchAndChange(change, then);
       case GroupRequest.SetPaused pause -> setPaused(pause, then);
       case GroupRequest.ClearAlarm clear -> clearAlarm(clear, then);
+      case GroupRequest.Release release -> release(release.destination(), then);
     }
   }
 
@@ -272,6 +274,20 @@ public final class Operations {
     }
     outbox.setPaused(request.destination(), request.paused());
     decided((request.paused() ? "paused " : "resumed ") + request.destination(), List.of(), then);
+  }
+
+  private void release(@Nullable String name, Consumer<GroupReply> then) {
+    List<DestinationQueue> queues = name == null ? outbox.queues() : outbox.queuesNamed(name);
+    if (name != null && queues.isEmpty()) {
+      then.accept(noDestination(name));
+    } else if (queues.stream().anyMatch(it -> it.destinationState.holds().has(Hold.DRILL))) {
+      String why =
+          "this cluster is a drill, and its calls would stop or repeat the live cluster's; to replace that cluster, restore again with --take-over";
+      log.await(Waiter.ofRead(new GroupReply.Failure(Problem.CONFLICT, why), then));
+    } else {
+      outbox.release(each -> name == null || name.equals(each));
+      decided("released " + (name == null ? "every destination" : name), List.of(), then);
+    }
   }
 
   private void clearAlarm(GroupRequest.ClearAlarm request, Consumer<GroupReply> then) {

@@ -204,6 +204,7 @@ class BalancerTest {
             false,
             null,
             null,
+            null,
             false,
             false,
             "");

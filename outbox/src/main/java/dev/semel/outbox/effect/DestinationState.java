@@ -2,6 +2,8 @@ package dev.semel.outbox.effect;
 
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.DestinationRecord.Stuck;
+import dev.semel.format.Hold;
+import dev.semel.format.Holds;
 import dev.semel.format.ReceiverRecord;
 import dev.semel.outbox.limit.AddressState;
 import dev.semel.primary.port.DestinationChannel;
@@ -48,6 +50,10 @@ public final class DestinationState {
 
   public DestinationRecord record() {
     return record;
+  }
+
+  public Holds holds() {
+    return record.holds();
   }
 
   public DestinationChannel channel() {
@@ -104,21 +110,27 @@ public final class DestinationState {
   }
 
   /**
-   * Whether the latest record has committed and has no alarm. A pause does not count here, because
-   * it stops only effects, and control calls go on.
+   * Whether the latest record has committed, and no hold stops control calls. A pause does not
+   * count here, because it stops only effects.
    */
   public boolean allowsCalls() {
-    return !record.halted() && log.isCommitted(recordOp);
+    return !holds().stop(Hold.Scope.ALL_BUT_FENCES) && log.isCommitted(recordOp);
   }
 
   /**
    * Stops all calls until an operator clears the alarm: going on could repeat or lose an action.
    */
   public void halt(String why) {
-    if (!record.halted()) {
-      update(record.withAlarm(why));
+    hold(Hold.ALARM, why);
+  }
+
+  /** Logs a hold, unless one of its kind stands already. */
+  public void hold(Hold hold, String why) {
+    if (!holds().has(hold)) {
+      update(record.withHold(hold, why));
+      String verb = hold == Hold.ALARM ? " halted" : " holds";
       ports.warn(
-          "group " + channel.group() + " halted destination " + record.name() + ": " + why, null);
+          "group " + channel.group() + verb + " destination " + record.name() + ": " + why, null);
     }
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param inDoubt inherited effects that are still open
  * @param unreachable whether calls have only failed for a while; another node may do better
  * @param alarm why the destination is halted, if it is
+ * @param hold why else its calls are held, if they are
  * @param breaker why the node's breaker for the destination is open, if it is
  * @param undeclared whether its effects wait because this node has no destination of this name and
  *     kind
@@ -32,6 +33,7 @@ public record DestinationReport(
     boolean paused,
     boolean unreachable,
     @Nullable String alarm,
+    @Nullable String hold,
     @Nullable String breaker,
     boolean undeclared,
     boolean outdatedReceiver,

@@ -83,4 +83,11 @@ public sealed interface GroupRequest {
    * @param alarm the alarm that the operator saw, or its beginning
    */
   record ClearAlarm(String destination, String alarm) implements Operation {}
+
+  /**
+   * Ends the holds that a restart, a rollback or a restore has left. A pause and an alarm stay.
+   *
+   * @param destination null for all
+   */
+  record Release(@Nullable String destination) implements Operation {}
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What operators ask of effects and destinations. Each request concerns one group and goes through
@@ -38,6 +39,8 @@ final class OperatorRoutes {
     addDestinationChange(router, "pause", request -> setPaused(request, true));
     addDestinationChange(router, "resume", request -> setPaused(request, false));
     addDestinationChange(router, "clear-alarm", OperatorRoutes::clearAlarm);
+    addDestinationChange(router, "release", request -> release(request, request.variable(1)));
+    addGroupChange(router, "release", request -> release(request, null));
   }
 
   private void addEffectChange(
@@ -47,9 +50,14 @@ final class OperatorRoutes {
 
   private void addDestinationChange(
       Router router, String verb, Function<RouteRequest, GroupRequest> change) {
+    addGroupChange(router, "destinations/{name}/" + verb, change);
+  }
+
+  private void addGroupChange(
+      Router router, String path, Function<RouteRequest, GroupRequest> change) {
     router.add(
         "POST",
-        "/v1/groups/{group}/destinations/{name}/" + verb,
+        "/v1/groups/{group}/" + path,
         Access.OPERATOR,
         (request, responder) ->
             gateway.ask(
@@ -129,6 +137,11 @@ final class OperatorRoutes {
   private static GroupRequest setPaused(RouteRequest request, boolean paused) {
     refuseParameters(request);
     return new GroupRequest.SetPaused(request.variable(1), paused);
+  }
+
+  private static GroupRequest release(RouteRequest request, @Nullable String destination) {
+    refuseParameters(request);
+    return new GroupRequest.Release(destination);
   }
 
   private static GroupRequest clearAlarm(RouteRequest request) {

@@ -84,6 +84,10 @@ final class NodeMetrics implements MultiCollector {
           Column.groups(
               "halted_groups", "Groups in which an alarm halted it.", it -> it.alarm() != null),
           Column.groups(
+              "held_groups",
+              "Groups that hold its calls for an operator.",
+              it -> it.hold() != null),
+          Column.groups(
               "unreachable_groups",
               "Groups whose calls to it have only failed of late.",
               it -> it.unreachable() && !it.undeclared()));

@@ -4,7 +4,7 @@
 /**
  * @typedef {{name: string, kind: string, open: number, inFlight: number, unknown: number,
  *   refused: number, oldestOpenSeconds: number, paused: boolean, unreachable: boolean,
- *   alarm?: string, breaker?: string, undeclared: boolean, outdatedReceiver: boolean,
+ *   alarm?: string, hold?: string, breaker?: string, undeclared: boolean, outdatedReceiver: boolean,
  *   lastError: string}} Destination
  * @typedef {{group: number, primary?: number, view?: number, members: number[], sound: number[],
  *   report?: {destinations: Destination[]}}} Group
@@ -112,10 +112,12 @@ function showFigures(status, now) {
 /** @param {Destination[]} reports one destination's, from each group */
 function hindrance(reports) {
   const alarm = reports.find((report) => report.alarm)?.alarm;
+  const hold = reports.find((report) => report.hold)?.hold;
   const breaker = reports.find((report) => report.breaker)?.breaker;
   const failing = reports.find((report) => report.open > 0 && report.lastError);
   const notes = [
     alarm && `halted: ${alarm}`,
+    hold && `held: ${hold}`,
     reports.some((report) => report.paused) && "paused",
     reports.some((report) => report.undeclared) && "this node declares no destination of this name and kind",
     breaker && `the breaker is open: ${breaker}`,
