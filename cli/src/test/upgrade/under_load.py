@@ -35,8 +35,8 @@ SETTINGS = """
 groups = 16
 idempotency-retention = "10m"
 settings.larkfield.retention = "1h"
-destinations.cards = { kind = "idempotency-key", url = "URL", key-lifetime = "1d", timeout = "40s" }
-destinations.sms = { kind = "at-most-once", url = "URL", timeout = "40s" }
+destinations.cards = { kind = "idempotency-key", replies.done = [200], url = "URL", key-lifetime = "1d", timeout = "40s" }
+destinations.sms = { kind = "at-most-once", replies.done = [200], url = "URL", timeout = "40s" }
 settings.outbox.destinations = "cards, sms"
 """
 # By path, the key that each call to the third party carried.

@@ -51,7 +51,7 @@ class DestinationsTest extends ProcessTest {
       """
       groups = 2
       loops = 1
-      destinations.sms = { kind = "at-most-once", url = "THIRD_PARTY" }
+      destinations.sms = { kind = "at-most-once", provider = "http-status", url = "THIRD_PARTY" }
       destinations.shop = { kind = "fenced", url = "RECEIVER", headers.authorization = "Bearer TOKEN" }
       settings.refunds.broken = 1
       """;

@@ -1,5 +1,12 @@
 package dev.semel.engine;
 
+import java.util.List;
+import java.time.Duration;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.ReplyRules.Rule;
+import dev.semel.primary.port.ReplyRules.Match;
+import dev.semel.primary.port.ReplyRules.Meaning;
 import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +16,20 @@ import dev.semel.primary.port.Result;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Services and gateways whose replies fit two different histories. Each is a known issue. */
+/** Services and gateways whose replies fit two different histories. */
 class AmbiguousServiceTest {
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");
+
+  private void startWithOwnRules() {
+    Rule done = new Rule(Match.status(200), Meaning.DONE);
+    group.destinations =
+        List.of(
+            Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO)
+                .withReplies(ReplyRules.NONE.withRules(List.of(done))),
+            Destination.fenced("ship"));
+    group.newView();
+  }
 
   /** The first call acts, and its sender gets this result. Later calls are served as usual. */
   private void actAndGive(Result.OfSend result) {
@@ -25,9 +42,8 @@ class AmbiguousServiceTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: gateway-passes-for-the-provider")
   void aGatewaysOwnJsonIsNoVerdict() {
-    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    startWithOwnRules();
     pay.instead = _ -> response(400, "{\"gateway\":\"maintenance\"}");
     group.order("o");
     group.runSeconds(1);
@@ -35,9 +51,8 @@ class AmbiguousServiceTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: turned-away-after-forwarding")
   void aCallThatIsTurnedAwayAfterItActedIsNotRepeated() {
-    group.startWithPay(DestinationKind.AT_MOST_ONCE);
+    startWithOwnRules();
     actAndGive(response(429, "{}"));
     group.order("o");
     group.runSeconds(6);

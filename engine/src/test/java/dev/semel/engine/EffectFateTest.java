@@ -39,9 +39,8 @@ class EffectFateTest {
       Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
           .withTimeout(Duration.ofSeconds(1))
           .withReplies(
-              new ReplyRules(
-                  List.of(new Rule(Match.status(409), Meaning.DUPLICATE)),
-                  ReplyRules.DEFAULT.replays()));
+              ReplyRules.HTTP_STATUS.withRules(
+                  List.of(new Rule(Match.status(409), Meaning.DUPLICATE))));
   private static final Destination AT_MOST_ONCE =
       Destination.of("pay", DestinationKind.AT_MOST_ONCE, Duration.ZERO);
 

@@ -42,7 +42,7 @@ class TrueOutcomeTest {
   }
 
   private void start(DestinationKind kind, Rule... rules) {
-    start(kind, it -> it.withReplies(new ReplyRules(List.of(rules), ReplyRules.DEFAULT.replays())));
+    start(kind, it -> it.withReplies(ReplyRules.HTTP_STATUS.withRules(List.of(rules))));
   }
 
   private void orderAndLoseTheAnswer() {

@@ -54,7 +54,7 @@ class StripeMockTest {
       [destinations.once]
       kind = "at-most-once"
       url = "URL"
-      content-type = "application/x-www-form-urlencoded"
+      provider = "stripe"
       headers.authorization = "Bearer ${file:stripe.key}"
       """;
 

@@ -57,8 +57,8 @@ class UpgradeTest {
       """
       groups = 1
       loops = 1
-      destinations.cards = { kind = "idempotency-key", url = "URL", key-lifetime = "36500d", timeout = "2s" }
-      destinations.sms = { kind = "at-most-once", url = "URL" }
+      destinations.cards = { kind = "idempotency-key", provider = "http-status", url = "URL", key-lifetime = "36500d", timeout = "2s" }
+      destinations.sms = { kind = "at-most-once", provider = "http-status", url = "URL" }
       """;
 
   /**

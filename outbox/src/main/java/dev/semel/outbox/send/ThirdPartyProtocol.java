@@ -178,7 +178,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   }
 
   private Verdict judgeResponse(OpenEffect effect, Result.Response response) {
-    Reading reading = destination.replies().read(response);
+    Reading reading = destination.replies().read(effect.row.intent().path(), response);
 
     return switch (reading.meaning()) {
       case DONE -> verdict(true, response);

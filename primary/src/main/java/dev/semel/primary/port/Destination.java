@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param keyLifetime how long an {@link DestinationKind#IDEMPOTENCY_KEY} service remembers a key;
  *     otherwise zero
+ * @param keyLength the most characters that such a service takes in a key
  * @param concurrency the most calls that one group has in flight
  * @param callsPerSecond the limit for the whole cluster, or {@link #UNLIMITED}
  * @param backlogQuota the open effects in one group at which it refuses commands that lead here
@@ -22,6 +23,7 @@ public record Destination(
     String name,
     DestinationKind kind,
     Duration keyLifetime,
+    int keyLength,
     int concurrency,
     double callsPerSecond,
     long backlogQuota,
@@ -29,6 +31,9 @@ public record Destination(
     List<String> addresses,
     ReplyRules replies) {
   public static final double UNLIMITED = Double.POSITIVE_INFINITY;
+
+  /** No effect has a longer key. */
+  public static final int MAX_KEY_LENGTH = 255;
 
   /** How long a probe of an address may take. */
   public static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -44,7 +49,7 @@ public record Destination(
     }
   }
 
-  /** A destination with the default limits for its kind. */
+  /** A destination with the default limits for its kind, and no gateway before it. */
   public static Destination of(String name, DestinationKind kind, Duration keyLifetime) {
     int concurrency =
         switch (kind) {
@@ -59,12 +64,13 @@ public record Destination(
         name,
         kind,
         keyLifetime,
+        MAX_KEY_LENGTH,
         concurrency,
         UNLIMITED,
         1_000_000,
         timeout,
         List.of(name),
-        ReplyRules.DEFAULT);
+        ReplyRules.HTTP_STATUS);
   }
 
   public static Destination fenced(String name) {
@@ -79,6 +85,10 @@ public record Destination(
   /** What health reports call the address with this index. */
   public String addressName(int index) {
     return addresses.size() == 1 ? name : name + " (URL " + (index + 1) + ")";
+  }
+
+  public Destination withKeyLength(int length) {
+    return new Destination(name, kind, keyLifetime, length, concurrency, callsPerSecond, backlogQuota, timeout, addresses, replies);
   }
 
   public Destination withConcurrency(int calls) {
@@ -107,7 +117,7 @@ public record Destination(
 
   private Destination with(
       int calls, double rate, long quota, Duration limit, List<String> urls, ReplyRules rules) {
-    return new Destination(name, kind, keyLifetime, calls, rate, quota, limit, urls, rules);
+    return new Destination(name, kind, keyLifetime, keyLength, calls, rate, quota, limit, urls, rules);
   }
 
   private static void require(String name, boolean holds, String rule) {

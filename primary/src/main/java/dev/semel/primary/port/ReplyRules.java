@@ -21,12 +21,25 @@ import org.jspecify.annotations.Nullable;
  * What the responses from one third party's address mean. A wrong "refused" makes an application
  * undo something that happened, and a wrong "retry" repeats it, so all that is unclear is in doubt.
  *
- * @param rules those that test a header or a field come before those that list only statuses
+ * <p>The destination's rules on a header or a field are tried first, then its provider's preset,
+ * and then its bare statuses.
+ *
+ * @param rules the destination's own
  * @param replays the responses that repeat the verdict on an earlier call with the same key
+ * @param preset the provider's rules, of which the first that matches decides
+ * @param trustsStatus whether no gateway stands before the service, so that a response which
+ *     matches no rule means what its status says
  */
-public record ReplyRules(List<Rule> rules, List<Match> replays) {
-  public static final ReplyRules DEFAULT =
-      new ReplyRules(List.of(), List.of(Match.header("idempotent-replayed", "true")));
+public record ReplyRules(
+    List<Rule> rules, List<Match> replays, List<PresetRule> preset, boolean trustsStatus) {
+  /** Leaves every response in doubt. */
+  public static final ReplyRules NONE =
+      new ReplyRules(
+          List.of(), List.of(Match.header("idempotent-replayed", "true")), List.of(), false);
+
+  /** The provider {@code http-status}. */
+  public static final ReplyRules HTTP_STATUS =
+      new ReplyRules(List.of(), NONE.replays, List.of(), true);
 
   private static final int PAYMENT_REQUIRED = 402;
 
@@ -64,6 +77,9 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
 
   /** The responses that {@code match} picks out have this meaning. */
   public record Rule(Match match, Meaning meaning) {}
+
+  /** A response that passes all of {@code matches}, to an effect whose path ends so, means this. */
+  public record PresetRule(List<Match> matches, String pathEnd, Meaning meaning) {}
 
   /**
    * Picks out responses by status, and by one header or one field of a JSON body.
@@ -144,18 +160,33 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
    */
   public record Reading(Meaning meaning, boolean fromService, boolean replay) {}
 
-  public Reading read(Result.Response response) {
+  public ReplyRules withRules(List<Rule> own) {
+    return new ReplyRules(List.copyOf(own), replays, preset, trustsStatus);
+  }
+
+  public ReplyRules withReplays(List<Match> own) {
+    return new ReplyRules(rules, own, preset, trustsStatus);
+  }
+
+  /** Judges the response to an effect with this path. */
+  public Reading read(String path, Result.Response response) {
     JsonNode json = needsJson(response.status()) ? parse(response) : MissingNode.getInstance();
     boolean replay = any(replays, match -> match.test(response, json));
     if (any(rules, rule -> rule.match().isContradicted(response, json))) {
       return new Reading(Meaning.DOUBT, false, replay);
     }
     Meaning specific = configured(true, response, json);
+    if (specific == null && !preset.isEmpty()) {
+      specific = byPreset(path.split("\\?", 2)[0], response, json);
+    }
     if (specific != null) {
       return new Reading(specific, true, replay);
     }
     Meaning listed = configured(false, response, json);
-    Meaning meaning = listed == null ? byDefault(response, json) : listed;
+    if (listed == null && !trustsStatus) {
+      return new Reading(Meaning.DOUBT, false, replay);
+    }
+    Meaning meaning = listed == null ? byStatus(response, json) : listed;
     boolean isVerdict =
         meaning == Meaning.DONE || meaning == Meaning.REFUSED || meaning == Meaning.DUPLICATE;
     boolean isOverruled = listed == null && hasRule(meaning, response.status());
@@ -179,16 +210,26 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
     return meaning;
   }
 
+  private @Nullable Meaning byPreset(String path, Result.Response response, JsonNode json) {
+    for (PresetRule rule : preset) {
+      if (path.endsWith(rule.pathEnd()) && !any(rule.matches(), it -> !it.test(response, json))) {
+        return rule.meaning();
+      }
+    }
+    return null;
+  }
+
   /**
    * Whether a rule describes this verdict for this status. If so, a response that does not match
-   * the rule is not given that verdict by default.
+   * the rule is not given that verdict for its status alone.
    */
   private boolean hasRule(Meaning meaning, int status) {
     return any(rules, rule -> rule.meaning() == meaning && rule.match().covers(status));
   }
 
   private boolean needsField(int status) {
-    return any(rules, rule -> rule.match().needsField(status));
+    return any(rules, rule -> rule.match().needsField(status))
+        || any(preset, rule -> rule.matches().getFirst().needsField(status));
   }
 
   /** Most responses are a success whose JSON nothing looks into. */
@@ -206,7 +247,7 @@ public record ReplyRules(List<Rule> rules, List<Match> replays) {
     return false;
   }
 
-  private static Meaning byDefault(Result.Response response, JsonNode json) {
+  private static Meaning byStatus(Result.Response response, JsonNode json) {
     int status = response.status();
     boolean isEmpty = response.body().length == 0 && !response.truncated();
     return switch (status) {

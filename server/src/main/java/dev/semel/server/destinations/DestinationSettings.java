@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class DestinationSettings {
   private static final Set<String> METHODS = Set.of("POST", "PUT", "PATCH", "DELETE", "GET");
 
+  /** A service must take the keys that Semel draws. */
+  private static final int DRAWN_KEY_LENGTH = 36;
+
   final Destination destination;
 
   /** Without trailing slashes. Group g uses the one at g modulo their number. */
@@ -59,8 +62,12 @@ public final class DestinationSettings {
 
   /** A setting that does not apply to the kind is not read, so the table refuses it. */
   private DestinationSettings(String name, SettingsTable table) {
-    Destination declared = declare(name, table);
+    Preset provider = Preset.of(table);
+    Destination declared = declare(name, table, provider);
     boolean fenced = declared.kind() == DestinationKind.FENCED;
+    if (fenced && table.has("provider")) {
+      throw table.bad("provider", "is only for a third party, and this destination is fenced");
+    }
     urls = urls(table);
     String http = table.has("http") ? table.scalar("http") : fenced ? "2" : "1.1";
     if (!http.equals("2") && !http.equals("1.1")) {
@@ -74,8 +81,8 @@ public final class DestinationSettings {
     contentType =
         table.has("content-type")
             ? table.parsed("content-type", HeaderSettings::value)
-            : AsciiString.cached("application/json");
-    keyHeader = declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table) : null;
+            : AsciiString.cached(provider.contentType());
+    keyHeader = declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table, provider) : null;
     headers = headers(table.table("headers"), keyHeader);
     probePath =
         declared.kind() == DestinationKind.AT_MOST_ONCE && table.has("probe-path")
@@ -97,7 +104,9 @@ public final class DestinationSettings {
     destination =
         declared
             .withAddresses(urls.stream().map(this::address).toList())
-            .withReplies(fenced ? ReplyRules.DEFAULT : ReplySettings.read(table.table("replies")));
+            .withReplies(fenced ? declared.replies() : ReplySettings.read(table, provider.replies()));
+    // A preset's headers choose no account, so they are no part of the addresses above.
+    provider.headers().forEach((key, value) -> headers.putIfAbsent(AsciiString.cached(key), value));
     tls = tls(table, urls);
   }
 
@@ -131,9 +140,9 @@ public final class DestinationSettings {
     return KeyScope.of(url, method, keyHeader, headers);
   }
 
-  private static Destination declare(String name, SettingsTable table) {
+  private static Destination declare(String name, SettingsTable table, Preset provider) {
     DestinationKind kind =
-        switch (table.text("kind", "")) {
+        switch (table.text("kind", provider.kind())) {
           case "fenced" -> DestinationKind.FENCED;
           case "idempotency-key" -> DestinationKind.IDEMPOTENCY_KEY;
           case "at-most-once" -> DestinationKind.AT_MOST_ONCE;
@@ -142,8 +151,10 @@ public final class DestinationSettings {
                   "kind", "must be \"fenced\", \"idempotency-key\" or \"at-most-once\"");
         };
     Duration keyLifetime = Duration.ZERO;
+    int keyLength = Destination.MAX_KEY_LENGTH;
     if (kind == DestinationKind.IDEMPOTENCY_KEY) {
-      keyLifetime = table.duration("key-lifetime", Duration.ZERO);
+      keyLength = table.number("key-length", DRAWN_KEY_LENGTH, keyLength, provider.keyLength());
+      keyLifetime = table.duration("key-lifetime", provider.keyLifetime());
       if (keyLifetime.toSeconds() < 1) {
         throw table.bad("key-lifetime", "must say how long the service keeps a key, as in \"24h\"");
       }
@@ -151,6 +162,7 @@ public final class DestinationSettings {
     Destination usual = Destination.of(name, kind, keyLifetime);
     int most = Integer.MAX_VALUE;
     return usual
+        .withKeyLength(keyLength)
         .withTimeout(table.duration("timeout", usual.timeout()))
         .withConcurrency(table.number("concurrency", 1, most, usual.concurrency()))
         .withBacklogQuota(table.number("backlog-quota", 1, most, (int) usual.backlogQuota()))
@@ -197,10 +209,10 @@ public final class DestinationSettings {
     return url;
   }
 
-  private static AsciiString keyHeader(SettingsTable table) {
+  private static AsciiString keyHeader(SettingsTable table, Preset provider) {
     return table.has("key-header")
         ? table.parsed("key-header", HeaderSettings::name)
-        : AsciiString.cached("idempotency-key");
+        : AsciiString.cached(provider.keyHeader());
   }
 
   private static Map<AsciiString, String> headers(

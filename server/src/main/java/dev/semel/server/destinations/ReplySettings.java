@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import dev.semel.primary.port.ReplyRules.PresetRule;
 import static java.util.stream.Collectors.joining;
 
 import dev.semel.primary.port.ReplyRules;
@@ -15,7 +16,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 
-/** Reads the {@code replies} table of a third party. */
+/** Reads the {@code replies} table of a third party, and the rules of a preset. */
 final class ReplySettings {
   private static final int LOWEST_STATUS = 200;
   private static final int HIGHEST_STATUS = 599;
@@ -23,7 +24,9 @@ final class ReplySettings {
 
   private ReplySettings() {}
 
-  static ReplyRules read(SettingsTable replies) {
+  /** Adds a destination's own rules to its provider's. */
+  static ReplyRules read(SettingsTable destination, ReplyRules provided) {
+    SettingsTable replies = destination.table("replies");
     List<Rule> rules = new ArrayList<>();
     for (Meaning meaning : Meaning.values()) {
       for (Match match : matches(replies, name(meaning))) {
@@ -33,9 +36,34 @@ final class ReplySettings {
         }
       }
     }
-    return new ReplyRules(
-        List.copyOf(rules),
-        replies.has("replayed") ? matches(replies, "replayed") : ReplyRules.DEFAULT.replays());
+    if (!destination.has("provider") && rules.stream().noneMatch(it -> it.meaning() == Meaning.DONE)) {
+      throw destination.bad(
+          "provider",
+          "is missing, and no replies.done says which reply is a success. Set provider to "
+              + Provider.NAMES
+              + ", or give replies.done and replies.refused. \"http-status\" takes every 2xx for a"
+              + " success, so it suits only a service with no gateway before it that never"
+              + " declines or defers with a 2xx");
+    }
+    ReplyRules all = provided.withRules(rules);
+    return replies.has("replayed") ? all.withReplays(matches(replies, "replayed")) : all;
+  }
+
+  static ReplyRules readPreset(SettingsTable preset) {
+    List<PresetRule> rules = preset.tables("rules").stream().map(ReplySettings::presetRule).toList();
+    return new ReplyRules(List.of(), matches(preset, "replayed"), rules, false);
+  }
+
+  /**
+   * Such a rule may also name a field that must be there {@code beside} the one that it tests, and
+   * the {@code path-end} of the effects that it applies to.
+   */
+  private static PresetRule presetRule(SettingsTable rule) {
+    Meaning meaning = Meaning.valueOf(rule.text("means").toUpperCase(Locale.ROOT));
+    String pathEnd = rule.text("path-end", "");
+    String beside = rule.has("beside") ? pointer(rule.text("beside")) : null;
+    return new PresetRule(
+        List.of(match(rule), new Match(Set.of(), null, beside, Set.of())), pathEnd, meaning);
   }
 
   /**

@@ -25,12 +25,12 @@ class DestinationSettingsTest {
     Destinations destinations =
         configure(
             "kind='idempotency-key'; url='http://localhost'; key-lifetime='60m'; concurrency=3;"
-                + " calls-per-second=25; backlog-quota=900; timeout='7s'");
+                + " calls-per-second=25; backlog-quota=900; timeout='7s'; provider='http-status'; key-length=40");
 
     assertThat(destinations.declared())
         .containsExactly(
             Destination.of("service", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
-                .withConcurrency(3)
+                .withKeyLength(40).withConcurrency(3)
                 .withCallsPerSecond(25)
                 .withBacklogQuota(900)
                 .withTimeout(Duration.ofSeconds(7))
@@ -74,6 +74,11 @@ class DestinationSettingsTest {
           urls                  | kind='fenced'; urls=['http://localhost', 'hunter2']
           key-lifetime          | kind='idempotency-key'; url='http://localhost'
           key-lifetime          | FENCED; key-lifetime='1h'
+          provider              | kind='at-most-once'; url='http://localhost'
+          provider              | kind='at-most-once'; url='http://localhost'; replies.refused=[402]
+          provider              | provider='hunter2'; url='http://localhost'
+          provider              | FENCED; provider='stripe'
+          key-length            | provider='paypal'; url='http://localhost'; key-length=35
           replies               | FENCED; replies.done=[409]
           replies.retry         | ONCE; replies.refused=[409]; replies.retry=[409]
           replies.wait          | ONCE; replies.wait=[409]
@@ -107,9 +112,9 @@ class DestinationSettingsTest {
           """
           false | FENCED
           false | kind='fenced'; url='http://[::1]:80'
-          true  | kind='at-most-once'; url='http://sms.invalid'
-          true  | kind='at-most-once'; url='http://127.0.0.1.invalid'
-          false | kind='at-most-once'; url='https://sms.invalid'
+          true  | provider='adyen'; url='http://sms.invalid'
+          true  | provider='adyen'; url='http://127.0.0.1.invalid'
+          false | provider='adyen'; url='https://sms.invalid'
           true  | kind='fenced'; url='https://stock.invalid'
           false | kind='fenced'; url='https://stock.invalid'; headers.Authorization='Bearer x'
           """)
@@ -118,8 +123,17 @@ class DestinationSettingsTest {
     assertThat(configure(settings).exposures()).hasSize(exposed ? 1 : 0);
   }
 
+  @Test
+  void aPresetKeepsTheAddressOfTheSettingsThatItReplaces() throws IOException {
+    Destination preset = configure("provider='Stripe'; url='http://localhost'").declared().getFirst();
+
+    assertThat(preset.addresses()).containsExactly("http://localhost (settings 285d4b61)");
+    assertThat(preset.keyLifetime()).hasHours(24);
+    assertThat(address("URL; provider='paypal'")).isEqualTo(address("URL; key-header='PayPal-Request-Id'"));
+  }
+
   private String address(String settings) throws IOException {
-    String keyed = "kind='idempotency-key'; key-lifetime='1h'; ";
+    String keyed = "kind='idempotency-key'; key-lifetime='1h'; replies.done=[200]; ";
     String own = settings.replace("URL", "url='https://pay.invalid/hunter2'");
     return configure(keyed + own).declared().getFirst().addresses().getFirst();
   }
@@ -129,7 +143,7 @@ class DestinationSettingsTest {
         folder,
         settings
             .replace("FENCED", "kind='fenced'; url='http://127.0.0.1'")
-            .replace("ONCE", "kind='at-most-once'; url='http://127.0.0.1'")
+            .replace("ONCE", "kind='at-most-once'; url='http://127.0.0.1'; provider='http-status'")
             .replace(';', '\n'));
   }
 }

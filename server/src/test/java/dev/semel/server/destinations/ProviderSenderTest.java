@@ -40,7 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls to services that know nothing of Semel. */
 class ProviderSenderTest {
-  private static final String KEYED = "kind = 'idempotency-key'\nkey-lifetime = '24h'";
+  private static final String ONCE = "kind = 'at-most-once'\nprovider = 'http-status'";
+  private static final String KEYED = "kind = 'idempotency-key'\nkey-lifetime = '24h'\nprovider = 'http-status'";
   private static final HttpHandler OK = (request, out) -> out.respond(HttpResponse.text(200, ""));
 
   @TempDir Path folder;
@@ -123,7 +124,7 @@ class ProviderSenderTest {
             "{}".getBytes(UTF_8),
             "replies.retry = [{ header = 'processed', is = 'no' }]");
 
-    assertThat(rig.destinations.declared().getFirst().replies().read(response).meaning())
+    assertThat(rig.destinations.declared().getFirst().replies().read("", response).meaning())
         .isEqualTo(meaning);
   }
 
@@ -190,10 +191,10 @@ class ProviderSenderTest {
   @Test
   void silenceIsDoubtButARefusedConnectionIsNot() throws IOException {
     String silent = rig.serve((request, responder) -> {});
-    rig.start("kind = 'at-most-once'", "url = '" + silent + "'", "timeout = '2s'");
+    rig.start(ONCE, "url = '" + silent + "'", "timeout = '2s'");
     assertThat(meaning(rig.send(""))).isEqualTo("in doubt");
 
-    rig.start("kind = 'at-most-once'", "url = 'http://127.0.0.1:" + FreePorts.next() + "'");
+    rig.start(ONCE, "url = 'http://127.0.0.1:" + FreePorts.next() + "'");
     assertThat(meaning(rig.send(""))).isEqualTo("did nothing");
   }
 
@@ -204,7 +205,7 @@ class ProviderSenderTest {
     AtomicInteger status = new AtomicInteger(503);
     String url = rig.serve((request, out) -> out.respond(HttpResponse.text(status.get(), "")));
     rig.start(
-        "kind = 'at-most-once'",
+        ONCE,
         "url = '" + url + "/v1'",
         "probe-path = '/health'",
         "http = '" + http + "'",

@@ -1,5 +1,6 @@
 package dev.semel.server.destinations;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,9 +21,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** From a destination's settings to what a reply means. Nothing here makes a connection. */
 class ReplyRulesTest {
-  private static final String ONCE = "kind = 'at-most-once'\nurl = 'http://127.0.0.1'\n";
+  private static final String BARE = "kind = 'at-most-once'\nurl = 'http://127.0.0.1'\n";
+  private static final String ONCE = BARE + "provider = 'http-status'\n";
 
   @TempDir Path folder;
+  private String path = "";
 
   @ParameterizedTest
   @CsvSource(
@@ -62,7 +65,7 @@ class ReplyRulesTest {
           DOUBT   | 413 |                         |
           DOUBT   | 500 |                         | {}
           """)
-  void byDefault(Meaning meaning, int status, String header, String body) throws IOException {
+  void byStatus(Meaning meaning, int status, String header, String body) throws IOException {
     assertThat(read(ONCE, status, header, body).meaning()).isEqualTo(meaning);
   }
 
@@ -100,6 +103,33 @@ class ReplyRulesTest {
     assertThat(read(replies(rules), status, header, body).meaning()).isEqualTo(meaning);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 202, 204, 400, 401, 402, 422, 425, 429})
+  void withNoProviderAReplyThatMatchesNoRuleIsInDoubt(int status) throws IOException {
+    String own = BARE + "replies.done=[201]";
+
+    assertThat(read(own, status, null, "{'code':7}").meaning()).isEqualTo(Meaning.DOUBT);
+  }
+
+  @Test
+  void anOwnRuleOverridesAPresetOnlyIfItTestsMoreThanTheStatus() throws IOException {
+    String own = BARE + "provider='adyen'\nreplies.done=[200, {status=200, field='resultCode', is='Pending'}]";
+
+    assertThat(read(own, 200, null, "{'resultCode':'Pending'}").meaning()).isEqualTo(Meaning.DONE);
+    assertThat(read(own, 200, null, "{'resultCode':'Refused'}").meaning()).isEqualTo(Meaning.REFUSED);
+  }
+
+  @Test
+  void aCanceledPaymentIsASuccessOnlyForTheCallThatCancelsIt() throws IOException {
+    String stripe = BARE + "provider='stripe'";
+    String body = "{'id':'pi_1','object':'payment_intent','status':'canceled'}";
+
+    path = "/payment_intents/pi_1/confirm?return=/cancel";
+    assertThat(read(stripe, 200, null, body).meaning()).isEqualTo(Meaning.UNKNOWN);
+    path = "/payment_intents/pi_1/cancel?expand=customer";
+    assertThat(read(stripe, 200, null, body).meaning()).isEqualTo(Meaning.DONE);
+  }
+
   @Test
   void aReplayIsKnownByTheUsualHeaderUnlessTheSettingsNameAnother() throws IOException {
     String own = replies("replayed=[{header='x-cached'}]");
@@ -130,7 +160,18 @@ class ReplyRulesTest {
       quoteCharacter = '"',
       textBlock =
           """
-          stripe       | DONE      | 200 |                           | {'id':'ch_1'}
+          stripe       | DONE      | 200 |                           | {'id':'ch_1','object':'charge','status':'succeeded'}
+          stripe       | DONE      | 200 |                           | {'id':'tr_1','object':'transfer'}
+          stripe       | DOUBT     | 200 |                           | {'id':'7','status':'succeeded'}
+          stripe       | DOUBT     | 200 |                           | {'status':'failed'}
+          stripe       | REFUSED   | 200 |                           | {'id':'re_1','object':'refund','status':'failed'}
+          stripe       | UNKNOWN   | 200 |                           | {'id':'ch_1','object':'charge','status':'pending'}
+          stripe       | UNKNOWN   | 200 |                           | {'id':'pi_1','object':'payment_intent','status':'requires_action'}
+          stripe       | UNKNOWN   | 400 |                           | {'error':{'type':'invalid_request_error','code':'charge_already_captured'}}
+          stripe       | RETRY     | 429 |                           | {'error':{'type':'invalid_request_error','code':'rate_limit'}}
+          stripe       | RETRY     | 401 |                           | {'error':{'type':'invalid_request_error'}}
+          stripe       | DOUBT     | 429 |                           | {'message':'from a gateway'}
+          stripe       | DOUBT     | 402 |                           | {'message':'from a gateway'}
           stripe       | REFUSED   | 402 |                           | {'error':{'type':'card_error'}}
           stripe       | REFUSED   | 400 |                           | {'error':{'type':'invalid_request_error'}}
           stripe       | REFUSED   | 404 |                           | {'error':{'code':'resource_missing'}}
@@ -141,14 +182,33 @@ class ReplyRulesTest {
           stripe       | UNKNOWN   | 500 |                           | {'error':{'type':'api_error'}}
           stripe       | DOUBT     | 500 | stripe-should-retry: true | {'error':{'type':'api_error'}}
           adyen        | REFUSED   | 200 |                           | {'resultCode':'Cancelled'}
-          adyen        | DOUBT     | 200 |                           | {'resultCode':'NotYetInvented'}
-          adyen        | UNKNOWN   | 500 |                           | {'errorCode':'000'}
-          adyen        | DOUBT     | 500 | transient-error: true     | {'errorCode':'000'}
+          adyen        | DONE      | 200 |                           | {'resultCode':'Authorised'}
+          adyen        | UNKNOWN   | 200 |                           | {'resultCode':'Pending'}
+          adyen        | UNKNOWN   | 201 |                           | {'status':'received','pspReference':'X'}
+          adyen        | DOUBT     | 202 |                           | {'queued':true}
+          adyen        | DOUBT     | 422 |                           | {'errorCode':'704','errorType':'validation'}
+          adyen        | REFUSED   | 422 |                           | {'errorCode':'14_030','errorType':'validation'}
+          adyen        | RETRY     | 401 |                           | {'errorCode':'000','errorType':'security'}
+          adyen        | UNKNOWN   | 500 |                           | {'errorCode':'000','errorType':'internal'}
+          adyen        | DOUBT     | 500 | transient-error: true     | {'errorCode':'000','errorType':'internal'}
+          paypal       | DONE      | 201 |                           | {'id':'1','status':'COMPLETED'}
+          paypal       | REFUSED   | 201 |                           | {'id':'1','status':'DECLINED'}
+          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'PENDING'}
+          paypal       | UNKNOWN   | 202 |                           | {'id':'1','status':'COMPLETED'}
+          paypal       | DONE      | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'COMPLETED'}]}}]}
+          paypal       | REFUSED   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'DECLINED'}]}}]}
+          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'PENDING'}]}}]}
+          paypal       | UNKNOWN   | 201 |                           | {'id':'1','status':'COMPLETED','purchase_units':[{'payments':{'captures':[{'status':'COMPLETED'}]}},{}]}
+          paypal       | REFUSED   | 422 |                           | {'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'INSTRUMENT_DECLINED'}]}
+          paypal       | UNKNOWN   | 422 |                           | {'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'ORDER_ALREADY_CAPTURED'}]}
+          paypal       | DOUBT     | 422 |                           | {'name':'UNPROCESSABLE_ENTITY','debug_id':'1','details':[{'issue':'ORDER_COMPLETION_IN_PROGRESS'}]}
+          paypal       | DOUBT     | 409 |                           | {'name':'RESOURCE_CONFLICT','debug_id':'1'}
+          paypal       | RETRY     | 429 |                           | {'name':'RATE_LIMIT_REACHED'}
           book-courier | DONE      | 200 |                           | {'delivery_status':'created'}
           book-courier | REFUSED   | 400 |                           | {'code':'validation_error'}
           book-courier | DUPLICATE | 409 |                           | {'code':'duplicate_delivery_id'}
           book-courier | DOUBT     | 409 |                           | {'code':'something_else'}
-          sms          | DONE      | 201 |                           | {'status':'queued'}
+          sms          | DONE      | 201 |                           | {'sid':'SM1','status':'queued'}
           sms          | REFUSED   | 400 |                           | {'code':21211,'more_info':'...'}
           sms          | RETRY     | 429 |                           | {'code':20429,'more_info':'...'}
           sms          | DOUBT     | 500 |                           | {'code':20500,'more_info':'...'}
@@ -195,6 +255,6 @@ class ReplyRulesTest {
     Headers headers = header == null ? new Headers() : Headers.of(header.split(": "));
     byte[] bytes = body == null ? new byte[0] : body.replace('\'', '"').getBytes(UTF_8);
     Result.Response response = new Result.Response(status, headers::get, bytes, false, 0);
-    return Rig.configure(folder, settings).declared().getFirst().replies().read(response);
+    return Rig.configure(folder, settings).declared().getFirst().replies().read(path, response);
   }
 }

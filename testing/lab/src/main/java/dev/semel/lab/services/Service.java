@@ -23,6 +23,7 @@ public enum Service {
   public static final List<String> THIRD_PARTY_SETTINGS =
       List.of(
           "kind = \"idempotency-key\"",
+          "provider = \"http-status\"",
           "key-lifetime = \"" + SeenKeys.LIFETIME.toMinutes() + "m\"",
           // These three are a fenced destination's defaults, so that only the protocol differs.
           "http = \"2\"",

@@ -38,18 +38,25 @@ record Dialect(
         prng.oneOf(2, 50, 1_000));
   }
 
+  /** Whether its destination says {@code http-status}, so that no gateway may imitate it. */
+  boolean isJudgedByStatus() {
+    return declineStatus == 402;
+  }
+
   /** What someone who has read this service's manual would configure. */
   ReplyRules rules() {
     List<Rule> rules = new ArrayList<>();
     rules.add(new Rule(result(400, "invalid"), Meaning.REFUSED));
-    if (declineStatus == 200) {
-      rules.add(new Rule(result(200, "declined"), Meaning.REFUSED));
-      rules.add(new Rule(result(200, "done"), Meaning.DONE));
+    if (!isJudgedByStatus()) {
+      rules.add(new Rule(result(declineStatus == 200 ? 200 : 201, "done"), Meaning.DONE));
+      rules.add(new Rule(result(declineStatus, "declined"), Meaning.REFUSED));
+      rules.add(new Rule(result(422, "invalid"), Meaning.REFUSED));
+      rules.add(new Rule(result(429, "slow down"), Meaning.RETRY));
     }
     if (conflictsOnDuplicate) {
       rules.add(new Rule(Match.status(409), Meaning.DUPLICATE));
     }
-    return new ReplyRules(rules, ReplyRules.DEFAULT.replays());
+    return (isJudgedByStatus() ? ReplyRules.HTTP_STATUS : ReplyRules.NONE).withRules(rules);
   }
 
   private static Match result(int status, String value) {

@@ -52,7 +52,7 @@ final class ThirdParty {
       Consumer<Response> reply) {
     if (suffers.test(CallFault.GATEWAY_ANSWERS)) {
       world.reached(Rare.GATEWAY_ANSWERED);
-      reply.accept(Responses.fromGateway(prng));
+      reply.accept(orImitation(Responses.fromGateway(prng)));
     } else if (suffers.test(CallFault.SAME_REJECTION)) {
       reply.accept(reject(call, Responses.json(422, "unknown account", 0)));
     } else {
@@ -110,10 +110,17 @@ final class ThirdParty {
     return response;
   }
 
+  /** A gateway may answer with a status that would pass for a verdict, or for a call not taken. */
+  private Response orImitation(Response ofGateway) {
+    return dialect.isJudgedByStatus() || prng.nextBoolean()
+        ? ofGateway
+        : Responses.json(prng.oneOf(200, 202, 400, 401, 402, 422, 425, 429), "gateway", 0);
+  }
+
   private Response onTheWayBack(Response response, Predicate<CallFault> suffers) {
     Response spoilt;
     if (suffers.test(CallFault.GATEWAY_FAILS_LATE)) {
-      spoilt = Responses.page(prng.oneOf(500, 502, 503, 504));
+      spoilt = orImitation(Responses.page(prng.oneOf(500, 502, 503, 504)));
     } else if (suffers.test(CallFault.FIREWALL_REWRITES)) {
       spoilt = prng.nextBoolean() ? Responses.page(403) : Responses.json(403, "blocked", 0);
     } else if (suffers.test(CallFault.CUT_BODY)) {
