@@ -1,6 +1,6 @@
 # The client token can make any call through the built-in outbox
 
-Open.
+Fixed.
 
 **Found by** the project itself, as a limit in its manual.
 
@@ -8,11 +8,12 @@ Open.
 
 **Cause.** That is the built-in outbox's job: its clients choose the calls, and in such a cluster nothing else could call a destination.
 
-**Fix.** None is possible in a node. A refund that the shop's own service asks for, and one that a thief of its token asks for, are the same bytes.
+**Fix.** The outbox makes only the calls that `settings.outbox.destinations` lists, and an entry can name a path. A shop can then let its clients charge, and not refund.
+Within the list, the shop's own request and a thief's are still the same bytes.
 
-**Cost.** None.
+**Cost.** An upgrade step, and one match of a path for each effect of the outbox.
 
-**Tried and failed.** Closing the outbox by default, as beside a jar, was ruled out without being built. Every such cluster would stop at its upgrade,
-and its operator would have to list the same destinations again, which gives the token the same power.
+**Tried and failed.** Closing the outbox by default was first ruled out, because its operator would only list the same destinations again. That argument missed paths.
+A path as a prefix was dropped too: Stripe's `/charges/ID/refunds` lies under `/charges`.
 
-**Test.** `OutboxApplicationTest.aClientCannotMakeACallThatNoOperatorHasAllowed`, which is expected to fail.
+**Test.** `OutboxApplicationTest.aClientCannotMakeACallThatNoOperatorHasAllowed` and `aListedPathAllowsNoOtherEvenLaterInAChain`.

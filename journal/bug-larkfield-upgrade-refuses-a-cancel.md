@@ -11,4 +11,4 @@ charged and delivered.
 
 **Cost.** 20 more bytes for each order before compression, and Jackson buffers the order's fields when it binds them. The published figures include neither.
 
-**Test.** `LarkfieldTest.anOrderThatAnEarlierReleasePlacedWithNoProgressCanBeReadAndCancelled`.
+**Test.** `LarkfieldTest.anEarlierReleasesOrderInFlightCanBeCancelledFromItsFirstOutcome`.

@@ -33,9 +33,18 @@ None has been run against the provider itself.
 
 ## Cost
 
-COST
+Processor time to judge one successful reply, in a loop of 200,000 on a busy machine:
+
+| Rules | 49 bytes | Stripe's sample PaymentIntent, 1,542 bytes |
+|---|---|---|
+| `http-status`, which reads no JSON, as the old default | 0.08 µs | 0.09 µs |
+| `stripe`, with a tree of the whole body and a new parser factory | 3.3 µs | 15 to 22 µs |
+| `stripe`, building only the fields that rules name, from one factory with no table of names | 1.4 µs | 6.6 µs |
+| One rule on a field, the same way | 0.9 µs | 6.6 µs |
+
+The lab's third parties have no gateway and use `http-status`. With two providers that answer as Stripe does, an order costs 13 µs more.
 
 ## Checks
 
 Half of the simulator's third parties now have only their own rules, and a gateway that answers 200, 202, 400, 401, 402, 422, 425 or 429 with JSON,
-before or after it passes the call on. The planted mistake `34-unmatched-reply-judged-by-status` brings the defaults back.
+before or after it passes the call on. The planted mistake `18b-unmatched-429-believed` brings one default back.

@@ -1,10 +1,11 @@
 """A service that speaks the fenced protocol, on SQLite: python3 receiver.py PORT DATABASE TOKEN_FILE"""
 
-import base64, hmac, json, pathlib, secrets, sqlite3, sys, threading, time
+import base64, hmac, json, os, pathlib, secrets, sqlite3, sys, threading, time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 PORT, DATABASE, TOKEN_FILE = sys.argv[1:]
 AUTHORIZATION = "Bearer " + pathlib.Path(TOKEN_FILE).read_text("utf-8-sig").strip()
+os.umask(0o077)
 lock, db = threading.Lock(), sqlite3.connect(DATABASE, check_same_thread=False)
 sql = db.execute
 sql("pragma synchronous = extra")  # By default, a power cut can undo the latest commit.

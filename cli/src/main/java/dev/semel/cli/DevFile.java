@@ -48,7 +48,8 @@ final class DevFile {
   @Option(
       names = "--fenced",
       paramLabel = "NAME=URL",
-      description = "A fenced destination. Repeatable. For other kinds, edit the cluster file.")
+      description =
+          "A fenced destination, which the outbox may call if there is no jar. Repeatable. For other kinds, edit the cluster file.")
   private @Nullable Map<String, String> fenced;
 
   Path folder() {
@@ -78,10 +79,21 @@ final class DevFile {
       ObjectNode all = file.withObjectProperty("destinations");
       fenced.forEach(
           (name, url) -> all.withObjectProperty(name).put("kind", "fenced").put("url", url));
+      if (file.path("applications").isEmpty()) {
+        fenced.keySet().stream()
+            .filter(name -> !before.path("destinations").has(name))
+            .forEach(name -> letOutboxCall(file, name));
+      }
     }
     if (!file.equals(before)) {
       writeChecked(config, toml.writeValueAsString(file));
     }
+  }
+
+  private static void letOutboxCall(ObjectNode file, String name) {
+    ObjectNode outbox = file.withObject("/settings/outbox");
+    String listed = outbox.path("destinations").asText();
+    outbox.put("destinations", listed.isBlank() ? name : listed + ", " + name);
   }
 
   private String firstText() throws IOException {
@@ -94,6 +106,9 @@ final class DevFile {
     text.append("\nloops = 2\n");
     if (jars != null) {
       text.append("applications = ").append(jarList(jars)).append('\n');
+    } else if (fenced != null) {
+      String names = quoted(String.join(", ", fenced.keySet()));
+      text.append("settings.outbox.destinations = ").append(names).append('\n');
     }
     for (int index = 0; index < count; index++) {
       int http = port == null ? FreePorts.next() : port + index;

@@ -51,6 +51,7 @@ class DestinationsTest extends ProcessTest {
       """
       groups = 2
       loops = 1
+      settings.outbox.destinations = "sms, shop"
       destinations.sms = { kind = "at-most-once", provider = "http-status", url = "THIRD_PARTY" }
       destinations.shop = { kind = "fenced", url = "RECEIVER", headers.authorization = "Bearer TOKEN" }
       settings.refunds.broken = 1
@@ -95,7 +96,7 @@ class DestinationsTest extends ProcessTest {
     semel("destinations", "pause", "sms").succeeded();
     String givenUp = emit("sms", "given-up");
     emit("sms", "kept");
-    restartWith("destinations.sms", "destinations.texts");
+    restartWith("sms", "texts");
     semel("destinations", "resume", "sms");
 
     emit("texts", "new");
@@ -109,7 +110,7 @@ class DestinationsTest extends ProcessTest {
     awaitOutcome("given-up", "refused");
     assertThat(actions).containsExactly("/new");
 
-    restartWith("destinations.texts", "destinations.sms");
+    restartWith("texts", "sms");
     awaitOutcome("kept", "succeeded");
     assertThat(actions).containsExactly("/new", "/kept");
   }

@@ -1,18 +1,18 @@
 package dev.semel.engine;
 
-import java.util.List;
-import java.time.Duration;
-import dev.semel.primary.port.Destination;
-import dev.semel.primary.port.ReplyRules;
-import dev.semel.primary.port.ReplyRules.Rule;
-import dev.semel.primary.port.ReplyRules.Match;
-import dev.semel.primary.port.ReplyRules.Meaning;
 import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.Destination;
+import dev.semel.primary.port.ReplyRules;
+import dev.semel.primary.port.ReplyRules.Match;
+import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.primary.port.Result;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -24,10 +24,12 @@ class ChosenKeyTest {
   private static final GroupRequest ORDER =
       TestGroup.command("once", "order-by-number", "\"7\"", 0);
   private static final ReplyRules RULES =
-      ReplyRules.HTTP_STATUS.withReplays(List.of()).withRules(
-          List.of(
-              new Rule(Match.status(409), Meaning.DUPLICATE),
-              new Rule(Match.status(500), Meaning.UNKNOWN)));
+      ReplyRules.HTTP_STATUS
+          .withReplays(List.of())
+          .withRules(
+              List.of(
+                  new Rule(Match.status(409), Meaning.DUPLICATE),
+                  new Rule(Match.status(500), Meaning.UNKNOWN)));
 
   private final TestGroup group = new TestGroup(1);
   private final Service pay = group.services.get("pay");

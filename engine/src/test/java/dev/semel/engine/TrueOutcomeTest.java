@@ -3,6 +3,7 @@ package dev.semel.engine;
 import static dev.semel.engine.FakeServices.response;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.api.Effect;
 import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
@@ -250,6 +251,21 @@ class TrueOutcomeTest {
     pay.instead = _ -> response(402, "{}");
     IntStream.range(0, 30).forEach(i -> group.order("o" + i));
     assertThat(group.read("o29")).isEqualTo(DECLINED);
+  }
+
+  @Test
+  void anEffectInDoubtKeepsItsPathWhenTheUrlGainsALastSlash() {
+    Scripted app = new Scripted(group);
+    start(DestinationKind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("hooks")));
+    pay.instead = _ -> FakeServices.TIMED_OUT;
+    app.run(tx -> tx.emit(Effect.call("pay", "", "old")));
+    start(DestinationKind.IDEMPOTENCY_KEY, it -> it.withAddresses(List.of("hooks/")));
+    pay.instead = _ -> null;
+    app.run(tx -> tx.emit(Effect.call("pay", "", "new")));
+    group.runSeconds(40);
+
+    assertThat(pay.sent).extracting(call -> call.sequence() + call.path()).containsOnly("1", "2/");
+    assertThat(pay.actions).hasSize(2);
   }
 
   @Test

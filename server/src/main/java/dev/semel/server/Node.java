@@ -66,6 +66,7 @@ public final class Node {
   private final DataFolder folder;
   private final boolean startedBlank;
   private final Tokens tokens;
+  private final List<String> servedNames;
   private final Threads threads;
   private final List<EventLoop> loops;
   private final PeerNetwork network;
@@ -81,6 +82,7 @@ public final class Node {
   private Node(NodeOptions options, Ports ports) throws IOException {
     self = options.self();
     listed = options.file().nodes();
+    servedNames = options.file().servedNames();
     Credentials credentials = options.file().credentials();
     PeerTls tls = credentials == null ? null : PeerTls.of(credentials.mutualTls(self.id()));
     tokens = credentials == null ? Tokens.NONE : new Tokens(credentials);
@@ -201,7 +203,7 @@ public final class Node {
 
   private void serve(InetSocketAddress address, @Nullable Credentials credentials)
       throws IOException {
-    Router router = new Router(tokens);
+    Router router = new Router(tokens, servedNames);
     new Api(hostAccess, credentials == null ? null : credentials.clientTls()).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
 

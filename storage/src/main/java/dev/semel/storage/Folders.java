@@ -12,15 +12,40 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes files and folders durably. A new name is durable only once the folder that holds it has
  * been synced.
  */
 public final class Folders {
+  private static final Logger LOG = LoggerFactory.getLogger(Folders.class);
+  private static final int OTHERS_MAY_ENTER = 0b1;
+  private static final int STICKY = 1 << 9;
+
   private Folders() {}
+
+  /**
+   * Gives a folder the mode 0700 if every user may enter it. A sticky folder, such as {@code /tmp},
+   * is shared on purpose and stays as it is.
+   */
+  public static void makePrivate(Path folder) {
+    try {
+      int mode = (int) Files.getAttribute(folder, "unix:mode");
+      if ((mode & (OTHERS_MAY_ENTER | STICKY)) == OTHERS_MAY_ENTER) {
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "other users can enter {}; have its owner run chmod o-rwx on it: {}",
+          folder,
+          e.toString());
+    }
+  }
 
   /** Makes a folder and any missing parents, durably. */
   public static void create(Path folder) throws IOException {

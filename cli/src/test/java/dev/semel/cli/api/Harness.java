@@ -62,6 +62,7 @@ public final class Harness implements AutoCloseable {
         groups = %d
         loops = 1
         security.directory = "certs"
+        settings.outbox.destinations = "sms"
         destinations.sms = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d", timeout = "3s" }
         """
             .formatted(GROUPS, sms.address().getPort());

@@ -57,7 +57,9 @@ class AdyenMockTest {
     try (HttpServer server = HttpServer.start(loops, anyPort, new ServerOptions(), adyen);
         LocalCluster cluster = new LocalCluster(folder, Semel.class, JavaProcess.LIGHT_OPTIONS)) {
       String origin = "http://127.0.0.1:" + server.address().getPort();
-      String table = "[destinations.adyen]\n" + Manual.settings("adyen", origin, "adyen.key");
+      String table =
+          "settings.outbox.destinations = 'adyen/'\n[destinations.adyen]\n"
+              + Manual.settings("adyen", origin, "adyen.key");
       cluster.configure("groups = 1\nloops = 1\n" + table + "timeout = '5s'\n", 3).startAll();
       cluster.await(ClusterStatus::healthy);
       try (SemelClient client = Requests.client(cluster.urls())) {

@@ -89,6 +89,7 @@ class RateLimitTest {
     return """
       groups = 6
       loops = 1
+      settings.outbox.destinations = "shop"
       [destinations.shop]
       kind = "fenced"
       url = "http://127.0.0.1:%d"

@@ -76,6 +76,7 @@ final class Specimen implements AutoCloseable {
       """
       groups = 2
       loops = 1
+      settings.outbox.destinations = "shop, sms, cards"
       destinations.shop = { kind = "fenced", url = "URL", timeout = "10m", headers.authorization = "Bearer TOKEN" }
       destinations.sms = { kind = "at-most-once", provider = "http-status", url = "URL", timeout = "10m" }
       destinations.cards = { kind = "idempotency-key", provider = "http-status", url = "http://127.0.0.2:9753", key-lifetime = "36500d", timeout = "10m" }

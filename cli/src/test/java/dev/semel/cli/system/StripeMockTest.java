@@ -49,6 +49,7 @@ class StripeMockTest {
       groups = 4
       loops = 1
 
+      settings.outbox.destinations = "keyed/charges, once/charges"
       [destinations.keyed]
       FROM_THE_MANUAL
       [destinations.once]

@@ -57,6 +57,7 @@ class UpgradeTest {
       """
       groups = 1
       loops = 1
+      settings.outbox.destinations = "cards, sms"
       destinations.cards = { kind = "idempotency-key", provider = "http-status", url = "URL", key-lifetime = "36500d", timeout = "2s" }
       destinations.sms = { kind = "at-most-once", provider = "http-status", url = "URL" }
       """;

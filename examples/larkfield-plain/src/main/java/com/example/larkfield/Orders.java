@@ -53,7 +53,8 @@ final class Orders {
   }
 
   Customer.Receipt cancel(Transaction tx, Cancellation cancellation) {
-    Progress progress = progress(tx, cancellation.id());
+    Progress progress =
+        progress(tx, cancellation.id()).orElseThrow(() -> noProgress(cancellation.id()));
     if (!progress.status().abandoned()) {
       abandon(tx, order(tx, cancellation.id()), progress, Status.CANCELLED);
     }
@@ -85,7 +86,9 @@ final class Orders {
       throw Refusal.invalid("the parameter id is required");
     }
     return new View(
-        progress(records, id).status(), Customer.of(records).version(), order(records, id));
+        progress(records, id).map(Progress::status).orElse(Status.UNKNOWN),
+        Customer.of(records).version(),
+        order(records, id));
   }
 
   private void abandon(Transaction tx, Order order, Progress progress, Status reason) {
@@ -106,13 +109,22 @@ final class Orders {
     return records.get("order/" + id, Placed.class).orElseThrow(() -> noOrder(id));
   }
 
-  /** An order whose progress has expired is gone, since nothing says what a cancel must undo. */
-  private static Progress progress(Records records, String id) {
+  /**
+   * An order whose progress has expired is gone, since nothing says what a cancel must undo. An
+   * earlier release's order may instead be waiting for its first outcome, so its progress is empty.
+   */
+  private static Optional<Progress> progress(Records records, String id) {
     Optional<Progress> progress = records.get("progress/" + id, Progress.class);
     if (progress.isEmpty() && placed(records, id).withProgress()) {
       throw noOrder(id);
     }
-    return progress.orElse(Progress.START);
+    return progress;
+  }
+
+  /** This is no refusal, which would be remembered: an order in flight soon has progress. */
+  private static IllegalStateException noProgress(String id) {
+    return new IllegalStateException(
+        "nothing says yet how far the order " + id + " has come; try again");
   }
 
   private static Refusal noOrder(String id) {

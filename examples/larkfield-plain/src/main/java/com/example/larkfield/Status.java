@@ -13,7 +13,9 @@ enum Status {
   DECLINED,
   SOLD_OUT,
   UNDELIVERABLE,
-  CANCELLED;
+  CANCELLED,
+  /** An earlier release's order with no progress. It is never stored. */
+  UNKNOWN;
 
   @JsonValue
   String text() {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LarkfieldTest {
   private static final String ORDER =
@@ -72,35 +71,43 @@ class LarkfieldTest {
   }
 
   @Test
-  void anOrderThatAnEarlierReleasePlacedWithNoProgressCanBeReadAndCancelled() {
-    Sandbox semel =
-        sandboxWith(new Larkfield(), "placed", tx -> tx.put("order/o1", ORDER.getBytes(UTF_8)));
-    semel.command("ada", "placed", "0");
-    Supplier<Status> status =
-        () -> semel.query("ada", "order", Map.of("id", "o1")).as(Orders.View.class).status();
+  void anEarlierReleasesOrderInFlightCanBeCancelledFromItsFirstOutcome() {
+    Sandbox semel = sandboxThatAgesOrders();
+    semel.command("ada", "place", ORDER);
+    semel.command("ada", "age", "0");
+    assertUnknownAndNotCancelled(semel);
 
-    assertThat(status.get()).isEqualTo(Status.PLACED);
+    semel.call("payment", "/charge").succeed();
     semel.command("ada", "cancel", "{\"id\":\"o1\"}");
-    assertThat(status.get()).isEqualTo(Status.CANCELLED);
+    assertThat(semel.settle(Call::succeed)).asString().contains("payment /refund");
   }
 
   @Test
-  @ExpectedToFail("Known issue: old-order-in-a-wide-bucket")
-  void oneThatItSettledIsNotCancelledOnceItsProgressHasExpired() {
-    Sandbox semel =
-        sandboxWith(
-            new Larkfield(),
-            "age",
-            tx -> {
-              tx.put("order/o1", ORDER.getBytes(UTF_8));
-              tx.delete("progress/o1");
-            });
+  void anEarlierReleasesOrderWhoseProgressHasExpiredDoesNotReadAsPlaced() {
+    Sandbox semel = sandboxThatAgesOrders();
     semel.command("ada", "place", ORDER);
     semel.settle(Call::succeed);
     semel.command("ada", "age", "0");
 
+    assertUnknownAndNotCancelled(semel);
+  }
+
+  private static void assertUnknownAndNotCancelled(Sandbox semel) {
+    assertThat(semel.query("ada", "order", Map.of("id", "o1")).as(Orders.View.class).status())
+        .isEqualTo(Status.UNKNOWN);
     assertThatThrownBy(() -> semel.command("ada", "cancel", "{\"id\":\"o1\"}"))
-        .hasMessageContaining("no order o1");
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  /** Its command {@code age} leaves the order as an earlier release stored it, with no progress. */
+  private static Sandbox sandboxThatAgesOrders() {
+    return sandboxWith(
+        new Larkfield(),
+        "age",
+        tx -> {
+          tx.put("order/o1", ORDER.getBytes(UTF_8));
+          tx.delete("progress/o1");
+        });
   }
 
   /** Adds a command to the application. */

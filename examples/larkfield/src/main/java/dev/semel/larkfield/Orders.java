@@ -41,7 +41,7 @@ final class Orders {
 
   byte[] cancel(Transaction tx, Cancellation cancellation) {
     String id = cancellation.id();
-    Progress progress = progress(tx, id);
+    Progress progress = progress(tx, id).orElseThrow(() -> noProgress(id));
     if (!progress.status().abandoned()) {
       abandon(tx, id, progress, Status.CANCELLED);
     }
@@ -50,7 +50,7 @@ final class Orders {
 
   void answered(Transaction tx, Step step, Outcome outcome) {
     String id = outcome.context();
-    Progress before = progress(tx, id);
+    Progress before = progress(tx, id).orElse(Progress.START);
     if (before.status().abandoned()) {
       // The order ended while this call was in flight.
       if (outcome.succeeded()) {
@@ -74,7 +74,7 @@ final class Orders {
       throw Refusal.invalid("the parameter id is required");
     }
     ByteBuffer order = order(records, id).submitted();
-    String status = progress(records, id).status().text;
+    String status = progress(records, id).map(it -> it.status().text).orElse("unknown");
     long version = Customer.of(records).version();
     byte[] head =
         ("{\"status\":\"" + status + "\",\"version\":" + version + ",\"order\":").getBytes(UTF_8);
@@ -107,13 +107,22 @@ final class Orders {
         .orElseThrow(() -> noOrder(id));
   }
 
-  /** An order whose progress has expired is gone, since nothing says what a cancel must undo. */
-  private static Progress progress(Records records, String id) {
+  /**
+   * An order whose progress has expired is gone, since nothing says what a cancel must undo. An
+   * earlier release's order may instead be waiting for its first outcome, so its progress is empty.
+   */
+  private static Optional<Progress> progress(Records records, String id) {
     Optional<byte[]> stored = records.get(progressRecord(id), byte[].class);
     if (stored.isEmpty() && order(records, id).wasPlacedWithProgress()) {
       throw noOrder(id);
     }
-    return stored.map(Progress::decode).orElse(Progress.START);
+    return stored.map(Progress::decode);
+  }
+
+  /** This is no refusal, which would be remembered: an order in flight soon has progress. */
+  private static IllegalStateException noProgress(String id) {
+    return new IllegalStateException(
+        "nothing says yet how far the order " + id + " has come; try again");
   }
 
   private static Refusal noOrder(String id) {

@@ -135,7 +135,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
   @Override
   public @Nullable String hazard(OpenEffect effect) {
     EffectProgress.Marked mark = markOf(effect);
-    if (!mark.address().isEmpty() && !mark.address().equals(destinationState.channel().address())) {
+    if (!mark.address().isEmpty()
+        && !isSameService(mark.address(), destinationState.channel().address())) {
       return "it was first tried at " + mark.address() + ", and its key means nothing elsewhere";
     }
     return keyMillisLeft(mark) > 0
@@ -158,7 +159,8 @@ public final class ThirdPartyProtocol implements CallProtocol {
     Intent intent = effect.row.intent();
     return new EffectCall.ThirdParty(
         effect.sequence,
-        intent.path(),
+        // The mark decides, so that a repeat goes exactly where the first attempt went.
+        intent.path().isEmpty() && markOf(effect).address().endsWith("/") ? "/" : intent.path(),
         intent.body(),
         intent.hasChosenKey()
             ? intent.idempotencyKey()
@@ -267,6 +269,10 @@ public final class ThirdPartyProtocol implements CallProtocol {
 
   private static ServiceAnswer answer(boolean succeeded, Result.Response response) {
     return new ServiceAnswer(succeeded, response.status(), response.body(), response.truncated());
+  }
+
+  private static boolean isSameService(String one, String other) {
+    return one.equals(other) || one.equals(other + "/") || other.equals(one + "/");
   }
 
   private static EffectProgress.Marked markOf(OpenEffect effect) {

@@ -88,7 +88,17 @@ public record Destination(
   }
 
   public Destination withKeyLength(int length) {
-    return new Destination(name, kind, keyLifetime, length, concurrency, callsPerSecond, backlogQuota, timeout, addresses, replies);
+    return new Destination(
+        name,
+        kind,
+        keyLifetime,
+        length,
+        concurrency,
+        callsPerSecond,
+        backlogQuota,
+        timeout,
+        addresses,
+        replies);
   }
 
   public Destination withConcurrency(int calls) {
@@ -117,7 +127,8 @@ public record Destination(
 
   private Destination with(
       int calls, double rate, long quota, Duration limit, List<String> urls, ReplyRules rules) {
-    return new Destination(name, kind, keyLifetime, keyLength, calls, rate, quota, limit, urls, rules);
+    return new Destination(
+        name, kind, keyLifetime, keyLength, calls, rate, quota, limit, urls, rules);
   }
 
   private static void require(String name, boolean holds, String rule) {

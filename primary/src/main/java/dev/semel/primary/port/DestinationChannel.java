@@ -13,7 +13,7 @@ import dev.semel.format.EffectId;
  */
 public record DestinationChannel(
     Destination destination, long cluster, int group, int number, long view, String store) {
-  /** Where this group's calls go. */
+  /** Where this group's calls go. It ends with a slash if its URL does. */
   public String address() {
     return destination.addresses().get(group % destination.addresses().size());
   }

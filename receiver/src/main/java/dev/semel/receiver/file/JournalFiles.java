@@ -12,9 +12,13 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The numbered files of a journal, locked against other processes. Every write here blocks. */
 public final class JournalFiles implements Closeable {
@@ -22,6 +26,7 @@ public final class JournalFiles implements Closeable {
   private static final String SYNCED_END = "synced";
 
   private static final long MAX_FILE_BYTES = 256L << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(JournalFiles.class);
 
   private final Path folder;
   private final FileChannel lock;
@@ -35,6 +40,7 @@ public final class JournalFiles implements Closeable {
   /** Opens or creates the journal in a folder, and cuts off a torn last batch. */
   public static JournalFiles open(Path folder) throws IOException {
     Files.createDirectories(folder);
+    makePrivate(folder);
     syncNames(folder.resolve(".."));
     FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     try {
@@ -48,6 +54,18 @@ public final class JournalFiles implements Closeable {
     } catch (IOException e) {
       lock.close();
       throw e;
+    }
+  }
+
+  /** Outcomes hold what the service answered, so other users of the machine are kept out. */
+  private static void makePrivate(Path folder) {
+    try {
+      if (Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+        Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "Other users can read {}; have its owner run chmod 700 on it: {}", folder, e.toString());
     }
   }
 

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,16 @@ class FileJournalTest {
   private static final String STORE = "store";
 
   @TempDir Path folder;
+
+  @Test
+  void aFolderThatIsOpenToAllBecomesPrivate() throws Exception {
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    FileJournal.open(folder).close();
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+        .isEqualTo("rwx------");
+  }
 
   @Test
   void aTornLastBatchIsCutOffWhereverItTore() throws Exception {

@@ -23,9 +23,16 @@ public final class Router implements HttpHandler {
   private record Route(String method, PathTemplate path, Access access, Handler handler) {}
 
   private final Tokens tokens;
+  private final HostNames hostNames;
   private final List<Route> routes = new CopyOnWriteArrayList<>();
 
   public Router(Tokens tokens) {
+    this(tokens, List.of());
+  }
+
+  /** With no tokens, a request may use only these names, beside addresses and local names. */
+  public Router(Tokens tokens, List<String> hostNames) {
+    this.hostNames = new HostNames(hostNames);
     this.tokens = tokens;
   }
 
@@ -80,6 +87,14 @@ public final class Router implements HttpHandler {
     // Browsers add Origin. Without this, any page could post to a tokenless node on loopback.
     if (!route.method.equals("GET") && request.headers().contains(HttpHeaderNames.ORIGIN)) {
       throw Problem.FORBIDDEN.raise("changes from a web page (with an Origin header) are refused");
+    }
+    // A node without tokens has no TLS, so browsers reach it by HTTP/1.1, which has this header.
+    String host = tokens == Tokens.NONE ? request.headers().get(HttpHeaderNames.HOST) : null;
+    if (host != null && route.access != Access.OPEN && !hostNames.allow(host)) {
+      throw Problem.FORBIDDEN.raise(
+          "this node has no tokens, so it does not answer for "
+              + host
+              + "; add that name to host-names in the cluster file");
     }
     Access granted = tokens.grant(request.headers().get(HttpHeaderNames.AUTHORIZATION));
     if (granted.compareTo(route.access) < 0) {

@@ -3,7 +3,6 @@ package dev.semel.server.apps;
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
 import dev.semel.server.apps.bars.Bars;
-import dev.semel.server.apps.outbox.OutboxApplication;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +40,7 @@ public final class Applications implements AutoCloseable {
     try {
       addAll(Applications.class.getClassLoader());
       jars.forEach(this::addJar);
-      (jars.isEmpty() ? settings : withOutboxClosedByDefault(settings)).forEach(this::addSettings);
+      settings.forEach(this::addSettings);
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -60,20 +59,6 @@ public final class Applications implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
-  }
-
-  /**
-   * A Java application decides which calls its destinations get. Left open, the built-in outbox
-   * would let any client make others, such as a refund, with the node's credentials.
-   */
-  private static Map<String, Map<String, String>> withOutboxClosedByDefault(
-      Map<String, Map<String, String>> settings) {
-    Map<String, String> outbox =
-        new HashMap<>(settings.getOrDefault(OutboxApplication.NAME, Map.of()));
-    outbox.putIfAbsent(OutboxApplication.DESTINATIONS, "");
-    Map<String, Map<String, String>> all = new TreeMap<>(settings);
-    all.put(OutboxApplication.NAME, outbox);
-    return all;
   }
 
   private void addJar(Path jar) {

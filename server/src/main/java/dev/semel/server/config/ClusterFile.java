@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups read only by {@code semel init}
  * @param nodes where nodes listen and find each other. The cluster map decides which nodes are
  *     members.
+ * @param hostNames other names under which a node without tokens answers
  * @param settings each application's own
  * @param credentials null for a cluster without TLS and tokens
  * @param backup null for a cluster without an archive
@@ -43,6 +45,7 @@ public record ClusterFile(
     Limits limits,
     ReplicaSettings replicaSettings,
     List<NodeEntry> nodes,
+    List<String> hostNames,
     List<Path> applications,
     Map<String, Map<String, String>> settings,
     List<DestinationSettings> destinations,
@@ -75,6 +78,12 @@ public record ClusterFile(
         .orElseThrow(() -> new BadSetting("the cluster file has no [[nodes]] with id " + id));
   }
 
+  /** The nodes' own names, and the others that clients may use for them. */
+  public List<String> servedNames() {
+    return Stream.concat(nodes.stream().map(node -> node.http().host()), hostNames.stream())
+        .toList();
+  }
+
   /** The settings as written, unchecked. */
   public static JsonNode parse(Path file) throws IOException {
 
@@ -105,6 +114,7 @@ public record ClusterFile(
         limits(top),
         replicaSettings(top),
         nodes(top),
+        top.texts("host-names"),
         top.paths("applications"),
         settings(top.table("settings")),
         DestinationSettings.readAll(top.table("destinations")),

@@ -62,6 +62,10 @@ public final class DataFolder implements Closeable {
         Files.delete(answer);
       }
     }
+    // The root may be a volume that another user owns, so the data's own folders are private too.
+    Stream.of(root, root.resolve(CURRENT), spoolOf(root))
+        .filter(Files::exists)
+        .forEach(Folders::makePrivate);
     return folder;
   }
 
@@ -117,6 +121,7 @@ public final class DataFolder implements Closeable {
     Optional<String> owner = ChecksummedFile.read(file, CLUSTER_FORMAT, ByteReader::text);
     if (owner.isEmpty()) {
       Folders.create(root.resolve(CURRENT));
+      Folders.makePrivate(root.resolve(CURRENT));
       Folders.replace(file, ChecksummedFile.wrap(CLUSTER_FORMAT, out -> out.text(cluster)));
     } else if (!owner.get().equals(cluster)) {
       throw new IOException(

@@ -3,7 +3,6 @@ package dev.semel.server.destinations;
 import dev.semel.format.DestinationKind;
 import dev.semel.http.Tls;
 import dev.semel.primary.port.Destination;
-import dev.semel.primary.port.ReplyRules;
 import dev.semel.server.settings.SettingsTable;
 import io.netty.util.AsciiString;
 import java.net.URI;
@@ -68,7 +67,8 @@ public final class DestinationSettings {
     if (fenced && table.has("provider")) {
       throw table.bad("provider", "is only for a third party, and this destination is fenced");
     }
-    urls = urls(table);
+    List<URI> written = urls(table);
+    urls = written.stream().map(DestinationSettings::withoutLastSlash).toList();
     String http = table.has("http") ? table.scalar("http") : fenced ? "2" : "1.1";
     if (!http.equals("2") && !http.equals("1.1")) {
       throw table.bad("http", "must be \"1.1\" or \"2\"");
@@ -82,7 +82,8 @@ public final class DestinationSettings {
         table.has("content-type")
             ? table.parsed("content-type", HeaderSettings::value)
             : AsciiString.cached(provider.contentType());
-    keyHeader = declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table, provider) : null;
+    keyHeader =
+        declared.kind() == DestinationKind.IDEMPOTENCY_KEY ? keyHeader(table, provider) : null;
     headers = headers(table.table("headers"), keyHeader);
     probePath =
         declared.kind() == DestinationKind.AT_MOST_ONCE && table.has("probe-path")
@@ -103,8 +104,9 @@ public final class DestinationSettings {
     }
     destination =
         declared
-            .withAddresses(urls.stream().map(this::address).toList())
-            .withReplies(fenced ? declared.replies() : ReplySettings.read(table, provider.replies()));
+            .withAddresses(written.stream().map(this::address).toList())
+            .withReplies(
+                fenced ? declared.replies() : ReplySettings.read(table, provider.replies()));
     // A preset's headers choose no account, so they are no part of the addresses above.
     provider.headers().forEach((key, value) -> headers.putIfAbsent(AsciiString.cached(key), value));
     tls = tls(table, urls);
@@ -137,7 +139,13 @@ public final class DestinationSettings {
   }
 
   private String address(URI url) {
-    return KeyScope.of(url, method, keyHeader, headers);
+    URI base = withoutLastSlash(url);
+    String lastSlash = base.equals(url) || base.getRawPath().isEmpty() ? "" : "/";
+    return KeyScope.of(base, method, keyHeader, headers) + lastSlash;
+  }
+
+  private static URI withoutLastSlash(URI url) {
+    return URI.create(url.toString().replaceFirst("/+$", ""));
   }
 
   private static Destination declare(String name, SettingsTable table, Preset provider) {
@@ -191,7 +199,7 @@ public final class DestinationSettings {
   private static URI url(String text) {
     URI url;
     try {
-      url = URI.create(new URI(text.replaceFirst("/+$", "")).toASCIIString());
+      url = URI.create(new URI(text).toASCIIString());
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException(e.getReason());
     }

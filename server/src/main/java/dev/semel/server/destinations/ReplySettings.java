@@ -1,11 +1,11 @@
 package dev.semel.server.destinations;
 
-import dev.semel.primary.port.ReplyRules.PresetRule;
 import static java.util.stream.Collectors.joining;
 
 import dev.semel.primary.port.ReplyRules;
 import dev.semel.primary.port.ReplyRules.Match;
 import dev.semel.primary.port.ReplyRules.Meaning;
+import dev.semel.primary.port.ReplyRules.PresetRule;
 import dev.semel.primary.port.ReplyRules.Rule;
 import dev.semel.server.settings.SettingsTable;
 import java.util.ArrayList;
@@ -36,11 +36,12 @@ final class ReplySettings {
         }
       }
     }
-    if (!destination.has("provider") && rules.stream().noneMatch(it -> it.meaning() == Meaning.DONE)) {
+    if (!destination.has("provider")
+        && rules.stream().noneMatch(it -> it.meaning() == Meaning.DONE)) {
       throw destination.bad(
           "provider",
           "is missing, and no replies.done says which reply is a success. Set provider to "
-              + Provider.NAMES
+              + Preset.NAMES
               + ", or give replies.done and replies.refused. \"http-status\" takes every 2xx for a"
               + " success, so it suits only a service with no gateway before it that never"
               + " declines or defers with a 2xx");
@@ -50,7 +51,8 @@ final class ReplySettings {
   }
 
   static ReplyRules readPreset(SettingsTable preset) {
-    List<PresetRule> rules = preset.tables("rules").stream().map(ReplySettings::presetRule).toList();
+    List<PresetRule> rules =
+        preset.tables("rules").stream().map(ReplySettings::presetRule).toList();
     return new ReplyRules(List.of(), matches(preset, "replayed"), rules, false);
   }
 

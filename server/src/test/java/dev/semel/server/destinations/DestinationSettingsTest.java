@@ -30,7 +30,8 @@ class DestinationSettingsTest {
     assertThat(destinations.declared())
         .containsExactly(
             Destination.of("service", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1))
-                .withKeyLength(40).withConcurrency(3)
+                .withKeyLength(40)
+                .withConcurrency(3)
                 .withCallsPerSecond(25)
                 .withBacklogQuota(900)
                 .withTimeout(Duration.ofSeconds(7))
@@ -44,7 +45,7 @@ class DestinationSettingsTest {
       quoteCharacter = '"',
       textBlock =
           """
-          true  | url='https://PAY.invalid:443/hunter2/'; timeout='9s'; http='2'
+          true  | url='https://PAY.invalid:443/hunter2'; timeout='9s'; http='2'
           true  | URL; headers.Authorization='hunter2'; headers.x-api-key='hunter2'
           true  | URL; headers.x-login='${env:API_KEY}'; headers.user-agent='shop'
           false | url='https://other.invalid/hunter2'
@@ -125,11 +126,20 @@ class DestinationSettingsTest {
 
   @Test
   void aPresetKeepsTheAddressOfTheSettingsThatItReplaces() throws IOException {
-    Destination preset = configure("provider='Stripe'; url='http://localhost'").declared().getFirst();
+    Destination preset =
+        configure("provider='Stripe'; url='http://localhost'").declared().getFirst();
 
     assertThat(preset.addresses()).containsExactly("http://localhost (settings 285d4b61)");
     assertThat(preset.keyLifetime()).hasHours(24);
-    assertThat(address("URL; provider='paypal'")).isEqualTo(address("URL; key-header='PayPal-Request-Id'"));
+    assertThat(address("URL; provider='paypal'"))
+        .isEqualTo(address("URL; key-header='PayPal-Request-Id'"));
+  }
+
+  @Test
+  void aLastSlashFollowsTheAddressThatEarlierReleasesLogged() throws IOException {
+    assertThat(address("url='https://pay.invalid/hunter2/'")).isEqualTo(address("URL") + "/");
+    assertThat(address("url='https://pay.invalid/'"))
+        .isEqualTo(address("url='https://pay.invalid'"));
   }
 
   private String address(String settings) throws IOException {

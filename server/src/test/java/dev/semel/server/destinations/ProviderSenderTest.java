@@ -41,7 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Calls to services that know nothing of Semel. */
 class ProviderSenderTest {
   private static final String ONCE = "kind = 'at-most-once'\nprovider = 'http-status'";
-  private static final String KEYED = "kind = 'idempotency-key'\nkey-lifetime = '24h'\nprovider = 'http-status'";
+  private static final String KEYED =
+      "kind = 'idempotency-key'\nkey-lifetime = '24h'\nprovider = 'http-status'";
   private static final HttpHandler OK = (request, out) -> out.respond(HttpResponse.text(200, ""));
 
   @TempDir Path folder;

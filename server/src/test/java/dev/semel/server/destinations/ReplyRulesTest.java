@@ -1,6 +1,5 @@
 package dev.semel.server.destinations;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** From a destination's settings to what a reply means. Nothing here makes a connection. */
 class ReplyRulesTest {
@@ -113,10 +113,13 @@ class ReplyRulesTest {
 
   @Test
   void anOwnRuleOverridesAPresetOnlyIfItTestsMoreThanTheStatus() throws IOException {
-    String own = BARE + "provider='adyen'\nreplies.done=[200, {status=200, field='resultCode', is='Pending'}]";
+    String own =
+        BARE
+            + "provider='adyen'\nreplies.done=[200, {status=200, field='resultCode', is='Pending'}]";
 
     assertThat(read(own, 200, null, "{'resultCode':'Pending'}").meaning()).isEqualTo(Meaning.DONE);
-    assertThat(read(own, 200, null, "{'resultCode':'Refused'}").meaning()).isEqualTo(Meaning.REFUSED);
+    assertThat(read(own, 200, null, "{'resultCode':'Refused'}").meaning())
+        .isEqualTo(Meaning.REFUSED);
   }
 
   @Test

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.semel.api.Refusal;
 import dev.semel.testkit.Sandbox;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** JSON is written here with single quotes. */
 class OutboxApplicationTest {
@@ -22,7 +22,8 @@ class OutboxApplicationTest {
                   'then': [{'name': 'log', 'destination': 'mail', 'path': '/log'}]}],
         'otherwise': [{'name': 'sorry', 'destination': 'mail', 'path': '/sorry'}]}]}""";
 
-  private Sandbox semel = new Sandbox(new OutboxApplication(), "bank", "mail");
+  private Sandbox semel =
+      new Sandbox(new OutboxApplication(), Map.of("destinations", "bank, mail"), "bank", "mail");
 
   @Test
   void recordsKeepTheirNumbersAsWritten() {
@@ -44,10 +45,37 @@ class OutboxApplicationTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: client-token-chooses-its-calls")
   void aClientCannotMakeACallThatNoOperatorHasAllowed() {
+    semel = new Sandbox(new OutboxApplication(), "bank");
     assertThatThrownBy(() -> transact("{'effects': [{'destination': 'bank', 'path': '/refunds'}]}"))
-        .isInstanceOf(RuntimeException.class);
+        .hasMessageContaining("bank/refunds; list it in settings.outbox.destinations");
+  }
+
+  @Test
+  void aListedPathAllowsNoOtherEvenLaterInAChain() {
+    semel =
+        new Sandbox(
+            new OutboxApplication(),
+            Map.of("destinations", "mail/, bank/charges,\n bank/charges/*/capture"),
+            "bank",
+            "mail");
+    String chain =
+        "{'effects': [{'destination': 'mail', 'then': [{'destination': 'bank', 'path': 'PATH'}]}]}";
+
+    for (String path : List.of("/charges", "/charges?expand=card", "/charges/ch_1/capture")) {
+      transact(chain.replace("PATH", path));
+    }
+    for (String path :
+        List.of(
+            "",
+            "/refunds",
+            "/charges/ch_1/refunds",
+            "/charges/./capture",
+            "/charges/1%2Frefunds/capture",
+            "/refunds?/charges")) {
+      assertThatThrownBy(() -> transact(chain.replace("PATH", path)))
+          .hasMessageContaining("may not call bank");
+    }
   }
 
   @Test

@@ -84,7 +84,10 @@ final class CallCost implements CallListener {
   }
 
   public static void main(String[] arguments) throws Exception {
-    String lifetime = arguments[0].equals("fenced") ? "" : "provider = 'http-status'\nkey-lifetime = '1h'\nhttp = '2'\n";
+    String lifetime =
+        arguments[0].equals("fenced")
+            ? ""
+            : "provider = 'http-status'\nkey-lifetime = '1h'\nhttp = '2'\n";
     StringBuilder toml = new StringBuilder();
     EventLoop services = Transport.loops("services", 1, Duration.ofMillis(5)).next();
     for (int number = 0; number < SERVICES; number++) {
