@@ -64,6 +64,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [A backlog larger than memory](spill.md). *Replaced* by [one scheduler](one-scheduler.md).
 - [What a third party's reply means](replies-of-third-parties.md). *Its defaults were replaced* by [true outcomes](true-outcomes.md).
 - [An outcome is the service's own verdict](true-outcomes.md)
+- [No default verdicts](no-default-verdicts.md)
 - [A call at its socket](calls-at-the-socket.md)
 - [A fence with no gap, and a receiver that notices its restore](fence-lease.md)
 - [Sharing a service's database](sharing-a-services-database.md)

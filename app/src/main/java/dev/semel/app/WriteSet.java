@@ -114,7 +114,7 @@ public abstract class WriteSet<R> implements Transaction {
   protected abstract boolean hasDestination(String name);
 
   /** Applies the owner's own rules to an effect for a destination that it has. */
-  protected void admit(String destination, boolean choosesKey) {}
+  protected void admit(String destination, @Nullable String chosenKey) {}
 
   /** Whether the handler is waiting for the owner's store. Any thread may ask, and never waits. */
   public final boolean isInTheStore() {
@@ -246,7 +246,7 @@ public abstract class WriteSet<R> implements Transaction {
       throw new IllegalArgumentException(
           "the command does not declare the destination " + destination);
     }
-    admit(destination, effect.idempotencyKey() != null);
+    admit(destination, effect.encodedIdempotencyKey());
   }
 
   private void add(Effect effect, byte[] json) {

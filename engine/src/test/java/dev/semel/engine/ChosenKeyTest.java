@@ -45,6 +45,15 @@ class ChosenKeyTest {
   }
 
   @Test
+  void aKeyThatIsTooLongForItsProviderFailsTheCommand() {
+    Destination cards = Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1));
+    group.destinations = List.of(cards.withKeyLength(8), Destination.fenced("ship"));
+
+    assertThat(group.newView().ask(ORDER)).asString().contains("has 9 characters");
+    assertThat(pay.sent).isEmpty();
+  }
+
+  @Test
   void theKeyStaysThroughTheLogTheStoreAndAnOperatorsRepeat() {
     start();
     pay.instead = _ -> FakeServices.TIMED_OUT;

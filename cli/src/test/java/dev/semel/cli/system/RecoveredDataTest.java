@@ -44,7 +44,8 @@ class RecoveredDataTest {
       """
       groups = 1
       loops = 1
-      destinations.sms = { kind = "at-most-once", url = "URL" }
+      settings.outbox.destinations = "sms"
+      destinations.sms = { kind = "at-most-once", provider = "http-status", url = "URL" }
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

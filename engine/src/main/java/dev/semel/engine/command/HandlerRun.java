@@ -273,13 +273,20 @@ final class HandlerRun extends WriteSet<RowRef> {
   }
 
   @Override
-  protected void admit(String destination, boolean choosesKey) {
+  protected void admit(String destination, @Nullable String chosenKey) {
+    boolean choosesKey = chosenKey != null;
     DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(destination));
     if (choosesKey && queue.destinationState.record().kind() != DestinationKind.IDEMPOTENCY_KEY) {
       throw new MalformedInput(
           "an effect for "
               + destination
               + " has an idempotency key, and only a destination of the kind idempotency-key takes one");
+    }
+    int keyLength = queue.destinationState.channel().destination().keyLength();
+    if (chosenKey != null && chosenKey.length() > keyLength) {
+      throw new MalformedInput(
+          "an effect's idempotency key has %s characters, and the key-length of %s is %s"
+              .formatted(chosenKey.length(), destination, keyLength));
     }
     if (whyNotReady == null) {
       whyNotReady = queue.whyNotReady(choosesKey);

@@ -3,17 +3,23 @@ package dev.semel.primary.port;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +35,14 @@ import org.jspecify.annotations.Nullable;
  * @param preset the provider's rules, of which the first that matches decides
  * @param trustsStatus whether no gateway stands before the service, so that a response which
  *     matches no rule means what its status says
+ * @param namedFields the fields at the top of a JSON body that any of the rules looks into
  */
 public record ReplyRules(
-    List<Rule> rules, List<Match> replays, List<PresetRule> preset, boolean trustsStatus) {
+    List<Rule> rules,
+    List<Match> replays,
+    List<PresetRule> preset,
+    boolean trustsStatus,
+    Set<String> namedFields) {
   /** Leaves every response in doubt. */
   public static final ReplyRules NONE =
       new ReplyRules(
@@ -57,8 +68,27 @@ public record ReplyRules(
   private static final Pattern PROLOG = Pattern.compile("(?s)<!--.*?-->|<\\?.*?\\?>");
   private static final Pattern PAGE_TAG = Pattern.compile("(?i)<(!doctype\\s+html|html|h1)[\\s>]");
 
+  /** A table of names would keep thousands of the field names that providers send. */
   private static final ObjectReader JSON =
-      new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      new ObjectMapper(
+              JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
+          .reader();
+
+  public ReplyRules(
+      List<Rule> rules, List<Match> replays, List<PresetRule> preset, boolean trustsStatus) {
+    this(
+        rules,
+        replays,
+        preset,
+        trustsStatus,
+        Stream.of(
+                rules.stream().map(Rule::match),
+                replays.stream(),
+                preset.stream().flatMap(rule -> rule.matches().stream()))
+            .flatMap(matches -> matches.map(Match::field).filter(Objects::nonNull))
+            .map(field -> JsonPointer.compile(field).getMatchingProperty())
+            .collect(Collectors.toSet()));
+  }
 
   /** What a response says of the attempt that it answers. */
   public enum Meaning {
@@ -271,7 +301,7 @@ public record ReplyRules(
    * Some services label every body as HTML, and some gateways label no page so. The body's start
    * decides.
    */
-  private static boolean isWebPage(Result.Response response) {
+  private boolean isWebPage(Result.Response response) {
     byte[] body = response.body();
     if (body.length > 0 && body[0] == '{') {
       return false;
@@ -290,12 +320,29 @@ public record ReplyRules(
         || (PAGE_TAG.matcher(start).find() && parse(response).isMissingNode());
   }
 
-  private static JsonNode parse(Result.Response response) {
-    try {
-      // A shared factory would keep thousands of the field names that providers send.
-      return JSON.with(new JsonFactory()).readTree(response.body());
+  /** Nearly every response is a success, so of those only the fields that rules name are built. */
+  private JsonNode parse(Result.Response response) {
+    try (JsonParser in = JSON.createParser(response.body())) {
+      JsonNode json =
+          in.nextToken() == JsonToken.START_OBJECT && response.status() / 100 == 2
+              ? readNamedFields(in)
+              : JSON.readTree(in);
+      return json == null || in.nextToken() != null ? MissingNode.getInstance() : json;
     } catch (IOException notJson) {
       return MissingNode.getInstance();
     }
+  }
+
+  private JsonNode readNamedFields(JsonParser in) throws IOException {
+    ObjectNode fields = JsonNodeFactory.instance.objectNode();
+    for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+      in.nextToken();
+      if (namedFields.contains(name)) {
+        fields.set(name, JSON.readTree(in));
+      } else {
+        in.skipChildren();
+      }
+    }
+    return fields;
   }
 }

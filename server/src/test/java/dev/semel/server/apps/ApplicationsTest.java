@@ -291,7 +291,7 @@ class ApplicationsTest {
   @Test
   void besideAJarTheOutboxGetsOnlyTheDestinationsListedForIt() throws IOException {
     List<Path> jar = List.of(Jars.of(folder, Spinner.class));
-    assertThat(outboxDestinations(List.of(), Map.of())).containsExactly("bank", "mail");
+    assertThat(outboxDestinations(List.of(), Map.of())).isEmpty();
     assertThat(outboxDestinations(jar, Map.of())).isEmpty();
     assertThat(outboxDestinations(jar, Map.of("outcome-retention", "1d"))).isEmpty();
     assertThat(outboxDestinations(jar, Map.of("destinations", "mail"))).containsExactly("mail");

@@ -135,7 +135,7 @@ class OutboxApplicationTest {
       quoteCharacter = '"',
       textBlock =
           """
-          not one of        | {'destination': 'fax'}
+          may not call fax  | {'destination': 'fax'}
           two dots          | {'destination': 'bank', 'path': '/../x'}
           not both          | {'destination': 'bank', 'body': 1, 'text': ''}
           destination       | {'path': '/x'}
@@ -204,7 +204,7 @@ class OutboxApplicationTest {
   @Test
   void anOperatorCanKeepDestinationsFromIt() {
     semel = new Sandbox(new OutboxApplication(), Map.of("destinations", "mail"), "bank", "mail");
-    assertThatThrownBy(() -> transact(CHAIN)).hasMessageContaining("bank is not one of [mail]");
+    assertThatThrownBy(() -> transact(CHAIN)).hasMessageContaining("may not call bank");
     assertThatThrownBy(
             () -> new Sandbox(new OutboxApplication(), Map.of("destinations", "mial"), "mail"))
         .hasMessageStartingWith("settings.outbox.destinations");
