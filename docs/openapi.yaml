@@ -272,6 +272,25 @@ paths:
       security: [{ operatorToken: [] }]
       parameters: *destination
       responses: *effects
+  /v1/groups/{group}/archive/detach:
+    post:
+      operationId: detachArchive
+      tags: [Effects]
+      summary: Let effects go on without waiting for the archive
+      description: A restore from the archive may then repeat actions.
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+      responses: *effects
+  /v1/groups/{group}/archive/attach:
+    post:
+      operationId: attachArchive
+      tags: [Effects]
+      summary: Make effects wait again, once the archive has caught up
+      security: [{ operatorToken: [] }]
+      parameters:
+        - $ref: "#/components/parameters/Group"
+      responses: *effects
   /v1/groups/{group}/release:
     post:
       operationId: releaseGroup
@@ -648,6 +667,21 @@ components:
           items: { $ref: "#/components/schemas/Replica" }
         condition: { type: object, additionalProperties: true, description: What it tells its peers of its health. The fields may change with any release. }
         counters: { $ref: "#/components/schemas/Counters" }
+        archive:
+          type: object
+          description: How the node's uploads fare.
+          properties:
+            url: { type: string, description: Absent if the node has no archive. }
+            error: { type: string, description: Why the archive takes nothing from this node. }
+            upkeepError: { type: string, description: Why the last checkpoint or pruning failed. }
+            sealed: { type: boolean, description: Whether a restore has taken over. }
+            lagMillis: { type: integer }
+            groups:
+              type: object
+              description: How many of the groups led here are in each state.
+              additionalProperties: { type: integer }
+            uploadedBytes: { type: integer }
+            uploadedObjects: { type: integer }
         warnings: { type: array, items: { type: string } }
         barredHandlers: { type: integer, description: Handlers that are barred on at least one key. }
         handlersBarredOnEveryKey: { type: integer }

@@ -89,7 +89,9 @@ final class StatusCommand implements Callable<Integer> {
       // A wait asks only whether one node may stop, which neither of these prevents.
       boolean mapIsRight = crowded.isEmpty() && clusterStatus.movedNodes().isEmpty();
       boolean decided = DestinationText.decisions(clusterStatus).isEmpty();
-      return result.ready() && !barred && (waits || (mapIsRight && decided))
+      boolean archived =
+          result.nodes().values().stream().allMatch(it -> it.archive().warnings().isEmpty());
+      return result.ready() && !barred && (waits || (mapIsRight && decided && archived))
           ? 0
           : result.serving() ? DEGRADED : 1;
     }

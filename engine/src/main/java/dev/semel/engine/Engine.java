@@ -18,6 +18,7 @@ import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.QuotaGrant;
 import dev.semel.primary.report.Counters;
+import dev.semel.primary.state.ArchiveGate;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.MemoryBudget;
@@ -190,6 +191,7 @@ public final class Engine {
     GroupClock clock = new GroupClock(ports, metadata);
     DecisionLog log =
         new DecisionLog(primaryLog, ports, limits, counters, memory, compressor, clock, metadata);
+    ArchiveGate gate = new ArchiveGate(group.cluster(), ports, log, metadata);
     Turn turn = new Turn();
     PendingState pending =
         new PendingState(
@@ -211,10 +213,11 @@ public final class Engine {
             outbox,
             turn,
             apps);
-    Operations operations = new Operations(group, primaryLog, ports, log, clock, outbox, runner);
+    Operations operations =
+        new Operations(group, primaryLog, ports, log, gate, clock, outbox, runner);
     outbox.watermark().inherit(applier.heldKeys());
     outbox.start(destinations.values(), metadata);
-    return new GroupEngine.Parts(log, pending, outbox, runner, operations, turn);
+    return new GroupEngine.Parts(log, gate, pending, outbox, runner, operations, turn);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.semel.engine.RequestQueue.Waiting;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.operator.Operations;
 import dev.semel.format.Applier;
+import dev.semel.format.Attachment;
 import dev.semel.outbox.Outbox;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.PrimaryPorts;
@@ -12,6 +13,7 @@ import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.state.ArchiveGate;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.Turn;
@@ -51,6 +53,7 @@ public final class GroupEngine {
   /** What a primary has once it has loaded its state. */
   record Parts(
       DecisionLog log,
+      ArchiveGate gate,
       PendingState pending,
       Outbox outbox,
       HandlerRunner runner,
@@ -189,12 +192,13 @@ public final class GroupEngine {
     }
   }
 
-  /** Called when the commit number or the confirmed round of the primary's log has risen. */
+  /** Called when the commit number, the confirmed round or the archived op has risen. */
   public void onProgress() {
     if (parts == null || closed) {
       return;
     }
     parts.log.release();
+    parts.gate.review();
     if (!stopped) {
       parts.outbox.onProgress();
       requestFlushIfWorkWaits(parts);
@@ -210,6 +214,10 @@ public final class GroupEngine {
       }
     }
     if (parts != null && !stopped) {
+      parts.gate.review();
+      if (parts.gate.isShut()) {
+        parts.outbox.liftUnusedMarks();
+      }
       parts.pending.tick();
       parts.runner.tick();
       parts.outbox.tick();
@@ -285,8 +293,19 @@ public final class GroupEngine {
     stop();
     if (parts != null) {
       parts.log.release(); // The step that ended the view may also have committed its last entries.
+      parts.gate.close();
       parts.log.abandonWaiters();
     }
+  }
+
+  /** Null until the primary has loaded its state. */
+  public @Nullable Attachment attachment() {
+    return parts == null ? null : parts.gate.attachment();
+  }
+
+  /** See {@link DecisionLog#decidedOp}. */
+  public long decidedOp() {
+    return parts == null ? 0 : parts.log.decidedOp();
   }
 
   public PrimaryReport report() {

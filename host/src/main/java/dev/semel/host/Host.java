@@ -2,6 +2,7 @@ package dev.semel.host;
 
 import dev.semel.base.ByteReader;
 import dev.semel.engine.Engine;
+import dev.semel.host.archive.Archiver;
 import dev.semel.host.disk.DiskOrigin;
 import dev.semel.host.disk.DurablePosition;
 import dev.semel.host.disk.NodeLog;
@@ -9,6 +10,7 @@ import dev.semel.host.disk.PositionRecorder;
 import dev.semel.host.disk.Replay;
 import dev.semel.host.disk.RollbackDetector;
 import dev.semel.host.loop.GroupLoops;
+import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Bootstrap;
 import dev.semel.host.port.HostPorts;
@@ -16,8 +18,10 @@ import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.CheckpointWriters;
 import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.TimedTasks;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.host.wire.ArchiveNews;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.FrameSender;
 import dev.semel.host.wire.Heartbeat;
@@ -31,15 +35,21 @@ import dev.semel.vsr.log.Provenance;
 import dev.semel.vsr.message.MessageCodec;
 import dev.semel.vsr.port.StoredReplica;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** All of a node's replicas, for one boot of one disk. Any thread may call it. */
 public final class Host implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Host.class);
+  private static final GroupReply SEALED =
+      new GroupReply.Failure(
+          GroupReply.Problem.NO_MAJORITY,
+          "a restore has taken over from this cluster; send requests to the restored one");
 
   private final KnownCluster cluster;
   private final NodeLog log;
@@ -49,6 +59,10 @@ public final class Host implements AutoCloseable {
   private final RollbackDetector rollbackDetector;
   private final GroupLoops groupLoops;
   private final ControlLoop control;
+  private final @Nullable Archiver archiver;
+
+  /** Whether a restore has taken over from this cluster, which has ended the host. */
+  private volatile boolean sealed;
 
   /** The host sends and accepts no frame until the record of this boot is durable. */
   private volatile boolean started;
@@ -80,6 +94,12 @@ public final class Host implements AutoCloseable {
             replay.peerChecks(),
             replay.restoredMillis(),
             found.replicas().isEmpty());
+    ArchivePorts archive = ports.archive();
+    archiver =
+        archive == null
+            ? null
+            : new Archiver(
+                cluster, frames, lifecycle, ports, archive, found.random().split(), this::onSealed);
     groupLoops =
         new GroupLoops(
             cluster,
@@ -88,6 +108,7 @@ public final class Host implements AutoCloseable {
             writers,
             reads,
             engine,
+            archiver,
             lifecycle,
             settings,
             ports,
@@ -159,7 +180,11 @@ public final class Host implements AutoCloseable {
    * once if too many requests wait for it. On the group's own loop it needs no other thread.
    */
   public void submit(int group, GroupRequest request, Consumer<GroupReply> then) {
-    groupLoops.submit(group, request, then);
+    if (sealed) {
+      then.accept(SEALED);
+    } else {
+      groupLoops.submit(group, request, then);
+    }
   }
 
   /** The index of the loop that should read a group's requests. It may change at any moment. */
@@ -174,7 +199,7 @@ public final class Host implements AutoCloseable {
 
   /** The node that leads a group, as of the last few milliseconds, or -1 if none is known here. */
   public int primary(int group) {
-    return cluster.primary(group);
+    return sealed ? cluster.self.node() : cluster.primary(group);
   }
 
   /**
@@ -194,8 +219,10 @@ public final class Host implements AutoCloseable {
           && rollbackDetector.admits(envelope.position())) {
         if (envelope.kind() == Envelope.Kind.REPLICATION) {
           deliverMessages(channel, envelope.sender(), in);
-        } else {
+        } else if (envelope.kind() == Envelope.Kind.SNAPSHOT) {
           deliverSnapshotMessage(envelope.sender(), in);
+        } else if (archiver != null) {
+          archiver.onNews(envelope.fromNode(), ArchiveNews.readFrom(in));
         }
       }
     } catch (ByteReader.Malformed e) {
@@ -234,11 +261,22 @@ public final class Host implements AutoCloseable {
     return new HostStatus(
         cluster.self.disk(),
         cluster.health().own(),
-        groupLoops.status(),
+        sealed ? List.of() : groupLoops.status(),
         log.shared().bytesOnDisk(),
         store.bytesOnDisk(),
         cluster.viewChanges.sum(),
         cluster.handOvers.sum());
+  }
+
+  public ArchiveStatus archiveStatus() {
+    return (archiver == null ? ArchiveStatus.NONE : archiver.status())
+        .with(sealed ? List.of() : groupLoops.archiveReports(), sealed);
+  }
+
+  private void onSealed() {
+    sealed = true;
+    lifecycle.end();
+    groupLoops.close();
   }
 
   /** Stops as a crash would, except that waiting requests are answered. */
@@ -263,6 +301,9 @@ public final class Host implements AutoCloseable {
         .forEach((group, members) -> groupLoops.on(group, local -> local.rememberLeaving(members)));
     groupLoops.start();
     control.start();
+    if (archiver != null) {
+      archiver.start();
+    }
     started = true;
   }
 

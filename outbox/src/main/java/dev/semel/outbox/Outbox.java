@@ -385,7 +385,7 @@ public final class Outbox {
    * answers that wait, so that the next primary does not have to treat either as in doubt.
    */
   public void beforeHandOver() {
-    List.of(drivers).forEach(QueueDriver::liftUnusedMarks);
+    liftUnusedMarks();
     // The log may lack room for all. A new primary could not ask for an at-most-once answer again,
     // and would not believe a repeated keyed refusal, so those go first.
     queues().forEach(queue -> queue.logAnswers(DestinationKind.AT_MOST_ONCE, _ -> true));
@@ -394,6 +394,13 @@ public final class Outbox {
     queues()
         .forEach(
             queue -> queue.logAnswers(DestinationKind.IDEMPOTENCY_KEY, ServiceAnswer::succeeded));
+  }
+
+  /**
+   * Removes the marks of effects that will not be sent soon. A fail-over would leave them in doubt.
+   */
+  public void liftUnusedMarks() {
+    List.of(drivers).forEach(QueueDriver::liftUnusedMarks);
   }
 
   public void stop() {

@@ -146,7 +146,7 @@ public abstract class QueueParts {
     reader = new EffectReader(common.rows, number);
     inherited = new InheritedEffects(reader, applied, primaryLog.lastOp(), clock.lastCommandId());
     drain = new Drain(common.drains, common.counters, ports.nanos(), ports.busyNanos());
-    ready = new ReadyQueues(primaryLog, drain);
+    ready = new ReadyQueues(log, drain);
     trials = new BacklogTrials(ports, table);
     progress = new ProgressLog(log, clock, destinationState);
     refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);

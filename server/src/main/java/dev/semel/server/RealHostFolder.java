@@ -171,6 +171,7 @@ final class RealHostFolder implements HostFolder {
         opened.store,
         parts.ports()::wallMillis,
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+        null,
         listener);
   }
 }

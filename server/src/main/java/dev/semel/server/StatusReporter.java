@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.semel.host.Host;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.HostStatus;
 import dev.semel.host.wire.NodeHealth;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a node's status together from its parts. */
@@ -55,6 +57,7 @@ final class StatusReporter {
         host == null
             ? new HostStatus(supervisor.disk(), NodeHealth.UNKNOWN, List.of(), 0, 0, 0, 0)
             : host.status();
+    ArchiveStatus archive = host == null ? ArchiveStatus.NONE : host.archiveStatus();
     return new NodeStatus(
         self.id(),
         Release.VERSION,
@@ -77,7 +80,8 @@ final class StatusReporter {
             now.logBytes() + now.storeBytes(),
             now.viewChanges(),
             now.handOvers()),
-        warnings(now, map),
+        archive,
+        Stream.concat(archive.warnings().stream(), warnings(now, map).stream()).toList(),
         bars.barredHandlers(),
         bars.handlersBarredOnEveryKey());
   }

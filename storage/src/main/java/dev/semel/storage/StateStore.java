@@ -49,6 +49,11 @@ public interface StateStore extends AutoCloseable {
    */
   @Nullable Snapshot followSnapshot(int group, byte[] inventory, long memoryBytes);
 
+  /** The inventory of a receiver that has nothing. */
+  static byte[] noInventory() {
+    return new byte[] {0};
+  }
+
   /** Starts to replace a group. It stays as it is, and may be written to, until the commit. */
   Install beginInstall(int group);
 

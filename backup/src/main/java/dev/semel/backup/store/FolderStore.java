@@ -18,13 +18,25 @@ import org.jspecify.annotations.Nullable;
  * Objects as files. Each is written under a temporary name and then linked to its own, which fails
  * if that is taken, on NFS too.
  */
-public record FolderStore(Path root) implements ObjectStore {
+public final class FolderStore implements ObjectStore {
   private static final String TEMPORARY = ".incoming-";
+
+  private final Path root;
+
+  /** Whether the root has held an object of its own. It is then never made again. */
+  private volatile boolean founded;
+
+  public FolderStore(Path root) {
+    this.root = root;
+  }
 
   @Override
   public boolean putIfAbsent(String name, byte[] contents) throws IOException {
     Path file = root.resolve(name);
     Path folder = file.resolveSibling("");
+    if (founded && !Files.isDirectory(folder) && list("").isEmpty()) {
+      throw new IOException("the folder " + root + " is gone or empty; is it still mounted?");
+    }
     Folders.create(folder);
     Path temporary = folder.resolve(TEMPORARY + UUID.randomUUID());
     boolean stored = true;
@@ -45,7 +57,11 @@ public record FolderStore(Path root) implements ObjectStore {
   @Override
   public byte @Nullable [] get(String name) throws IOException {
     try {
-      return Files.readAllBytes(root.resolve(name));
+      byte[] contents = Files.readAllBytes(root.resolve(name));
+      if (!name.contains("/")) {
+        founded = true;
+      }
+      return contents;
     } catch (NoSuchFileException absent) {
       return null;
     }

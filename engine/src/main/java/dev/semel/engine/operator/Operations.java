@@ -15,6 +15,7 @@ import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
+import dev.semel.primary.state.ArchiveGate;
 import dev.semel.primary.state.DecisionLog;
 import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.ViewFailures;
@@ -38,6 +39,7 @@ public final class Operations {
   private final PrimaryLog primaryLog;
   private final PrimaryPorts ports;
   private final DecisionLog log;
+  private final ArchiveGate gate;
   private final Outbox outbox;
   private final HandlerRunner runner;
   private final EffectReports reports;
@@ -50,6 +52,7 @@ public final class Operations {
       PrimaryLog primaryLog,
       PrimaryPorts ports,
       DecisionLog log,
+      ArchiveGate gate,
       GroupClock clock,
       Outbox outbox,
       HandlerRunner runner) {
@@ -57,13 +60,22 @@ public final class Operations {
     this.primaryLog = primaryLog;
     this.ports = ports;
     this.log = log;
+    this.gate = gate;
     this.outbox = outbox;
     this.runner = runner;
     this.reports = new EffectReports(clock, ports);
   }
 
-  public void serve(GroupRequest.Operation operation, Consumer<GroupReply> then) {
+  public void serve(GroupRequest.Operation operation, Consumer<GroupReply> caller) {
+    boolean reads =
+        operation instanceof GroupRequest.ListEffects
+            || operation instanceof GroupRequest.ShowEffect;
+    Consumer<GroupReply> then = reads ? caller : gate.onceArchived(caller);
     switch (operation) {
+      case GroupRequest.SetDetached(boolean detached) -> {
+        gate.setDetached(detached);
+        decided(detached ? "detached the archive" : "attached the archive", List.of(), then);
+      }
       case GroupRequest.ListEffects list -> list(list, then);
       case GroupRequest.ShowEffect show -> show(show.id(), then);
       case GroupRequest.EffectChange change -> fetchAndChange(change, then);

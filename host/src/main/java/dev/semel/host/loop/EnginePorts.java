@@ -1,5 +1,6 @@
 package dev.semel.host.loop;
 
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Sender;
@@ -19,7 +20,8 @@ record EnginePorts(
     Executor readers,
     GroupExecutor executor,
     Sender sender,
-    GroupRoom room)
+    GroupRoom room,
+    Supplier<ArchiveProgress> archiveProgress)
     implements PrimaryPorts {
   private static final Logger LOG = LoggerFactory.getLogger(EnginePorts.class);
 
@@ -60,6 +62,11 @@ record EnginePorts(
   @Override
   public DiskRoom diskRoom() {
     return room.disk();
+  }
+
+  @Override
+  public ArchiveProgress archive() {
+    return archiveProgress.get();
   }
 
   @Override

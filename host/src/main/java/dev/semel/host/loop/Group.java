@@ -9,6 +9,7 @@ import dev.semel.host.runtime.StoreQueue;
 import dev.semel.host.snapshot.SnapshotReceiver;
 import dev.semel.host.snapshot.SnapshotSource;
 import dev.semel.host.snapshot.Snapshots;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.SnapshotMessage;
@@ -88,6 +89,9 @@ public final class Group
   private long invitedUntilNanos;
 
   private volatile @Nullable GroupStatus status;
+
+  /** Null unless the group is led here, and has to do with an archive. */
+  volatile ArchiveStatus.@Nullable Report archiveReport;
 
   Group(
       int number,
@@ -320,14 +324,18 @@ public final class Group
       return CompletableFuture.completedFuture(() -> {});
     }
     return checkpoints.begin(
-        replica.replica, replacingStore, reached -> onCheckpoint(replica, reached));
+        replica.replica,
+        replacingStore ? 0 : replica.archive.checkpointLimit(),
+        reached -> onCheckpoint(replica, reached));
   }
 
   private void onCheckpoint(HostedReplica replica, Checkpoint reached) {
     if (replica.equals(held)) {
+      replica.archive.onCheckpoint(reached.op());
       replica.onCheckpoint(reached);
       long snapshotOp = snapshotSource.oldestOp(replica.replica.log().baseOp());
-      retention.trim(number, replica.replica, snapshotOp, cluster.health());
+      retention.trim(
+          number, replica.replica, snapshotOp, replica.archive.neededOp(), cluster.health());
     }
   }
 
@@ -367,6 +375,7 @@ public final class Group
   @Override
   public void report() {
     demand.measure(executor.loop().nanoTime(), servingNode() == cluster.self.node());
+    archiveReport = held == null ? null : held.archiveReport();
     boolean fetching = receiver != null || arriving != null;
     if (held != null) {
       status = held.status(fetching);

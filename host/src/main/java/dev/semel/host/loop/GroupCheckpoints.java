@@ -24,14 +24,13 @@ record GroupCheckpoints(
     Engine engine,
     LongAdder carriedOverBytes) {
   /**
-   * Writes the committed entries to the store, unless that is being replaced, and appends the
-   * others to the log again. The result calls {@code onStored} if there is a new checkpoint.
+   * Writes the committed entries through {@code limitOp} to the store, and appends the others to
+   * the log again. The result calls {@code onStored} if there is a new checkpoint.
    */
-  CompletableFuture<Runnable> begin(
-      Replica replica, boolean replacingStore, Consumer<Checkpoint> onStored) {
+  CompletableFuture<Runnable> begin(Replica replica, long limitOp, Consumer<Checkpoint> onStored) {
     ReplicaLog log = replica.log();
     Checkpoint from = log.checkpoint();
-    long cut = replacingStore ? from.op() : Math.min(log.commit(), log.durableOp());
+    long cut = Math.clamp(limitOp, from.op(), Math.min(log.commit(), log.durableOp()));
     for (Entry entry : log.between(cut, log.lastOp())) {
       executor.write(new Appended(number, entry, cut), _ -> {});
       if (entry.op() > log.commit()) {

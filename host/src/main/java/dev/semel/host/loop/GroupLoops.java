@@ -1,12 +1,14 @@
 package dev.semel.host.loop;
 
 import dev.semel.engine.Engine;
+import dev.semel.host.archive.Archiver;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.HostSettings;
 import dev.semel.host.runtime.Lifecycle;
 import dev.semel.host.runtime.LogRetention;
 import dev.semel.host.runtime.TimedTasks;
 import dev.semel.host.snapshot.Snapshots;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
 import dev.semel.host.wire.FrameSender;
@@ -19,11 +21,14 @@ import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's groups and the event loops that they run on. Any thread may call it.
@@ -59,6 +64,7 @@ public final class GroupLoops {
       Executor writers,
       TimedTasks readers,
       Engine engine,
+      @Nullable Archiver archiver,
       Lifecycle lifecycle,
       HostSettings settings,
       HostPorts ports,
@@ -90,6 +96,7 @@ public final class GroupLoops {
               provenance,
               cluster,
               engine,
+              archiver,
               readers,
               log::plainPosition,
               settings.replica(),
@@ -293,6 +300,10 @@ public final class GroupLoops {
       }
     }
     return all;
+  }
+
+  public List<ArchiveStatus.Report> archiveReports() {
+    return Stream.of(groups).map(group -> group.archiveReport).filter(Objects::nonNull).toList();
   }
 
   /** Closes every group, which answers the requests that still wait. The host has ended. */

@@ -6,14 +6,18 @@ import dev.semel.base.Interval;
 import dev.semel.engine.Engine;
 import dev.semel.engine.GroupEngine;
 import dev.semel.engine.RequestQueue;
+import dev.semel.host.archive.Archiver;
+import dev.semel.host.archive.GroupArchiver;
 import dev.semel.host.membership.ReconfigurationCooldown;
 import dev.semel.host.membership.ReconfigurationPlanner;
 import dev.semel.host.port.HostListener;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.runtime.TimedTasks;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.ClusterHealth;
 import dev.semel.host.status.GroupStatus;
 import dev.semel.host.status.KnownCluster;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Urgency;
 import dev.semel.primary.report.PrimaryReport;
@@ -63,6 +67,7 @@ public final class HostedReplica {
   }
 
   final Replica replica;
+  final GroupArchiver archive;
   private final Owner owner;
   private final int group;
   private final GroupExecutor executor;
@@ -108,6 +113,7 @@ public final class HostedReplica {
       Provenance provenance,
       KnownCluster cluster,
       Engine engines,
+      @Nullable Archiver archiver,
       TimedTasks readers,
       LongSupplier logPosition,
       ReplicaSettings settings,
@@ -122,7 +128,14 @@ public final class HostedReplica {
     calls = new GroupCalls(executor);
     room = new GroupRoom(logPosition);
     enginePorts =
-        new EnginePorts(ports.log().nanoTime(), ports.wallMillis(), readers, executor, calls, room);
+        new EnginePorts(
+            ports.log().nanoTime(),
+            ports.wallMillis(),
+            readers,
+            executor,
+            calls,
+            room,
+            this::archiveProgress);
     prewarmer =
         new Prewarmer(
             () -> engines.newRecoveredState(readers.watch(store.rows(group)), enginePorts),
@@ -137,6 +150,22 @@ public final class HostedReplica {
             executor.random.nextLong(),
             settings,
             new ReplicaPorts(executor, cluster, store, logPosition, this::onDurable));
+    archive = new GroupArchiver(archiver, cluster.id, executor, replica, this::onArchived);
+  }
+
+  private ArchiveProgress archiveProgress() {
+    return archive.progress();
+  }
+
+  ArchiveStatus.@Nullable Report archiveReport() {
+    return engine == null ? null : archive.report(engine);
+  }
+
+  private void onArchived() {
+    if (engine != null) {
+      onLeadProgressed(engine);
+      afterStep();
+    }
   }
 
   void submit(GroupRequest request, Consumer<GroupReply> then) {
@@ -247,6 +276,7 @@ public final class HostedReplica {
     }
     Primary primaryRole = replica.primaryRole();
     if (engine != null && primaryRole != null) {
+      archive.tick(engine);
       engine.tick();
       if (membershipReviews.take(executor.nanos()) && primaryRole.isServing()) {
         room.renew(cluster.health(), replica.members());
@@ -360,6 +390,7 @@ public final class HostedReplica {
   }
 
   private void onLeadProgressed(GroupEngine running) {
+    archive.offer(running);
     running.onProgress();
     if (running.needsPromptTicks()) {
       executor.wake();
@@ -396,6 +427,7 @@ public final class HostedReplica {
     engine = null;
     if (ending != null) {
       ending.close();
+      archive.withdraw();
       calls.dropListeners();
     }
     redirectHeld();

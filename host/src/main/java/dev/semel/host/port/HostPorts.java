@@ -6,6 +6,7 @@ import dev.semel.storage.wal.SharedLog;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads, network, disk and clocks that a host is given. The host closes none of them.
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
  * @param copiers for reading and storing snapshots, so that no chunk waits for a checkpoint
  * @param log its clock and its randomness serve the whole host
  * @param cpuNanos the processor time that the whole process has used
+ * @param archive null if the node has none
  */
 public record HostPorts(
     List<WorkerLoop> loops,
@@ -33,4 +35,5 @@ public record HostPorts(
     StateStore store,
     LongSupplier wallMillis,
     LongSupplier cpuNanos,
+    @Nullable ArchivePorts archive,
     HostListener listener) {}

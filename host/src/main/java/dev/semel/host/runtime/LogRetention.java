@@ -26,8 +26,10 @@ public final class LogRetention {
    * not fit in the budget.
    *
    * @param snapshotOp the op of the oldest snapshot that the replica is sending
+   * @param archiveOp the op after which the archive may need entries
    */
-  public void trim(int group, Replica replica, long snapshotOp, ClusterHealth clusterHealth) {
+  public void trim(
+      int group, Replica replica, long snapshotOp, long archiveOp, ClusterHealth clusterHealth) {
     ReplicaLog log = replica.log();
     Primary primary = replica.primaryRole();
     long awaitedOp = snapshotOp;
@@ -47,6 +49,9 @@ public final class LogRetention {
     // The rest is kept for members that are catching up.
     if (mayBeNeeded && tryHold(group, log.spareBytesAfter(log.baseOp()), budgetBytes / 2)) {
       op = log.baseOp();
+    } else if (archiveOp < wantedOp
+        && tryHold(group, log.spareBytesAfter(archiveOp), budgetBytes / 2)) {
+      op = archiveOp;
     } else if (tryHold(group, log.spareBytesAfter(wantedOp), budgetBytes / 4 * 3)) {
       op = wantedOp;
     } else if (tryHold(group, log.spareBytesAfter(awaitedOp), budgetBytes)) {

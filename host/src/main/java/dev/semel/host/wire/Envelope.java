@@ -20,7 +20,9 @@ public record Envelope(Kind kind, int fromNode, DurablePosition position, long t
     /** Any number of pairs: a group, and a replica's message. */
     REPLICATION,
     /** A group, and one {@link SnapshotMessage}. */
-    SNAPSHOT
+    SNAPSHOT,
+    /** One {@link ArchiveNews}. */
+    ARCHIVE
   }
 
   /** The size is fixed, so that a frame can be filled before its envelope is known. */

@@ -31,7 +31,7 @@ public final class ClosedReports {
   private int inFlight;
   private long dueNanos;
 
-  /** Ranges that were closed at {@link #closedAtOp}, to be reported once that has committed. */
+  /** Ranges that were closed at {@link #closedAtOp}, to be reported once that may leave. */
   private List<Range> closed = List.of();
 
   private long closedAtOp;
@@ -84,7 +84,7 @@ public final class ClosedReports {
         reportedNanos = nowNanos;
       }
     }
-    if (closed.isEmpty() || !log.isCommitted(closedAtOp)) {
+    if (closed.isEmpty() || !log.mayLeave(closedAtOp)) {
       return;
     }
     send(excused.outside(closed), /* accepted= */ true, replies);

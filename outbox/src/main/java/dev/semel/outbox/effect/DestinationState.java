@@ -114,7 +114,7 @@ public final class DestinationState {
    * count here, because it stops only effects.
    */
   public boolean allowsCalls() {
-    return !holds().stop(Hold.Scope.ALL_BUT_FENCES) && log.isCommitted(recordOp);
+    return !holds().stop(Hold.Scope.ALL_BUT_FENCES) && log.mayLeave(recordOp);
   }
 
   /**

@@ -3,7 +3,7 @@ package dev.semel.outbox.schedule;
 import dev.semel.base.Invariant;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Stage;
-import dev.semel.vsr.port.PrimaryLog;
+import dev.semel.primary.state.DecisionLog;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -32,13 +32,13 @@ public final class ReadyQueues {
   private static final int FEW_OLD = 512;
   private static final int FEW_RETRIES = 64;
 
-  private final PrimaryLog log;
+  private final DecisionLog log;
   private final Drain drain;
 
-  /** Emitted in this view, in order of sequence, and not yet known to have committed. */
+  /** Emitted in this view, in order of sequence, and not yet known to be committed and archived. */
   private final ArrayDeque<OpenEffect> emitted = new ArrayDeque<>();
 
-  /** The same, once they have. */
+  /** The same, once they are. */
   private final ArrayDeque<OpenEffect> fresh = new ArrayDeque<>();
 
   /** Inherited, loaded from the store, or held up. */
@@ -53,10 +53,16 @@ public final class ReadyQueues {
   /** Whether the old effects are part of a backlog. They remain so until none is left. */
   private boolean backlog;
 
+  /** Effects from a sequence on that were spilled unarchived. They come back without their ops. */
+  private record Unarchived(long fromSequence, long lastOp) {}
+
+  /** The first stays as it is, so that it is reached however far the archive lags. */
+  private final ArrayDeque<Unarchived> unarchived = new ArrayDeque<>();
+
   private int size;
   private int turn;
 
-  public ReadyQueues(PrimaryLog log, Drain drain) {
+  public ReadyQueues(DecisionLog log, Drain drain) {
     this.log = log;
     this.drain = drain;
   }
@@ -121,7 +127,7 @@ public final class ReadyQueues {
 
   /** Whether a new effect has committed and waits for its first call. */
   public boolean hasFresh() {
-    while (isCommitted(emitted.peek())) {
+    while (mayLeave(emitted.peek())) {
       fresh.add(emitted.remove());
     }
     return !fresh.isEmpty();
@@ -202,15 +208,20 @@ public final class ReadyQueues {
   }
 
   private boolean isDue(KeyTurns queue) {
-    return isCommitted(queue.peek()) && (!isPaced(queue) || drain.hasCredit());
+    return mayLeave(queue.peek()) && (!isPaced(queue) || drain.hasCredit());
   }
 
   private boolean isPaced(KeyTurns queue) {
     return queue.equals(old) ? backlog : retryCount() > FEW_RETRIES;
   }
 
-  private boolean isCommitted(@Nullable OpenEffect effect) {
-    return effect != null && effect.op <= log.commit();
+  private boolean mayLeave(@Nullable OpenEffect effect) {
+    while (!unarchived.isEmpty() && log.mayLeave(unarchived.getFirst().lastOp())) {
+      unarchived.removeFirst();
+    }
+    return effect != null
+        && log.mayLeave(effect.op)
+        && (unarchived.isEmpty() || effect.sequence < unarchived.getFirst().fromSequence());
   }
 
   /** Removes an effect from whichever queue holds it. */
@@ -230,6 +241,16 @@ public final class ReadyQueues {
     while (hasFresh() && fresh.size() + emitted.size() > keep && spill.test(fresh.getFirst())) {
       fresh.remove();
       size--;
+    }
+    Unarchived spilled = unarchived.size() > 1 ? unarchived.removeLast() : null;
+    while (emitted.size() > keep && spill.test(emitted.getFirst())) {
+      OpenEffect effect = emitted.remove();
+      spilled =
+          new Unarchived(spilled == null ? effect.sequence : spilled.fromSequence(), effect.op);
+      size--;
+    }
+    if (spilled != null) {
+      unarchived.add(spilled);
     }
   }
 

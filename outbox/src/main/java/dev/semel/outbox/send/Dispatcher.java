@@ -141,7 +141,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
 
   /** Whether an effect or a mark has committed and waits for its call. */
   public boolean hasCommitted() {
-    return ready.hasCommitted() || (isMarking() && log.isCommitted(marking.getFirst().op));
+    return ready.hasCommitted() || (isMarking() && log.mayLeave(marking.getFirst().op));
   }
 
   /** Whether effects must be chosen among, for want of concurrency or after failures. */
@@ -167,7 +167,7 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
     if (nowNanos - heldUntilNanos < 0) {
       return;
     }
-    while (isMarking() && log.isCommitted(marking.getFirst().op) && hasRoomForCall()) {
+    while (isMarking() && log.mayLeave(marking.getFirst().op) && hasRoomForCall()) {
       send(takeMarked(), nowNanos);
     }
     for (int started = 1; ready.size() > 0 && hasRoomForCall() && startNext(nowNanos); started++) {

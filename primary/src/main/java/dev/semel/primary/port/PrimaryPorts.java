@@ -31,6 +31,10 @@ public interface PrimaryPorts {
 
   Sender sender();
 
+  default ArchiveProgress archive() {
+    return ArchiveProgress.NONE;
+  }
+
   /** Something that an operator should read in the node's log: an alarm, or a handler's failure. */
   void warn(String message, @Nullable Throwable cause);
 }

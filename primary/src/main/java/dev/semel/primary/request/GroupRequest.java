@@ -76,6 +76,9 @@ public sealed interface GroupRequest {
   /** Stops or restarts this group's calls to a destination. An alarm stays as it is. */
   record SetPaused(String destination, boolean paused) implements Operation {}
 
+  /** Lets this group's effects go on without the archive, or undoes that. */
+  record SetDetached(boolean detached) implements Operation {}
+
   /**
    * Takes a halted destination's receiver as it is now, at the risk that actions are lost or
    * repeated. A destination that is not halted is left alone.

@@ -77,6 +77,12 @@ public final class DecisionLog {
 
   private boolean entryOpen;
 
+  /** Whether the open entry holds more than the clock, and the last sealed one that did. */
+  private boolean entryDecides;
+
+  private long decidedOp;
+  private long leavingOp = Long.MAX_VALUE;
+
   /** The most urgent request for a flush since the last one, or null if there was none. */
   private @Nullable Urgency requested;
 
@@ -97,6 +103,7 @@ public final class DecisionLog {
       GroupClock clock,
       GroupMetadata metadata) {
     this.primaryLog = primaryLog;
+    this.decidedOp = primaryLog.lastOp();
     this.ports = ports;
     this.limits = limits;
     this.counters = counters;
@@ -120,6 +127,7 @@ public final class DecisionLog {
   public EntryWriter entry() {
     Invariant.check(!stopped, "nothing is decided after a primary has stopped");
     entryOpen = true;
+    entryDecides = true;
     requestWork(writer.size() >= PROMPT_ENTRY_BYTES ? Urgency.PROMPT : Urgency.LAZY);
     return writer;
   }
@@ -159,6 +167,25 @@ public final class DecisionLog {
 
   public boolean isCommitted(long op) {
     return op <= primaryLog.commit();
+  }
+
+  long committedOp() {
+    return primaryLog.commit();
+  }
+
+  /** The last entry that does more than log the clock. */
+  public long decidedOp() {
+    return decidedOp;
+  }
+
+  /** Whether a call may reveal the decisions through this op: they are committed and archived. */
+  public boolean mayLeave(long op) {
+    return Math.min(op, decidedOp) <= leavingOp && isCommitted(op);
+  }
+
+  /** From the {@link ArchiveGate}. */
+  void letLeaveThrough(long op) {
+    leavingOp = op;
   }
 
   /** See {@link PrimaryLog#requestJumpAbove}. */
@@ -252,6 +279,7 @@ public final class DecisionLog {
       periodStartOp = tipOp();
       if (idle) {
         entry();
+        entryDecides = false;
       }
     }
   }
@@ -284,6 +312,7 @@ public final class DecisionLog {
     long op = tipOp();
     if (entryOpen) {
       entryOpen = false;
+      decidedOp = entryDecides ? op : decidedOp;
       dictionaries.beforeSeal(writer);
       int plainBytes = writer.size();
       byte[] body = writer.seal(ports.wallMillis(), clock.millis(), clock.advanceWatermark());

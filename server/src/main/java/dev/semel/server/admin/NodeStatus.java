@@ -3,6 +3,7 @@ package dev.semel.server.admin;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.map.ClusterMap;
@@ -11,6 +12,7 @@ import dev.semel.vsr.log.Divergence;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +44,15 @@ public record NodeStatus(
     List<Group> groups,
     NodeHealth condition,
     Counters counters,
+    ArchiveStatus archive,
     List<String> warnings,
     int barredHandlers,
     int handlersBarredOnEveryKey) {
+
+  /** A node of an earlier release says nothing of an archive. */
+  public NodeStatus {
+    archive = Objects.requireNonNullElse(archive, ArchiveStatus.NONE);
+  }
 
   /**
    * Why no client should be sent here, if none should. One group with a primary is enough, or a

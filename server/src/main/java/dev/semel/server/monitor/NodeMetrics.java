@@ -1,5 +1,6 @@
 package dev.semel.server.monitor;
 
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.Counters;
 import dev.semel.primary.report.DestinationReport;
@@ -110,6 +111,7 @@ final class NodeMetrics implements MultiCollector {
     List<MetricSnapshot> all = new ArrayList<>(node(now));
     all.addAll(groups(now, led, primaries));
     all.addAll(destinations(primaries));
+    all.addAll(archive(now.archive()));
     all.add(events());
     return new MetricSnapshots(all);
   }
@@ -139,6 +141,30 @@ final class NodeMetrics implements MultiCollector {
         counter("peer_dropped_frames", "Frames that could not be sent.", used.peerFramesDropped()),
         counter("view_changes", "View changes that its replicas entered.", used.viewChanges()),
         counter("hand_overs", "Planned changes of primary that it made.", used.handOvers()));
+  }
+
+  private static List<MetricSnapshot> archive(ArchiveStatus archive) {
+    Map<String, Long> states = new HashMap<>();
+    archive
+        .groups()
+        .forEach((state, count) -> states.put(state.name().toLowerCase(Locale.ROOT), (long) count));
+    return List.of(
+        flag(
+            "archive_failing",
+            "1 while an upload or a pruning fails.",
+            archive.error() != null || archive.upkeepError() != null),
+        flag("archive_sealed", "1 once a restore has taken over.", archive.sealed()),
+        gauge(
+            "archive_lag_seconds",
+            "How long a decision has waited for the archive.",
+            archive.lagMillis() / 1000),
+        gauges(
+            "archive_groups",
+            "Groups led here, by how they stand with the archive.",
+            "state",
+            states),
+        counter("archive_uploaded_bytes", "Bytes of entries uploaded.", archive.uploadedBytes()),
+        counter("archive_uploaded_objects", "Segments uploaded.", archive.uploadedObjects()));
   }
 
   private static List<MetricSnapshot> groups(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.server.map.Address;
 import dev.semel.server.map.ClusterMap;
@@ -175,6 +176,7 @@ class ClusterStatusTest {
             held,
             health,
             null,
+            ArchiveStatus.NONE,
             List.of(),
             0,
             0));

@@ -1,6 +1,7 @@
 package dev.semel.simulator.cluster;
 
 import dev.semel.base.ByteReader;
+import dev.semel.host.wire.ArchiveNews;
 import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.host.wire.SnapshotMessage;
@@ -28,6 +29,7 @@ public final class FrameInspector {
     while (in.hasMore()) {
       parts.add(
           switch (kind) {
+            case ARCHIVE -> new Part(-1, ArchiveNews.readFrom(in));
             case HEARTBEAT -> new Part(-1, Heartbeat.readFrom(in));
             case REPLICATION -> new Part(in.varint32(), MessageCodec.read(in));
             case SNAPSHOT -> new Part(in.varint32(), SnapshotMessage.readFrom(in));

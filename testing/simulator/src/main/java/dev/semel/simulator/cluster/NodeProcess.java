@@ -256,6 +256,7 @@ public final class NodeProcess {
                         new Event.Stored(node, group, checkpoint, image, snapshot))),
         machine::wallMillis,
         fakeProcess::cpuNanos,
+        null,
         listener);
   }
 

@@ -1,0 +1,70 @@
+package dev.semel.backup.layout;
+
+import dev.semel.backup.layout.HistoryManifest.Span;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Deletes what no restore to a recent time needs. Several nodes may do so at once. */
+public final class Retention {
+  /** A reader that has just listed the latest manifest must still find it. */
+  private static final int SPARE_MANIFESTS = 8;
+
+  private Retention() {}
+
+  /**
+   * Stores a manifest, and deletes what it leaves out. Each group keeps its last checkpoint from
+   * before the cut-off and all that follows, and so always its latest, whatever the clocks say.
+   */
+  public static void prune(
+      ArchivedHistory history,
+      HistoryManifest.Description description,
+      long wallMillis,
+      long cutOffMillis)
+      throws IOException {
+    HistoryManifest whole = history.nextManifest(description, wallMillis);
+    long[] firstOps = new long[description.groups()];
+    Map<Integer, ArchivedCheckpoint> firsts = new TreeMap<>();
+    List<Span> checkpoints = new ArrayList<>(whole.checkpoints());
+    for (int group = 0; group < firstOps.length; group++) {
+      Span kept = checkpoints.get(group);
+      if (kept.last() > 0) {
+        Series<ArchivedCheckpoint> series = history.checkpoints(group).series();
+        ArchivedCheckpoint first =
+            series.get(
+                series.search(kept.first() + 1, kept.last(), it -> it.wallMillis() > cutOffMillis)
+                    - 1);
+        firsts.put(group, first);
+        firstOps[group] = first.op();
+        checkpoints.set(group, new Span(first.number(), kept.last()));
+      }
+    }
+    Predicate<StreamSegment> needed =
+        segment ->
+            segment.marks().stream().anyMatch(mark -> mark.lastOp() > firstOps[mark.group()]);
+    Map<Integer, Span> streams = new TreeMap<>();
+    for (int node : whole.streams().keySet()) {
+      Span kept = whole.stream(node);
+      // The last two stay, since they may be the stream's final marks and its seal.
+      streams.put(
+          node,
+          new Span(
+              history.stream(node).search(kept.first(), kept.last() - 2, needed), kept.last()));
+    }
+    if (history.isSealed()
+        || !history.publish(
+            new HistoryManifest(whole.number(), wallMillis, description, streams, checkpoints))) {
+      return;
+    }
+    for (Map.Entry<Integer, Span> stream : streams.entrySet()) {
+      history.stream(stream.getKey()).deleteBefore(stream.getValue().first());
+    }
+    for (Map.Entry<Integer, ArchivedCheckpoint> first : firsts.entrySet()) {
+      history.checkpoints(first.getKey()).deleteBefore(first.getValue());
+    }
+    history.manifests().deleteBefore(whole.number() - SPARE_MANIFESTS);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.semel.host.archive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.Retention;
+import dev.semel.base.Interval;
+import dev.semel.format.Attachment;
+import dev.semel.format.GroupMetadata;
+import dev.semel.host.port.ArchivePorts;
+import dev.semel.host.port.HostPorts;
+import dev.semel.host.status.KnownCluster;
+import dev.semel.host.wire.ArchiveNews.Reached;
+import dev.semel.storage.StateStore;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Uploads checkpoints, and prunes the archive. It lives on the control loop. */
+final class ArchiveUpkeep {
+  private static final int UPLOADS_AT_ONCE = ArchivePorts.WORKERS - 3;
+
+  /** Each group has this many checkpoints in a retention, so that little older data is kept. */
+  private static final int CHECKPOINTS_A_RETENTION = 8;
+
+  private static final long LONGEST_PRUNE_PAUSE_MILLIS = 600_000;
+  private static final long RETRY_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * A replica's word that its store has reached an op.
+   *
+   * @param neededOp a checkpoint at this op or later must bridge a gap; or -1
+   * @param bytesAnOp the size of its recent entries
+   */
+  record Candidate(int group, long op, long neededOp, long bytesAnOp) {}
+
+  /** What decides when a group's next checkpoint is due. */
+  private record Latest(Reached reached, long wallMillis, long uploadedBytes) {
+    static Latest of(int group, ArchivedCheckpoint stored) {
+      return new Latest(
+          new Reached(group, stored.op(), stored.checkpoint().view()),
+          stored.wallMillis(),
+          stored.parts().stream()
+              .filter(part -> part.owner() == stored.number())
+              .mapToLong(ArchivedCheckpoint.Part::bytes)
+              .sum());
+    }
+  }
+
+  private final KnownCluster cluster;
+  private final ArchivePorts ports;
+  private final ArchivedHistory history;
+  private final ArchiveTasks tasks;
+  private final StateStore store;
+  private final LongSupplier wallMillis;
+  private final long periodMillis;
+  private final Interval prunes;
+
+  private final Map<Integer, Latest> latest = new HashMap<>();
+  private final LinkedHashMap<Integer, Candidate> waiting = new LinkedHashMap<>();
+  private final Set<Integer> uploading = new HashSet<>();
+  private boolean pruning;
+  private volatile @Nullable String uploadError;
+  private volatile @Nullable String pruneError;
+
+  ArchiveUpkeep(
+      KnownCluster cluster,
+      ArchivePorts ports,
+      ArchivedHistory history,
+      ArchiveTasks tasks,
+      HostPorts host) {
+    this.cluster = cluster;
+    this.ports = ports;
+    this.history = history;
+    this.tasks = tasks;
+    store = host.store();
+    wallMillis = host.wallMillis();
+    periodMillis = ports.retention().toMillis() / CHECKPOINTS_A_RETENTION;
+    prunes = new Interval(MILLISECONDS.toNanos(Math.min(periodMillis, LONGEST_PRUNE_PAUSE_MILLIS)));
+  }
+
+  /** From any thread. */
+  @Nullable String error() {
+    return uploadError == null && cluster.leadsHere(0) ? pruneError : uploadError;
+  }
+
+  void consider(Candidate candidate, KnownArchive archive) {
+    if (candidate.neededOp() >= 0) {
+      waiting.putFirst(candidate.group(), candidate);
+    } else if (isDue(candidate, latest.get(candidate.group()))) {
+      waiting.putIfAbsent(candidate.group(), candidate);
+    }
+    startUploads(archive);
+  }
+
+  void pruneIfDue(long nowNanos) {
+    if (cluster.leadsHere(0) && !pruning && prunes.take(nowNanos)) {
+      pruning = true;
+      long now = wallMillis.getAsLong();
+      tasks.run(
+          () -> {
+            Retention.prune(
+                history,
+                ports.describer().describe(history, cluster.groupCount()),
+                now,
+                now - ports.retention().toMillis());
+            return true;
+          },
+          _ -> {
+            pruning = false;
+            pruneError = null;
+          },
+          failure -> {
+            pruneError = ArchiveTasks.reason(failure);
+            prunes.expedite();
+            tasks.loop().schedule(5 * RETRY_NANOS, () -> pruning = false);
+          });
+    }
+  }
+
+  /** A large checkpoint waits for as much log, so checkpoints at most double what is uploaded. */
+  private boolean isDue(Candidate candidate, @Nullable Latest last) {
+    if (last == null || candidate.neededOp() >= 0) {
+      return last == null || last.reached().op() < candidate.neededOp();
+    }
+    long ops = candidate.op() - last.reached().op();
+    return ops * candidate.bytesAnOp() >= Math.max(ports.checkpointBytes(), last.uploadedBytes())
+        || (ops > 0 && Math.abs(wallMillis.getAsLong() - last.wallMillis()) >= periodMillis);
+  }
+
+  private void startUploads(KnownArchive archive) {
+    while (uploading.size() < UPLOADS_AT_ONCE && !waiting.isEmpty()) {
+      Candidate candidate = waiting.pollFirstEntry().getValue();
+      int group = candidate.group();
+      Runnable next =
+          () -> {
+            uploading.remove(group);
+            startUploads(archive);
+          };
+      if (uploading.add(group)) {
+        tasks.run(
+            () -> upload(candidate, archive.id),
+            stored -> {
+              uploadError = null;
+              stored.ifPresent(it -> latest.put(group, it));
+              stored.ifPresent(it -> archive.learn(it.reached()));
+              next.run();
+            },
+            failure -> {
+              uploadError = ArchiveTasks.reason(failure);
+              tasks
+                  .loop()
+                  .schedule(
+                      RETRY_NANOS,
+                      () -> {
+                        waiting.putIfAbsent(group, candidate);
+                        next.run();
+                      });
+            });
+      }
+    }
+  }
+
+  /** On a worker. Another node may have uploaded a checkpoint since this one last looked. */
+  private Optional<Latest> upload(Candidate candidate, long archiveId) throws IOException {
+    int group = candidate.group();
+    if (ports.archive().id() != archiveId || history.isSealed()) {
+      return Optional.empty();
+    }
+    CheckpointShelf shelf = history.checkpoints(group);
+    Optional<Latest> last =
+        Optional.ofNullable(shelf.series().latest()).map(it -> Latest.of(group, it));
+    if (!isDue(candidate, last.orElse(null))) {
+      return last;
+    }
+    try (StateStore.Snapshot snapshot =
+        store.openSnapshot(group, StateStore.noInventory(), false)) {
+      if (snapshot == null) {
+        return last;
+      }
+      // These rows may be later than the snapshot, which can only make it count as incomplete.
+      Attachment attachment = Attachment.of(GroupMetadata.read(store.rows(group)).fields());
+      return Optional.of(
+          Latest.of(
+              group,
+              shelf.upload(
+                  snapshot,
+                  wallMillis.getAsLong(),
+                  attachment.waitsFromOp(cluster.id, archiveId))));
+    }
+  }
+}

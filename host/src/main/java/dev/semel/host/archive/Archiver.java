@@ -1,0 +1,145 @@
+package dev.semel.host.archive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.base.ByteWriter;
+import dev.semel.host.port.ArchivePorts;
+import dev.semel.host.port.HostPorts;
+import dev.semel.host.port.Loop;
+import dev.semel.host.port.Network;
+import dev.semel.host.runtime.Lifecycle;
+import dev.semel.host.status.ArchiveStatus;
+import dev.semel.host.status.ClusterHealth;
+import dev.semel.host.status.KnownCluster;
+import dev.semel.host.wire.ArchiveNews;
+import dev.semel.host.wire.Envelope;
+import dev.semel.host.wire.FrameSender;
+import dev.semel.primary.port.ArchiveProgress.Use;
+import dev.semel.vsr.log.Member;
+import dev.semel.vsr.log.Members;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A node's dealings with its archive. Any thread may call it. */
+public final class Archiver {
+  private static final long NEWS_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A peer whose news are older may have been started again with other settings. */
+  private static final long NEWS_LIFE_NANOS = 4 * NEWS_NANOS;
+
+  private record Heard(long archive, long nanos) {}
+
+  private final KnownCluster cluster;
+  private final FrameSender frames;
+  private final Loop loop;
+  private final LongSupplier nanoTime;
+  private final ArchivePorts ports;
+  private final ArchiveUpkeep upkeep;
+  private final Map<Integer, Heard> peers = new ConcurrentHashMap<>();
+  final StreamUploader stream;
+
+  /** Runs {@code onSealed} if it finds that a restore has taken over. */
+  public Archiver(
+      KnownCluster cluster,
+      FrameSender frames,
+      Lifecycle lifecycle,
+      HostPorts host,
+      ArchivePorts ports,
+      RandomGenerator random,
+      Runnable onSealed) {
+    this.cluster = cluster;
+    this.frames = frames;
+    this.ports = ports;
+    loop = lifecycle.bindLoop(host.control());
+    nanoTime = host.log().nanoTime();
+    ArchiveTasks tasks = new ArchiveTasks(lifecycle.bind(ports.workers()), loop);
+    ArchivedHistory history = ports.archive().history(HexFormat.of().toHexDigits(cluster.id, 12));
+    stream = new StreamUploader(cluster, ports, history, tasks, host, random, onSealed);
+    upkeep = new ArchiveUpkeep(cluster, ports, history, tasks, host);
+  }
+
+  public void start() {
+    loop.execute(stream::start);
+    loop.execute(this::tick);
+  }
+
+  public void onNews(int node, ArchiveNews news) {
+    peers.put(node, new Heard(news.archive(), nanoTime.getAsLong()));
+    KnownArchive known = stream.known();
+    if (known != null && known.id == news.archive()) {
+      loop.execute(() -> news.groups().forEach(known::learn));
+    }
+  }
+
+  public ArchiveStatus status() {
+    return new ArchiveStatus(
+        ports.url(),
+        stream.error(),
+        upkeep.error(),
+        false,
+        0,
+        Map.of(),
+        stream.bytes.sum(),
+        stream.objects.sum());
+  }
+
+  Use use() {
+    return ports.effectsWait() ? Use.EFFECTS_WAIT : Use.EFFECTS_GO_ON;
+  }
+
+  /** Whether every member that is up has this archive. */
+  boolean isAgreed(Members members, KnownArchive known) {
+    long nowNanos = nanoTime.getAsLong();
+    for (Member member : cluster.health().upAmong(members)) {
+      Heard heard = peers.get(member.node());
+      if (!member.equals(cluster.self)
+          && (heard == null
+              || heard.archive() != known.id
+              || nowNanos - heard.nanos() > NEWS_LIFE_NANOS)) {
+        return false;
+      }
+    }
+    return cluster.health().hasMajorityUp(members);
+  }
+
+  /** Whether this node uploads a group's regular checkpoints. A backup does, if any is up. */
+  boolean uploadsCheckpoints(int group, Members members, @Nullable Member primary) {
+    List<Member> backups =
+        cluster.health().upAmong(members).stream().filter(it -> !it.equals(primary)).toList();
+    return primary != null
+        && (backups.isEmpty() || backups.get(group % backups.size()).equals(cluster.self));
+  }
+
+  void consider(ArchiveUpkeep.Candidate candidate, KnownArchive known) {
+    loop.execute(() -> upkeep.consider(candidate, known));
+  }
+
+  private void tick() {
+    KnownArchive known = stream.known();
+    if (known != null) {
+      ByteWriter frame = Envelope.newFrame();
+      new ArchiveNews(
+              known.id,
+              IntStream.range(0, cluster.groupCount())
+                  .filter(cluster::leadsHere)
+                  .mapToObj(known::of)
+                  .filter(it -> it.op() >= 0)
+                  .toList())
+          .writeTo(frame);
+      for (ClusterHealth.Node node : cluster.health().up().values()) {
+        if (!node.member().equals(cluster.self)) {
+          frames.send(node.member(), Network.HEARTBEAT_CHANNEL, Envelope.Kind.ARCHIVE, frame);
+        }
+      }
+      upkeep.pruneIfDue(nanoTime.getAsLong());
+    }
+    loop.schedule(NEWS_NANOS, this::tick);
+  }
+}

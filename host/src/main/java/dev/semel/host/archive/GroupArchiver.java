@@ -1,0 +1,291 @@
+package dev.semel.host.archive;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.semel.backup.layout.Mark;
+import dev.semel.base.Interval;
+import dev.semel.engine.GroupEngine;
+import dev.semel.format.Attachment;
+import dev.semel.host.runtime.GroupTasks;
+import dev.semel.host.status.ArchiveStatus;
+import dev.semel.host.status.ArchiveStatus.State;
+import dev.semel.host.wire.ArchiveNews.Reached;
+import dev.semel.primary.port.ArchiveProgress;
+import dev.semel.primary.port.ArchiveProgress.Use;
+import dev.semel.vsr.Replica;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.state.ReplicaLog;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in the archive. It lives on the group's loop.
+ *
+ * <p>A primary offers its committed entries from where the archive is known to end. If those have
+ * left its memory, it goes on from the oldest that it has, and bridges the gap with a checkpoint.
+ * So an outage of any length holds on to no log.
+ */
+public final class GroupArchiver {
+  private static final int FULL_OFFER_BYTES = 2 << 20;
+
+  /** Entries that only log the clock are uploaded once there are this many, a minute's. */
+  private static final int IDLE_ENTRIES = 12;
+
+  /** A checkpoint can always leave this much in the log, which is more than those entries take. */
+  private static final int IDLE_BYTES = 4 << 10;
+
+  /** Beyond that, it leaves at most one part in this many of its entries for the archive. */
+  private static final int PARTS_OF_A_CHECKPOINT = 4;
+
+  private final @Nullable Archiver archiver;
+  private final long cluster;
+  private final int group;
+  private final GroupTasks tasks;
+  private final Replica replica;
+  private final ReplicaLog log;
+  private final Runnable onStored;
+  private final Interval bridges = new Interval(SECONDS.toNanos(1));
+
+  /** The archive in which this replica has stored {@code gapOp < op <= sentOp}. */
+  private @Nullable KnownArchive archive;
+
+  private long gapOp;
+  private long sentOp;
+  private @Nullable Mark offered;
+  private boolean agreed;
+  private long behindSinceNanos = -1;
+  private long behindOp;
+
+  /** The archiver is null on a node with no archive, whose groups may still wait for one. */
+  public GroupArchiver(
+      @Nullable Archiver archiver,
+      long cluster,
+      GroupTasks tasks,
+      Replica replica,
+      Runnable onStored) {
+    this.archiver = archiver;
+    this.cluster = cluster;
+    this.tasks = tasks;
+    this.replica = replica;
+    this.onStored = onStored;
+    group = tasks.group();
+    log = replica.log();
+  }
+
+  public ArchiveProgress progress() {
+    if (archiver == null) {
+      return ArchiveProgress.NONE;
+    }
+    KnownArchive known = known();
+    if (known == null) {
+      return new ArchiveProgress(archiver.use(), 0, false, -1, false, true);
+    }
+    Reached reached = known.of(group);
+    boolean forked = forksAt(reached);
+    return new ArchiveProgress(
+        archiver.use(),
+        known.id,
+        agreed,
+        forked || reached.op() > log.commit() ? -1 : reached.op(),
+        forked,
+        archiver.stream.error() != null);
+  }
+
+  /** Called at each tick of a primary. */
+  public void tick(GroupEngine engine) {
+    KnownArchive known = known();
+    Attachment attachment = engine.attachment();
+    agreed =
+        archiver != null
+            && known != null
+            && attachment != null
+            && attachment.waitsFromOp(cluster, known.id) == 0
+            && archiver.isAgreed(replica.members(), known);
+    offer(engine);
+  }
+
+  /** Offers what a primary has committed, and the archive lacks. */
+  public void offer(GroupEngine engine) {
+    KnownArchive known = known();
+    Attachment attachment = engine.attachment();
+    if (archiver == null || known == null || attachment == null) {
+      return;
+    }
+    Reached reached = known.of(group);
+    boolean forked = forksAt(reached);
+    if (reached.op() > log.commit()
+        || (attachment.holdsEffects() && (forked || !isFor(attachment, known)))) {
+      withdraw();
+      return;
+    }
+    // After a fork that an operator has accepted, only a later checkpoint joins this log.
+    long startOp = Math.max(log.baseOp(), forked ? reached.op() + 1 : reached.op());
+    if (startOp > log.commit()) {
+      return;
+    } else if (sentOp < startOp) {
+      gapOp = startOp;
+      sentOp = startOp;
+      offered = null;
+    }
+    boolean joined = !forked && reached.op() >= gapOp;
+    if (!joined && log.checkpoint().op() >= gapOp && bridges.take(tasks.nanos())) {
+      archiver.consider(new ArchiveUpkeep.Candidate(group, log.checkpoint().op(), gapOp, 0), known);
+    }
+    if (sentOp < Math.min(engine.decidedOp(), log.commit())
+        || log.commit() - sentOp >= IDLE_ENTRIES
+        || (joined && reached.op() < sentOp)) {
+      offerEntries(
+          archiver, known, joined ? null : reached, attachment.waitsFromOp(cluster, known.id));
+    } else {
+      withdraw();
+    }
+  }
+
+  private void offerEntries(
+      Archiver to, KnownArchive known, @Nullable Reached beforeGap, long waitsFromOp) {
+    long last = offered == null ? sentOp : offered.lastOp();
+    while (last < log.commit()
+        && log.bytesThrough(last) - log.bytesThrough(sentOp) < FULL_OFFER_BYTES) {
+      last++;
+    }
+    Reached reached = beforeGap == null ? new Reached(group, last, log.viewAt(last)) : beforeGap;
+    Mark mark =
+        new Mark(
+            group,
+            last,
+            log.commit(),
+            Math.max(0, reached.op()),
+            reached.hash(),
+            waitsFromOp <= log.commit() ? waitsFromOp : 0);
+    if (!mark.equals(offered)) {
+      offered = mark;
+      long afterOp = sentOp;
+      List<Entry> entries = log.between(afterOp, last);
+      long bytes = log.bytesThrough(last) - log.bytesThrough(afterOp);
+      to.stream.offer(
+          group,
+          new StreamUploader.Offer(
+              known,
+              entries,
+              bytes,
+              mark,
+              () -> tasks.execute(() -> onStored(known, afterOp, mark))));
+    }
+  }
+
+  private void onStored(KnownArchive known, long afterOp, Mark mark) {
+    if (known.equals(archive) && afterOp <= sentOp) {
+      sentOp = Math.max(sentOp, mark.lastOp());
+    }
+    offered = null;
+    onStored.run();
+  }
+
+  /** Takes back this replica's offer, as it must when its view has ended. */
+  public void withdraw() {
+    if (archiver != null) {
+      archiver.stream.offer(group, null);
+    }
+    offered = null;
+  }
+
+  /**
+   * Where a checkpoint should end. It leaves the last unarchived entries in the log if they are
+   * few, so that a restart opens no gap.
+   */
+  public long checkpointLimit() {
+    long op = log.commit();
+    long archivedOp = neededOp();
+    if (archivedOp >= op || archivedOp < log.checkpoint().op()) {
+      return op;
+    }
+    long left = log.bytesThrough(op) - log.bytesThrough(archivedOp);
+    long all = log.bytesThrough(op) - log.bytesThrough(log.checkpoint().op());
+    return left <= Math.max(IDLE_BYTES, all / PARTS_OF_A_CHECKPOINT) ? archivedOp : op;
+  }
+
+  /** The op after which the archive may yet need this replica's entries, or more than any. */
+  public long neededOp() {
+    KnownArchive known = known();
+    long op = known == null ? -1 : Math.max(sentOp, known.of(group).op());
+    if (archiver != null && op < 0) {
+      return log.baseOp();
+    }
+    return op < log.baseOp() ? Long.MAX_VALUE : op;
+  }
+
+  /** The store has flushed a checkpoint, which the log has yet to hear of. */
+  public void onCheckpoint(long op) {
+    KnownArchive known = known();
+    long before = log.checkpoint().op();
+    if (archiver != null
+        && known != null
+        && op > before
+        && isArchivedLog(known.of(group))
+        && archiver.uploadsCheckpoints(group, replica.members(), replica.primary())) {
+      long bytesAnOp = (log.bytesThrough(op) - log.bytesThrough(before)) / (op - before);
+      archiver.consider(new ArchiveUpkeep.Candidate(group, op, -1, bytesAnOp), known);
+    }
+  }
+
+  /** Null if the group has nothing to do with any archive. */
+  public ArchiveStatus.@Nullable Report report(GroupEngine engine) {
+    Attachment attachment = engine.attachment();
+    if (attachment == null || (archiver == null && !attachment.holdsEffects())) {
+      return null;
+    }
+    ArchiveProgress progress = progress();
+    if (behindSinceNanos < 0 || progress.archivedOp() >= behindOp) {
+      behindOp = Math.min(engine.decidedOp(), log.commit());
+      behindSinceNanos = tasks.nanos();
+    }
+    return new ArchiveStatus.Report(
+        state(attachment, progress),
+        TimeUnit.NANOSECONDS.toMillis(tasks.nanos() - behindSinceNanos));
+  }
+
+  private State state(Attachment attachment, ArchiveProgress progress) {
+    KnownArchive known = known();
+    if (attachment.mode() == Attachment.Mode.DETACHED) {
+      return State.DETACHED;
+    } else if (!attachment.holdsEffects()) {
+      return progress.use() == Use.EFFECTS_WAIT ? State.ATTACHING : State.UNGATED;
+    } else if (known == null) {
+      return archiver == null ? State.ELSEWHERE : State.HELD;
+    } else if (attachment.archive() != known.id) {
+      return State.ELSEWHERE;
+    } else if (attachment.mode() == Attachment.Mode.FORKED || known.of(group).op() > log.commit()) {
+      return State.FORKED;
+    }
+    return progress.stalled() || progress.archivedOp() < gapOp ? State.HELD : State.ATTACHED;
+  }
+
+  private static boolean isFor(Attachment attachment, KnownArchive known) {
+    return attachment.archive() == known.id && attachment.mode() != Attachment.Mode.FORKED;
+  }
+
+  /** Whether the archive is proved to hold this log, and not one that the group has lost. */
+  private boolean isArchivedLog(Reached reached) {
+    return isComparable(reached) && log.viewAt(reached.op()) == reached.hash();
+  }
+
+  private boolean forksAt(Reached reached) {
+    return isComparable(reached) && log.viewAt(reached.op()) != reached.hash();
+  }
+
+  private boolean isComparable(Reached reached) {
+    return reached.op() >= log.baseOp() && reached.op() <= log.commit();
+  }
+
+  private @Nullable KnownArchive known() {
+    KnownArchive known = archiver == null ? null : archiver.stream.known();
+    if (known != null && !known.equals(archive)) {
+      archive = known;
+      sentOp = -1;
+      offered = null;
+      agreed = false;
+    }
+    return known;
+  }
+}

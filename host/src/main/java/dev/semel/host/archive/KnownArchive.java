@@ -1,0 +1,42 @@
+package dev.semel.host.archive;
+
+import dev.semel.backup.layout.Mark;
+import dev.semel.host.wire.ArchiveNews.Reached;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+
+/**
+ * How far one archive is known to restore each group, which is never further than it does. The
+ * control loop writes it, and any thread may read it.
+ */
+final class KnownArchive {
+  final long id;
+  private final AtomicReferenceArray<Reached> reached;
+
+  KnownArchive(long id, int groups) {
+    this.id = id;
+    reached =
+        new AtomicReferenceArray<>(
+            IntStream.range(0, groups)
+                .mapToObj(group -> new Reached(group, -1, 0))
+                .toArray(Reached[]::new));
+  }
+
+  /** The op is -1 while no checkpoint of the group is known. */
+  Reached of(int group) {
+    return reached.get(group);
+  }
+
+  void learn(Reached news) {
+    if (news.group() < reached.length() && news.op() > of(news.group()).op()) {
+      reached.set(news.group(), news);
+    }
+  }
+
+  /** A mark has 0 where no checkpoint was known. */
+  void learn(Mark mark) {
+    if (mark.archivedOp() > 0) {
+      learn(new Reached(mark.group(), mark.archivedOp(), mark.archivedHash()));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.semel.host.port;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.HistoryManifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * A node's archive, and how it is used.
+ *
+ * @param checkpointBytes a group's checkpoint is uploaded after at least this much log
+ * @param workers may block on the store for any time, and run at least {@link #WORKERS} tasks at
+ *     once
+ */
+public record ArchivePorts(
+    Archive archive,
+    String url,
+    boolean effectsWait,
+    Duration retention,
+    long checkpointBytes,
+    Describer describer,
+    Executor workers) {
+  /**
+   * One for the stream, one to check the archive, one to prune it, and the rest for checkpoints.
+   */
+  public static final int WORKERS = 5;
+
+  /** Says what a manifest lists of the cluster, and first stores the jars that it names. */
+  public interface Describer {
+    HistoryManifest.Description describe(ArchivedHistory history, int groups) throws IOException;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.semel.host.status;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node's uploads fare.
+ *
+ * @param url null if the node has no archive
+ * @param error why the archive takes nothing from this node, if so
+ * @param upkeepError why the last checkpoint or pruning failed, if so
+ * @param sealed whether a restore has taken over, which has stopped the node for good
+ * @param lagMillis the longest that a committed decision has waited for the archive so far
+ * @param groups how many of the groups that the node leads are in each state
+ */
+public record ArchiveStatus(
+    @Nullable String url,
+    @Nullable String error,
+    @Nullable String upkeepError,
+    boolean sealed,
+    long lagMillis,
+    Map<State, Integer> groups,
+    long uploadedBytes,
+    long uploadedObjects) {
+  public static final ArchiveStatus NONE =
+      new ArchiveStatus(null, null, null, false, 0, Map.of(), 0, 0);
+
+  /** How one group stands with the archive. */
+  public enum State {
+    /** Its effects leave once they are archived. */
+    ATTACHED,
+    /** Its effects do not wait, as its settings say. */
+    UNGATED,
+    /**
+     * Its effects will wait once its first upload has ended, and its members agree on the archive.
+     */
+    ATTACHING,
+    /** An operator has let its effects go on. */
+    DETACHED,
+    /** Its effects wait, because the archive fails or lacks a checkpoint. */
+    HELD,
+    /** Its effects wait for an archive that this node, or another member, does not have. */
+    ELSEWHERE,
+    /** Its effects wait, because the archive holds entries that its log has lost. */
+    FORKED
+  }
+
+  /** How one group that is led here stands. */
+  public record Report(State state, long lagMillis) {}
+
+  /** This status of a node's uploads, with that of the groups that the node leads. */
+  public ArchiveStatus with(List<Report> reports, boolean isSealed) {
+    Map<State, Integer> counts = new EnumMap<>(State.class);
+    reports.forEach(report -> counts.merge(report.state(), 1, Integer::sum));
+    long lag = reports.stream().mapToLong(Report::lagMillis).max().orElse(0);
+    return new ArchiveStatus(
+        url, error, upkeepError, isSealed, lag, counts, uploadedBytes, uploadedObjects);
+  }
+
+  /** Each is a clause about the node. */
+  public List<String> warnings() {
+    if (sealed) {
+      return List.of(
+          "a restore has taken over from its cluster, so it serves nothing; stop it for good");
+    }
+    List<String> warnings = new ArrayList<>();
+    if (error != null) {
+      warnings.add("its archive fails: " + error);
+    } else if (upkeepError != null) {
+      warnings.add("it cannot checkpoint or prune its archive: " + upkeepError);
+    } else if (lagMillis > 5_000) {
+      warnings.add("its archive is " + lagMillis / 1000 + " s behind");
+    }
+    groups.forEach(
+        (state, count) -> {
+          String text =
+              switch (state) {
+                case ATTACHED, UNGATED -> "";
+                case ATTACHING ->
+                    "%d groups have no complete backup until their first upload ends, and every node has the same archive";
+                case DETACHED ->
+                    url == null
+                        ? ""
+                        : "%d groups are detached from the archive; run `semel backup attach`";
+                case HELD ->
+                    "the effects of %d groups wait for the archive, or for `semel backup detach`";
+                case ELSEWHERE ->
+                    "the effects of %d groups wait for an archive that not every node has; give all nodes the same [backup], on storage that they share, or run `semel backup detach`";
+                case FORKED ->
+                    "the effects of %d groups wait, because the archive has commands that their disks have lost; run `semel restore`, or accept the loss with `semel backup detach`";
+              };
+          if (!text.isEmpty()) {
+            warnings.add(text.formatted(count));
+          }
+        });
+    return warnings;
+  }
+}

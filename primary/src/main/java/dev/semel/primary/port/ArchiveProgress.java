@@ -1,0 +1,23 @@
+package dev.semel.primary.port;
+
+/**
+ * What a primary's node knows of its archive.
+ *
+ * @param archive the archive's identity, or 0 if the node has not reached one
+ * @param agreed whether every member that is up has that same archive
+ * @param archivedOp the archive restores this very log through that op; or -1
+ * @param forked whether the archive holds an entry that differs from this log's
+ * @param stalled whether the archive fails, or has long taken nothing
+ */
+public record ArchiveProgress(
+    Use use, long archive, boolean agreed, long archivedOp, boolean forked, boolean stalled) {
+  public static final ArchiveProgress NONE =
+      new ArchiveProgress(Use.NONE, 0, false, -1, false, false);
+
+  /** What the node's settings ask for. */
+  public enum Use {
+    NONE,
+    EFFECTS_GO_ON,
+    EFFECTS_WAIT
+  }
+}
