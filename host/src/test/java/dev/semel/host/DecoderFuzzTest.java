@@ -41,12 +41,12 @@ class DecoderFuzzTest {
   private static final long VIEW = 3L << 32 | 7;
   private static final Members MEMBERS =
       new Members(3, List.of(new Member(1, -5), new Member(300, 6), new Member(65_535, 7)));
-  private static final Checkpoint CHECKPOINT = new Checkpoint(40, VIEW - 1, MEMBERS);
+  private static final Checkpoint CHECKPOINT = new Checkpoint(40, VIEW - 1, -7, MEMBERS);
   private static final DurablePosition POSITION = new DurablePosition(-5, 99, 1L << 40);
   private static final List<Entry> ENTRIES =
       List.of(
           new Entry(41, VIEW, VIEW - 1, Entry.Kind.VIEW_START, new byte[0]),
-          new Entry(42, VIEW, VIEW, Entry.Kind.DECISIONS, new byte[] {1, 2, 3}));
+          new Entry(42, VIEW, VIEW, Entry.Kind.DECISIONS, new byte[] {1, 2, 3}).chainedTo(0));
   private static final List<LogRecord> RECORDS =
       List.of(
           new LogRecord.Identity(1, -5, 100, List.of(POSITION)),
@@ -71,19 +71,22 @@ class DecoderFuzzTest {
 
   @Test
   void replicaMessages() {
-    Message.LogEnd end = new Message.LogEnd(40, 42, VIEW);
+    Message.LogEnd end = new Message.LogEnd(40, 42, VIEW, -1);
+    Message.DoViewChange report =
+        new Message.DoViewChange(VIEW, 42, VIEW - 1, List.of(-7L, 8L), true, false);
     List<Message> messages =
         List.of(
-            new Message.Prepare(VIEW, 40, VIEW - 1, ENTRIES, 39, 1000),
-            new Message.Prepare(VIEW, 42, VIEW, List.of(), 42, 1001),
+            new Message.Prepare(VIEW, 40, VIEW - 1, -7, ENTRIES, 39, 1000),
+            new Message.Prepare(VIEW, 42, VIEW, -1, List.of(), 42, 1001),
             new Message.PrepareOk(VIEW, 42, 1001),
             new Message.PrepareNack(VIEW, end, 1001),
             new Message.StartViewChange(VIEW, VIEW + 2),
             new Message.Announce(VIEW, 0b10110),
-            new Message.DoViewChange(VIEW, 42, VIEW - 1, true, false),
+            report,
             new Message.Abstain(VIEW),
-            new Message.CopyReport(VIEW, 42, VIEW - 1),
-            new Message.CommitPoint(VIEW, 40, VIEW - 1),
+            new Message.CopyReport(report),
+            new Message.Forked(VIEW),
+            new Message.CommitPoint(VIEW, 40, VIEW - 1, -7),
             new Message.Diverged(VIEW, new Divergence(40, 1, 300)),
             new Message.GetEntries(VIEW, end),
             new Message.Entries(VIEW, ENTRIES),

@@ -18,6 +18,7 @@ import dev.semel.vsr.message.Message.Diverged;
 import dev.semel.vsr.message.Message.DoViewChange;
 import dev.semel.vsr.message.Message.Entries;
 import dev.semel.vsr.message.Message.FetchSnapshot;
+import dev.semel.vsr.message.Message.Forked;
 import dev.semel.vsr.message.Message.GetCommitted;
 import dev.semel.vsr.message.Message.GetEntries;
 import dev.semel.vsr.message.Message.HigherView;
@@ -156,6 +157,7 @@ public final class Replica {
     switch (message) {
       case CommitPoint point -> onCommitPoint(from, point);
       case Diverged news -> roles.stopIfProved(news.proof());
+      case Forked _ -> state.events.add(new ReplicaEvent.RollbackProved(from));
       case RecoveryRequest request -> onRecoveryRequest(from, request);
       case RecoveryResponse response -> onRecoveryResponse(from, response);
 
@@ -269,10 +271,12 @@ public final class Replica {
   private void onMessageInView(Member from, Message message) {
     NewPrimary newPrimary = roles.newPrimary();
     switch (message) {
-      case Prepare prepare when !provesRollback(from, prepare.entries()) ->
-          onPrepare(from, prepare);
+      case Prepare prepare -> onPrepare(from, prepare);
       case PrepareOk ok when role() instanceof Primary primary -> primary.onPrepareOk(from, ok);
-      case PrepareNack nack when role() instanceof Primary primary -> primary.onNack(from, nack);
+      case PrepareNack nack
+          when role() instanceof Primary primary
+              && !forksThisView(from, nack.end().op(), nack.end().view(), nack.end().hash()) ->
+          primary.onNack(from, nack);
       case StartViewChange preVote when state.votes() ->
           roles.preVotes().note(from, preVote.wanted());
       case Announce announce when role() instanceof ViewChange change ->
@@ -280,7 +284,7 @@ public final class Replica {
       case DoViewChange report when newPrimary != null -> newPrimary.onReport(from, report);
       case Abstain _ when newPrimary != null -> newPrimary.onAbstain(from);
       case CopyReport report when newPrimary != null -> newPrimary.onCopyReport(from, report);
-      case Entries entries when newPrimary != null && !provesRollback(from, entries.entries()) ->
+      case Entries entries when newPrimary != null && !forksThisView(from, entries.entries()) ->
           newPrimary.onEntries(from, entries);
       case GetEntries request -> repairs.onGetEntries(from, request);
       default -> {} // Meant for a role that this replica has left.
@@ -293,7 +297,11 @@ public final class Replica {
       detector.offer();
       return;
     }
-    if (!log.holds(prepare.previousOp(), prepare.previousView())) {
+    if (forksThisView(from, prepare.previousOp(), prepare.previousView(), prepare.previousHash())
+        || forksThisView(from, prepare.entries())) {
+      return;
+    }
+    if (!log.holds(prepare.previousOp(), prepare.previousView(), prepare.previousHash())) {
       detector.offerTo(from); // The backup is about to send a nack.
     }
     roles.followPrimary();
@@ -302,12 +310,26 @@ public final class Replica {
     }
   }
 
-  private boolean provesRollback(Member from, List<Entry> entries) {
-    boolean proved = log.hasRewrittenAnyOf(entries);
-    if (proved) {
-      state.events.add(new ReplicaEvent.RollbackProved(from));
+  private boolean forksThisView(Member from, List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (log.forksAt(entry.op(), entry.view(), entry.hash())) {
+        return forksThisView(from, entry.op(), entry.view(), entry.hash());
+      }
     }
-    return proved;
+    return false;
+  }
+
+  /**
+   * Reports a fork at this entry of another log, if there is one. A later view has chosen between
+   * the branches of an earlier one. In this view either may have been acknowledged, so this returns
+   * true, and the message must be dropped.
+   */
+  private boolean forksThisView(Member from, long op, long entryView, long hash) {
+    if (!log.forksAt(op, entryView, hash)) {
+      return false;
+    }
+    state.onFork(entryView, from);
+    return entryView == state.view();
   }
 
   private void onCommitPoint(Member from, CommitPoint point) {
@@ -365,13 +387,13 @@ public final class Replica {
   }
 
   private void onCommitted(Member from, Committed committed) {
-    if (!catchUp.accepts(committed) || provesRollback(from, committed.entries())) {
+    if (!catchUp.accepts(committed) || forksThisView(from, committed.entries())) {
       return;
     }
     catchUp.onAnswer();
     roles.stepDown();
     for (Entry entry : committed.entries()) {
-      Invariant.check(log.adopt(List.of(entry)), "committed logs agree");
+      log.adopt(List.of(entry));
       log.commitTo(entry.op());
       roles.followLog();
     }

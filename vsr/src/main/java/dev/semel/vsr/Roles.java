@@ -111,6 +111,10 @@ final class Roles {
       failedViews = 0;
     }
     NewPrimary newPrimary = newPrimary();
+    if (newPrimary != null && newPrimary.divergence() != null) {
+      stopIfProved(newPrimary.divergence());
+      return;
+    }
     if (newPrimary != null && newPrimary.isWon()) {
       lead(newPrimary);
     } else if (role instanceof Recovery recovery && recovery.isDone()) {

@@ -2,7 +2,6 @@ package dev.semel.vsr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.vsr.log.Checkpoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -97,7 +96,7 @@ class NormalOperationTest extends Script {
     long op = a.append("x");
     a.append("y");
 
-    e.replica.onSnapshotInstalled(new Checkpoint(op, a.primaryLog.view(), a.replica.members()));
+    e.replica.onSnapshotInstalled(a.replica.log().checkpointAt(op));
 
     assertThat(e.log()).containsExactly("y");
   }

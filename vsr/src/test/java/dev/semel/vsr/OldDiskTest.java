@@ -272,7 +272,8 @@ class OldDiskTest extends Script {
     long op = a.append("x");
     a.append("y");
 
-    a.replica.onMessage(b.self, new CommitPoint(FAR_VIEW, op, a.replica.view()));
+    a.replica.onMessage(
+        b.self, new CommitPoint(FAR_VIEW, op, a.replica.view(), a.replica.log().hashAt(op)));
 
     assertThat(a.replica.provenance().divergence()).isNotNull();
   }
@@ -282,7 +283,7 @@ class OldDiskTest extends Script {
     ScriptedNode stray = addNode();
     a.replica.onMessage(b.self, new Diverged(a.replica.view(), new Divergence(1, 5, 0)));
 
-    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0));
+    a.replica.onMessage(stray.self, new CommitPoint(a.replica.view(), 1, 0, 0));
     settle();
 
     assertThat(stray.replica.provenance().divergence()).isNotNull();

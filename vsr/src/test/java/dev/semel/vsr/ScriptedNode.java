@@ -37,6 +37,7 @@ public final class ScriptedNode implements ReplicaHost {
   public boolean diskStalled;
   boolean hasRoom = true;
   boolean retired;
+  boolean foundOut;
   Member snapshotSource;
 
   ScriptedNode(Script script, Member self, Checkpoint origin) {
@@ -72,6 +73,21 @@ public final class ScriptedNode implements ReplicaHost {
   Runnable snapshotDisk() {
     int length = synced;
     return () -> synced = length;
+  }
+
+  /** Takes the disk that this node has in another run, for its next boot. */
+  void takeDiskOf(ScriptedNode twin) {
+    writes.clear();
+    writes.addAll(twin.writes);
+    synced = twin.synced;
+    boots += twin.boots;
+  }
+
+  /** What a boot would find. */
+  List<String> disk() {
+    return writes.subList(0, synced).stream()
+        .map(it -> (it.entry() == null ? it.view() : it.entry().hash()) + " " + it.commit())
+        .toList();
   }
 
   /** Boots from files that can tell that they are copies. */
@@ -123,6 +139,11 @@ public final class ScriptedNode implements ReplicaHost {
         case ReplicaEvent.LeadEnded _ -> primaryLog = null;
         case ReplicaEvent.SnapshotNeeded needed -> snapshotSource = needed.source();
         case ReplicaEvent.Retired _ -> retired = true;
+        case ReplicaEvent.RollbackProved _ -> {
+          foundOut = true;
+          script.crash(this);
+          script.replaced.add(self);
+        }
         default -> {}
       }
     }

@@ -163,7 +163,8 @@ public final class Replay {
       Entry entry = record.entry();
       // Entries are written again before their segment is freed, and such a duplicate must not
       // truncate the entries that follow it.
-      if (holds(entry.op(), entry.view())) {
+      if (holds(entry.op(), entry.view())
+          && entries.get((int) indexOf(entry.op())).hash() == entry.hash()) {
         return;
       }
       int kept = holds(entry.op() - 1, entry.previousView()) ? (int) indexOf(entry.op()) : 0;
@@ -177,7 +178,8 @@ public final class Replay {
       boolean follows =
           next >= 0
               && next < entries.size()
-              && entries.get((int) next).previousView() == checkpoint.view();
+              && entries.get((int) next).previousView() == checkpoint.view()
+              && entries.get((int) next).follows(checkpoint.hash());
       List<Entry> above = follows ? entries.subList((int) next, entries.size()) : List.of();
       // Detect a store that was rolled back to before a snapshot. It may still fit the uncommitted
       // entries that the snapshot replaced, but those do not include the commit that a later record

@@ -379,7 +379,13 @@ public final class HostedReplica {
             throw new CorruptStore(
                 "it is an old copy: node "
                     + witness.node()
-                    + " holds entries that it wrote and lacks");
+                    + " knows of entries that it wrote and lacks");
+        case ReplicaEvent.ForkFound(Member author) ->
+            LOG.warn(
+                "group {}: node {} was put back with its memory, and wrote some ops twice; if the group"
+                    + " finds no primary, start its absent members",
+                group,
+                author.node());
         case ReplicaEvent.DivergenceProved(Divergence proof) -> onDiverged(proof);
       }
     }

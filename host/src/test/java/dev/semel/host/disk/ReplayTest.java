@@ -47,6 +47,37 @@ class ReplayTest {
         .hasMessageContaining("do not meet");
   }
 
+  @Test
+  void anEntryOfTheOtherBranchOfAForkReplacesTheLogFromThere() throws DamagedDisk {
+    Entry kept = entry(11, 'x', 5);
+    Entry dropped = entry(11, 'y', 5);
+
+    assertThat(entriesAbove(OLD_STORE, dropped, entry(12, 'y', dropped.hash()), kept))
+        .containsExactly(kept);
+  }
+
+  @Test
+  void aSnapshotOfTheOtherBranchIsFollowedByNoEntryOfThisOne() throws DamagedDisk {
+    Entry next = entry(12, 'y', entry(11, 'y', 5).hash());
+
+    assertThat(entriesAbove(OLD_STORE.after(List.of(entry(11, 'x', 5))), next)).isEmpty();
+    assertThat(entriesAbove(OLD_STORE.after(List.of(entry(11, 'y', 5))), next))
+        .containsExactly(next);
+  }
+
+  private static Entry entry(long op, char body, long previousHash) {
+    return new Entry(op, 1, 1, Entry.Kind.DECISIONS, new byte[] {(byte) body})
+        .chainedTo(previousHash);
+  }
+
+  private static List<Entry> entriesAbove(Checkpoint store, Entry... written) throws DamagedDisk {
+    Replay replay = new Replay(Map.of(0, store));
+    replay.add(new Identity(1, 1, 1, List.of()));
+    replay.add(new Entered(0, 1, 10, 1));
+    List.of(written).forEach(entry -> replay.add(new Appended(0, entry, 10)));
+    return replay.replicas().get(0).entries();
+  }
+
   private static StoredReplica replay(Checkpoint store, Entered last) throws DamagedDisk {
     ByteWriter chunk = new ByteWriter();
     new Identity(1, 1, 1, List.of()).writeTo(chunk);

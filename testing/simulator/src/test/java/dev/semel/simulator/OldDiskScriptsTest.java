@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How whole hosts tell a disk that has gone back in time from one that has not. */
 class OldDiskScriptsTest {
@@ -109,7 +108,6 @@ class OldDiskScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: put-back-by-a-moment")
   void soIsOneWhosePeersStoppedAtOnce() {
     assertThat(isPrimaryFoundOut(1, 0, 20, _ -> {})).isTrue();
   }

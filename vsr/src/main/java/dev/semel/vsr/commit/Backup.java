@@ -62,11 +62,10 @@ public final class Backup implements Role {
     heardNanos = state.now();
     round = Math.max(round, prepare.round());
     boolean hasRoom = state.host.hasRoomFor(log.members(), prepare.entries());
-    if (log.holds(prepare.previousOp(), prepare.previousView())
-        && (prepare.previousOp() <= matchedOp || !log.isOwnAndUncommitted(prepare.previousOp()))) {
+    if (log.holds(prepare.previousOp(), prepare.previousView(), prepare.previousHash())) {
       List<Entry> entries = hasRoom ? prepare.entries() : thoseThatSettleTheTail(prepare.entries());
-      boolean taken = log.adopt(entries);
-      matchedOp = Math.max(matchedOp, prepare.previousOp() + (taken ? entries.size() : 0));
+      log.adopt(entries);
+      matchedOp = Math.max(matchedOp, prepare.previousOp() + entries.size());
     } else if (prepare.round() > nackRound
         && state.isViewDurable()
         && (hasRoom || log.lastOp() > Math.max(matchedOp, log.commit()))) {
@@ -98,7 +97,7 @@ public final class Backup implements Role {
     int count = 0;
     while (count < entries.size() && entries.get(count).op() <= state.log.lastOp()) {
       Entry entry = entries.get(count++);
-      if (!state.log.holds(entry.op(), entry.view())) {
+      if (!state.log.holds(entry.op(), entry.view(), entry.hash())) {
         break;
       }
     }

@@ -193,7 +193,13 @@ final class BackupProgress {
     state.host.send(
         backup,
         new Prepare(
-            state.view(), previousOp, log.viewAt(previousOp), entries, log.commit(), round));
+            state.view(),
+            previousOp,
+            log.viewAt(previousOp),
+            log.hashAt(previousOp),
+            entries,
+            log.commit(),
+            round));
   }
 
   private void resume(long op) {

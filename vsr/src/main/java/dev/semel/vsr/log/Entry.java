@@ -3,18 +3,23 @@ package dev.semel.vsr.log;
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import java.util.Arrays;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 
 /**
- * One position in a group's log. Two logs that agree on an entry's op and view agree on everything
- * up to it.
+ * One position in a group's log. Two logs that agree on an entry's op, view and hash agree on
+ * everything up to it.
  *
  * @param op the position, counted from 1
  * @param view the view that created the entry
  * @param previousView the view of the entry before it, so that the entry can be appended to only
  *     one log
+ * @param hash covers this entry and the hash of the one before. It tells apart the entries that a
+ *     primary wrote before and after it was put back with its memory. 0 before feature level 5.
  * @param body never modified
  */
-public record Entry(long op, long view, long previousView, Kind kind, byte[] body) {
+public record Entry(long op, long view, long previousView, long hash, Kind kind, byte[] body) {
   /** What an entry's body holds. The order is part of the stored and wire formats. */
   public enum Kind {
     /** A batch of the engine's decisions, opaque to replication. */
@@ -27,8 +32,39 @@ public record Entry(long op, long view, long previousView, Kind kind, byte[] bod
 
   private static final Kind[] KINDS = Kind.values();
 
+  /** Set in the stored kind if a hash follows it. */
+  private static final int HASHED = 0x40;
+
   private static final byte FOLLOWS_RESTORE = 1;
   private static final byte FOLLOWS_RESTARTS = 2;
+
+  /** An entry with no hash. */
+  public Entry(long op, long view, long previousView, Kind kind, byte[] body) {
+    this(op, view, previousView, 0, kind, body);
+  }
+
+  /** This entry, with the hash that it has after an entry with the given one. */
+  public Entry chainedTo(long previousHash) {
+    return new Entry(op, view, previousView, hashAfter(previousHash), kind, body);
+  }
+
+  /** Whether this entry was made after one with the given hash, as far as both have hashes. */
+  public boolean follows(long previousHash) {
+    return hash == 0 || previousHash == 0 || hash == hashAfter(previousHash);
+  }
+
+  /** Two CRCs give 64 bits at a fifteenth of SHA-256's cost, and nodes are trusted not to forge. */
+  private long hashAfter(long previousHash) {
+    byte[] head =
+        new ByteWriter(32).int64(previousHash).int64(op).int64(view).int8(kind.ordinal()).toArray();
+    long joined = 0;
+    for (Checksum crc : new Checksum[] {new CRC32C(), new CRC32()}) {
+      crc.update(head);
+      crc.update(body);
+      joined = joined << Integer.SIZE | crc.getValue();
+    }
+    return joined;
+  }
 
   /**
    * The body of a view's first entry.
@@ -77,12 +113,25 @@ public record Entry(long op, long view, long previousView, Kind kind, byte[] bod
   }
 
   public void writeTo(ByteWriter out) {
-    out.varint(op).varint(view).varint(view - previousView).int8(kind.ordinal()).bytes(body);
+    out.varint(op).varint(view).varint(view - previousView);
+    if (hash == 0) {
+      out.int8(kind.ordinal());
+    } else {
+      out.int8(kind.ordinal() | HASHED).int64(hash);
+    }
+    out.bytes(body);
   }
 
   public static Entry readFrom(ByteReader in) {
     long op = in.varint();
     long view = in.varint();
-    return new Entry(op, view, view - in.varint(), in.oneOf(KINDS), in.bytes());
+    long previousView = view - in.varint();
+    int flaggedKind = in.int8();
+    int kind = flaggedKind & ~HASHED;
+    if (kind >= KINDS.length) {
+      throw new ByteReader.Malformed("an entry has the unknown kind " + kind);
+    }
+    long hash = kind == flaggedKind ? 0 : in.int64();
+    return new Entry(op, view, previousView, hash, KINDS[kind], in.bytes());
   }
 }

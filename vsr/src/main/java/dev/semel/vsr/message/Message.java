@@ -28,7 +28,13 @@ public sealed interface Message {
    * @param round rises whenever the primary wants an answer that does not wait for a disk
    */
   record Prepare(
-      long view, long previousOp, long previousView, List<Entry> entries, long commit, long round)
+      long view,
+      long previousOp,
+      long previousView,
+      long previousHash,
+      List<Entry> entries,
+      long commit,
+      long round)
       implements Message {}
 
   /**
@@ -49,14 +55,29 @@ public sealed interface Message {
   /**
    * The end of the sender's durable log, for the view's primary.
    *
+   * @param hashes those of the last committed entry, and of all that follow it
    * @param restarted the sender has held no entry of a new view since it booted. One that caught up
    *     and was then cut off says false, since its own disk is not in question.
    * @param vouches the sender has caught up with a primary since it booted, and has not been cut
    *     off since. Its node has therefore seen the durable positions of the disks that wrote since,
    *     and would have detected a rollback of any of them.
    */
-  record DoViewChange(long view, long op, long lastNormalView, boolean restarted, boolean vouches)
-      implements Message {}
+  record DoViewChange(
+      long view,
+      long op,
+      long lastNormalView,
+      List<Long> hashes,
+      boolean restarted,
+      boolean vouches)
+      implements Message {
+    public long firstHashedOp() {
+      return op - hashes.size() + 1;
+    }
+
+    public long hashAt(long hashedOp) {
+      return hashes.get((int) (hashedOp - firstHashedOp()));
+    }
+  }
 
   /** The sender runs on copied files, so it is no part of a majority of reports. */
   record Abstain(long view) implements Message {}
@@ -65,10 +86,18 @@ public sealed interface Message {
    * The end of a copy's log. It may lack what the original acknowledged, so it is no part of a
    * majority.
    */
-  record CopyReport(long view, long op, long lastNormalView) implements Message {}
+  record CopyReport(DoViewChange log) implements Message {
+    @Override
+    public long view() {
+      return log.view();
+    }
+  }
+
+  /** Two logs hold different entries that the recipient wrote with one op and view. */
+  record Forked(long view) implements Message {}
 
   /** The sender's last committed entry, for the recipient to check against its own log. */
-  record CommitPoint(long view, long op, long entryView) implements Message {}
+  record CommitPoint(long view, long op, long entryView, long hash) implements Message {}
 
   /** The sender has stopped, because a commit was lost. The recipient stops too. */
   record Diverged(long view, Divergence proof) implements Message {}
@@ -113,8 +142,5 @@ public sealed interface Message {
    * @param agreedOp its log is known to match the sender's up to here
    * @param op its last entry, which may match too
    */
-  record LogEnd(long agreedOp, long op, long view) {
-    /** A view that no entry has. It asks for all that follows {@code agreedOp}. */
-    public static final long MATCHES_NOTHING = Long.MAX_VALUE;
-  }
+  record LogEnd(long agreedOp, long op, long view, long hash) {}
 }

@@ -14,6 +14,7 @@ import dev.semel.vsr.message.Message.Diverged;
 import dev.semel.vsr.message.Message.DoViewChange;
 import dev.semel.vsr.message.Message.Entries;
 import dev.semel.vsr.message.Message.FetchSnapshot;
+import dev.semel.vsr.message.Message.Forked;
 import dev.semel.vsr.message.Message.GetCommitted;
 import dev.semel.vsr.message.Message.GetEntries;
 import dev.semel.vsr.message.Message.HigherView;
@@ -48,7 +49,8 @@ public final class MessageCodec {
     ABSTAIN,
     COMMIT_POINT,
     DIVERGED,
-    COPY_REPORT;
+    COPY_REPORT,
+    FORKED;
 
     ByteWriter start(ByteWriter out) {
       return out.int8(ordinal());
@@ -67,12 +69,14 @@ public final class MessageCodec {
               .start(out)
               .varint(m.previousOp())
               .varint(m.previousView())
+              .int64(m.previousHash())
               .varint(m.commit())
               .varint(m.round());
       case Prepare m ->
           Tag.PREPARE
               .start(out)
               .list(m.entries(), Entry::writeTo)
+              .int64(m.previousHash())
               .varint(m.commit())
               .varint(m.round());
       case PrepareOk m -> Tag.PREPARE_OK.start(out).varint(m.op()).varint(m.round());
@@ -81,9 +85,11 @@ public final class MessageCodec {
       case Announce m -> Tag.ANNOUNCE.start(out).varint(m.slots());
       case DoViewChange m -> writeReport(m, Tag.DO_VIEW_CHANGE.start(out));
       case Abstain _ -> Tag.ABSTAIN.start(out);
-      case CopyReport m -> Tag.COPY_REPORT.start(out).varint(m.op()).varint(m.lastNormalView());
+      case CopyReport m -> writeReport(m.log(), Tag.COPY_REPORT.start(out));
+      case Forked _ -> Tag.FORKED.start(out);
 
-      case CommitPoint m -> Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView());
+      case CommitPoint m ->
+          Tag.COMMIT_POINT.start(out).varint(m.op()).varint(m.entryView()).int64(m.hash());
 
       case Diverged m -> m.proof().writeTo(Tag.DIVERGED.start(out));
       case GetEntries m -> writeEnd(m.end(), Tag.GET_ENTRIES.start(out));
@@ -109,16 +115,18 @@ public final class MessageCodec {
     return switch (in.oneOf(TAGS)) {
       case PREPARE -> readPrepare(view, in);
       case EMPTY_PREPARE ->
-          new Prepare(view, in.varint(), in.varint(), List.of(), in.varint(), in.varint());
+          new Prepare(
+              view, in.varint(), in.varint(), in.int64(), List.of(), in.varint(), in.varint());
       case PREPARE_OK -> new PrepareOk(view, in.varint(), in.varint());
       case PREPARE_NACK -> new PrepareNack(view, readEnd(in), in.varint());
       case START_VIEW_CHANGE -> new StartViewChange(view, in.varint());
       case ANNOUNCE -> new Announce(view, in.varint32());
-      case DO_VIEW_CHANGE -> new DoViewChange(view, in.varint(), in.varint(), in.bool(), in.bool());
+      case DO_VIEW_CHANGE -> readReport(view, in);
       case ABSTAIN -> new Abstain(view);
-      case COPY_REPORT -> new CopyReport(view, in.varint(), in.varint());
+      case COPY_REPORT -> new CopyReport(readReport(view, in));
+      case FORKED -> new Forked(view);
 
-      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint());
+      case COMMIT_POINT -> new CommitPoint(view, in.varint(), in.varint(), in.int64());
 
       case DIVERGED -> new Diverged(view, Divergence.readFrom(in));
       case GET_ENTRIES -> new GetEntries(view, readEnd(in));
@@ -135,8 +143,19 @@ public final class MessageCodec {
   private static void writeReport(DoViewChange report, ByteWriter out) {
     out.varint(report.op())
         .varint(report.lastNormalView())
+        .list(report.hashes(), (hash, item) -> item.int64(hash))
         .bool(report.restarted())
         .bool(report.vouches());
+  }
+
+  private static DoViewChange readReport(long view, ByteReader in) {
+    DoViewChange report =
+        new DoViewChange(
+            view, in.varint(), in.varint(), in.list(ByteReader::int64), in.bool(), in.bool());
+    if (report.hashes().isEmpty()) {
+      throw new ByteReader.Malformed("a report lacks its hashes");
+    }
+    return report;
   }
 
   private static Prepare readPrepare(long view, ByteReader in) {
@@ -146,7 +165,7 @@ public final class MessageCodec {
     }
     Entry first = entries.getFirst();
     return new Prepare(
-        view, first.op() - 1, first.previousView(), entries, in.varint(), in.varint());
+        view, first.op() - 1, first.previousView(), in.int64(), entries, in.varint(), in.varint());
   }
 
   private static RecoveryResponse readRecoveryResponse(long view, ByteReader in) {
@@ -157,10 +176,10 @@ public final class MessageCodec {
   }
 
   private static ByteWriter writeEnd(LogEnd end, ByteWriter out) {
-    return out.varint(end.agreedOp()).varint(end.op()).varint(end.view());
+    return out.varint(end.agreedOp()).varint(end.op()).varint(end.view()).int64(end.hash());
   }
 
   private static LogEnd readEnd(ByteReader in) {
-    return new LogEnd(in.varint(), in.varint(), in.varint());
+    return new LogEnd(in.varint(), in.varint(), in.varint(), in.int64());
   }
 }

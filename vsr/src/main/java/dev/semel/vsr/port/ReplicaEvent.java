@@ -42,7 +42,12 @@ public sealed interface ReplicaEvent {
   /** The group has settled on these members and no longer needs this replica's copy. */
   record Retired(Members members) implements ReplicaEvent {}
 
-  /** The witness holds an entry that this replica wrote and has forgotten, so it was put back. */
+  /** Two logs hold different entries that the author wrote with one op and view. */
+  record ForkFound(Member author) implements ReplicaEvent {}
+
+  /**
+   * The witness knows of an entry that this replica wrote and has forgotten, so it was put back.
+   */
   record RollbackProved(Member witness) implements ReplicaEvent {}
 
   /** A lost commit has been proved, and the replica has stopped. */

@@ -56,7 +56,9 @@ public final class DivergenceDetector {
     }
     // A reconfiguration shows in the sender's epoch before any entry of that epoch has committed.
     boolean tookOtherEpoch = point.op() <= log.commit() && epoch > log.members().epoch();
-    if (tookOtherEpoch || point.entryView() > log.highestCommittedViewAt(point.op())) {
+    if (tookOtherEpoch
+        || forksCommitted(point.op(), point.entryView(), point.hash())
+        || point.entryView() > log.highestCommittedViewAt(point.op())) {
       return new Divergence(op, self, from.node());
     }
     if (point.op() > log.commit() && log.commit() > 0) {
@@ -72,13 +74,15 @@ public final class DivergenceDetector {
    */
   public boolean contradictsCommitted(Prepare prepare) {
     return contradicts(prepare.previousOp(), prepare.previousView())
+        || forksCommitted(prepare.previousOp(), prepare.previousView(), prepare.previousHash())
         || contradictsCommitted(prepare.entries());
   }
 
   public boolean contradictsCommitted(List<Entry> entries) {
     for (Entry entry : entries) {
       if (contradicts(entry.op() - 1, entry.previousView())
-          || contradicts(entry.op(), entry.view())) {
+          || contradicts(entry.op(), entry.view())
+          || forksCommitted(entry.op(), entry.view(), entry.hash())) {
         return true;
       }
     }
@@ -91,7 +95,11 @@ public final class DivergenceDetector {
             || entryView > log.highestCommittedViewAt(op));
   }
 
+  private boolean forksCommitted(long op, long entryView, long hash) {
+    return op <= log.commit() && log.forksAt(op, entryView, hash);
+  }
+
   private CommitPoint ownPoint() {
-    return new CommitPoint(state.view(), log.commit(), log.commitView());
+    return new CommitPoint(state.view(), log.commit(), log.commitView(), log.hashAt(log.commit()));
   }
 }

@@ -52,7 +52,7 @@ public final class EpochCatchUp {
         || entries.getLast().op() <= commit) {
       return false;
     }
-    if (detector.contradictsCommitted(entries)) {
+    if (detector.contradictsCommitted(entries) || !state.log.isFollowedBy(entries.getFirst())) {
       detector.offer();
       return false;
     }

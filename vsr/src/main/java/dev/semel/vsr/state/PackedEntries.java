@@ -28,6 +28,7 @@ final class PackedEntries {
     final ByteWriter bytes;
     final int[] starts;
     final long[] views;
+    final long[] hashes;
     final long[] bytesThrough;
     int count;
 
@@ -36,6 +37,7 @@ final class PackedEntries {
       bytes = new ByteWriter(size);
       starts = new int[size / PAGE_BYTES_AN_ENTRY];
       views = new long[starts.length];
+      hashes = new long[starts.length];
       bytesThrough = new long[starts.length];
     }
 
@@ -67,6 +69,7 @@ final class PackedEntries {
     Page page = pages.getLast();
     page.starts[page.count] = page.bytes.size();
     page.views[page.count] = entry.view();
+    page.hashes[page.count] = entry.hash();
     page.bytesThrough[page.count++] = bytesThrough;
     entry.writeTo(page.bytes);
   }
@@ -74,6 +77,11 @@ final class PackedEntries {
   long viewAt(long op) {
     Page page = pageOf(op, pages);
     return page.views[page.indexOf(op)];
+  }
+
+  long hashAt(long op) {
+    Page page = pageOf(op, pages);
+    return page.hashes[page.indexOf(op)];
   }
 
   long bytesThrough(long op) {

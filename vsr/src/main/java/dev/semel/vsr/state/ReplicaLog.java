@@ -11,9 +11,9 @@ import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.StoredReplica;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.LongStream;
 
 /**
  * A replica's recent entries in memory, and how far they are durable and committed. It holds every
@@ -49,6 +49,7 @@ public final class ReplicaLog {
   private long baseOp;
 
   private long baseView;
+  private long baseHash;
   private long baseBytes;
 
   /** What the store durably holds; never above {@code commit} or {@code durableOp}. */
@@ -61,9 +62,6 @@ public final class ReplicaLog {
 
   /** The members as of {@code commit}. */
   private Members members;
-
-  /** The last view in which this replica has appended decisions since it booted, or -1. */
-  private long decidedView = -1;
 
   /** Oldest first. They outlast the entries, to check the log of a member that was long away. */
   private final List<ViewStart> riskyViewStarts;
@@ -80,6 +78,7 @@ public final class ReplicaLog {
     members = checkpoint.members();
     baseOp = checkpoint.op();
     baseView = checkpoint.view();
+    baseHash = checkpoint.hash();
     packedOp = baseOp;
     commit = baseOp;
     for (Entry entry : stored.entries()) {
@@ -96,7 +95,7 @@ public final class ReplicaLog {
   /** The checkpoint that the committed entries through {@code op} lead to. */
   public Checkpoint checkpointAt(long op) {
     return members.equals(checkpoint.members())
-        ? new Checkpoint(op, viewAt(op), members)
+        ? new Checkpoint(op, viewAt(op), hashAt(op), members)
         : checkpoint.after(between(checkpoint.op(), op));
   }
 
@@ -146,6 +145,7 @@ public final class ReplicaLog {
   public void forgetThrough(long unneededOp) {
     long op = Math.clamp(unneededOp, baseOp, checkpoint.op());
     baseView = viewAt(op);
+    baseHash = hashAt(op);
     baseBytes = bytesThrough(op);
     packed.dropThrough(op);
     baseOp = op;
@@ -167,39 +167,45 @@ public final class ReplicaLog {
     return op == baseOp ? baseView : packed.viewAt(op);
   }
 
+  public long hashAt(long op) {
+    check(op >= baseOp, "only entries in memory are read");
+    if (op > packedOp) {
+      return tailAt(op).entry().hash();
+    }
+    return op == baseOp ? baseHash : packed.hashAt(op);
+  }
+
   /** Whether the entries that follow {@code op} are still in memory. */
   public boolean canServeAfter(long op) {
     return op >= baseOp && op <= lastOp();
   }
 
   /**
-   * Whether this log has an entry with this op and view. Entries that have left memory were
-   * committed, so they are taken to match.
+   * Whether this log has this entry. Entries that have left memory were committed, so they are
+   * taken to match.
    */
-  public boolean holds(long op, long entryView) {
-    return op < baseOp || (op <= lastOp() && viewAt(op) == entryView);
+  public boolean holds(long op, long entryView, long hash) {
+    return op < baseOp || (op <= lastOp() && viewAt(op) == entryView && hashAt(op) == hash);
   }
 
   /**
-   * Whether the entry at {@code op} is one that this replica wrote as primary and has not seen
-   * commit. A machine that is put back with its memory writes its view's last ops a second time, so
-   * another log's entry with the same op and view must be compared with it.
+   * Whether this log has another entry with this op and view. That view's primary has then been put
+   * back with its memory, and has written the op a second time.
    */
-  public boolean isOwnAndUncommitted(long op) {
-    return op > commit && op <= lastOp() && viewAt(op) == decidedView;
+  public boolean forksAt(long op, long entryView, long hash) {
+    return canServeAfter(op) && viewAt(op) == entryView && hashAt(op) != hash;
   }
 
-  /** Whether any of another log's entries proves that this replica has written its op twice. */
-  public boolean hasRewrittenAnyOf(List<Entry> entries) {
-    for (Entry other : entries) {
-      if (other.view() == decidedView && isOwnAndUncommitted(other.op())) {
-        Entry own = tailAt(other.op()).entry();
-        if (own.kind() != other.kind() || !Arrays.equals(own.body(), other.body())) {
-          return true;
-        }
-      }
-    }
-    return false;
+  /** Whether this log holds the entry that the given one was made after. */
+  public boolean isFollowedBy(Entry next) {
+    long op = next.op() - 1;
+    return op < baseOp
+        || (op <= lastOp() && viewAt(op) == next.previousView() && next.follows(hashAt(op)));
+  }
+
+  /** The hashes of the last committed entry, and of all that follow it. */
+  public List<Long> tailHashes() {
+    return LongStream.rangeClosed(commit, lastOp()).mapToObj(this::hashAt).toList();
   }
 
   List<ViewStart> riskyViewStarts() {
@@ -230,13 +236,12 @@ public final class ReplicaLog {
   }
 
   public LogEnd end(long agreedOp) {
-    long view = isOwnAndUncommitted(lastOp()) ? LogEnd.MATCHES_NOTHING : lastView();
-    return new LogEnd(Math.max(agreedOp, commit), lastOp(), view);
+    return new LogEnd(Math.max(agreedOp, commit), lastOp(), lastView(), hashAt(lastOp()));
   }
 
   /** The highest op at which another replica's log is known to match this one. */
   public long commonOp(LogEnd other) {
-    boolean endMatches = canServeAfter(other.op()) && holds(other.op(), other.view());
+    boolean endMatches = canServeAfter(other.op()) && holds(other.op(), other.view(), other.hash());
     return endMatches ? other.op() : other.agreedOp();
   }
 
@@ -257,25 +262,20 @@ public final class ReplicaLog {
   }
 
   public long append(long view, Entry.Kind kind, byte[] body) {
-    decidedView = kind == Entry.Kind.DECISIONS ? view : decidedView;
-    Entry entry = new Entry(lastOp() + 1, view, lastView(), kind, body);
+
+    Entry entry = new Entry(lastOp() + 1, view, lastView(), kind, body).chainedTo(hashAt(lastOp()));
     check(entry.view() >= lastView(), "views never fall along a log");
     add(entry, host.store(entry, commit));
     return entry.op();
   }
 
   /**
-   * Takes over a run of another replica's entries, cutting this log only where they conflict.
-   *
-   * @return false, with nothing changed, if they do not follow on from this log
+   * Takes over a run of another replica's entries, cutting this log only where they conflict. This
+   * log must hold the entry before the first.
    */
-  public boolean adopt(List<Entry> entries) {
-    if (!entries.isEmpty()
-        && !holds(entries.getFirst().op() - 1, entries.getFirst().previousView())) {
-      return false;
-    }
+  public void adopt(List<Entry> entries) {
     for (Entry entry : entries) {
-      if (!holds(entry.op(), entry.view())) {
+      if (!holds(entry.op(), entry.view(), entry.hash())) {
         check(entry.op() > commit, "a committed entry is never replaced");
         if (entry.op() <= lastOp()) {
           tail.subList((int) (entry.op() - 1 - packedOp), tail.size()).clear();
@@ -284,7 +284,6 @@ public final class ReplicaLog {
         add(entry, host.store(entry, commit));
       }
     }
-    return true;
   }
 
   public void commitTo(long op) {
@@ -314,7 +313,7 @@ public final class ReplicaLog {
       return;
     }
     checkpoint = reached;
-    if (holds(reached.op(), reached.view())) {
+    if (holds(reached.op(), reached.view(), reached.hash())) {
       // Entries acknowledged while a snapshot streamed stay, because they follow on from it.
       commitTo(reached.op());
       durableOp = Math.max(durableOp, reached.op());
@@ -327,6 +326,7 @@ public final class ReplicaLog {
     baseOp = reached.op();
     packedOp = baseOp;
     baseView = reached.view();
+    baseHash = reached.hash();
     commit = baseOp;
     durableOp = baseOp;
     members = reached.members();

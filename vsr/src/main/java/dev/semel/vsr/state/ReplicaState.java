@@ -36,6 +36,9 @@ public final class ReplicaState {
 
   private boolean hasCaughtUp;
 
+  /** The view of the last fork that the host was told of. */
+  private long forkedView = -1;
+
   private final CutOffDetector cutOffs;
 
   /** The last view that this replica was in while it was cut off. */
@@ -143,6 +146,26 @@ public final class ReplicaState {
     hasCaughtUp = true;
     if (provenance.copy() || provenance.restoreView() != 0) {
       setProvenance(provenance.caughtUp());
+    }
+  }
+
+  /**
+   * The witness's log and another hold different entries with one op and this view. Their author
+   * has forgotten what it promised, so it must give up its disk.
+   */
+  public void onFork(long entryView, Member witness) {
+    if (Members.epochOf(entryView) != members.epoch()) {
+      return; // That epoch's members are no longer known.
+    }
+    Member author = members.primaryOf(entryView);
+    if (author.equals(self)) {
+      events.add(new ReplicaEvent.RollbackProved(witness));
+      return;
+    }
+    host.send(author, new Message.Forked(view));
+    if (forkedView != entryView) {
+      forkedView = entryView;
+      events.add(new ReplicaEvent.ForkFound(author));
     }
   }
 

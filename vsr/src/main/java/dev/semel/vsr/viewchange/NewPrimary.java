@@ -3,6 +3,7 @@ package dev.semel.vsr.viewchange;
 import static java.util.Comparator.comparingLong;
 
 import dev.semel.base.ResendTimer;
+import dev.semel.vsr.log.Divergence;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.message.Message.CopyReport;
 import dev.semel.vsr.message.Message.DoViewChange;
@@ -14,6 +15,7 @@ import dev.semel.vsr.state.ReplicaState;
 import dev.semel.vsr.state.ReplicaTimeouts;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -53,6 +55,8 @@ public final class NewPrimary {
   /** The holder of the best log no longer has in memory what this one lacks. */
   private boolean outOfReach;
 
+  private @Nullable Divergence divergence;
+
   NewPrimary(ReplicaState state, boolean lastResort) {
     this.state = state;
     this.lastResort = lastResort;
@@ -62,6 +66,7 @@ public final class NewPrimary {
     if (unresponsive.contains(from)) {
       return;
     }
+    reportForks(from, report);
     if (reports.putIfAbsent(from, report) == null && reports.size() == state.members().majority()) {
       graceEndNanos = state.now() + state.settings.graceNanos();
     }
@@ -75,14 +80,8 @@ public final class NewPrimary {
 
   public void onCopyReport(Member from, CopyReport report) {
     if (!unresponsive.contains(from)) {
-      copyReports.putIfAbsent(
-          from,
-          new DoViewChange(
-              report.view(),
-              report.op(),
-              report.lastNormalView(),
-              /* restarted= */ true,
-              /* vouches= */ false));
+      reportForks(from, report.log());
+      copyReports.putIfAbsent(from, report.log());
     }
     onAbstain(from);
   }
@@ -92,7 +91,8 @@ public final class NewPrimary {
       return;
     }
     long lastOp = message.entries().getLast().op();
-    if (lastOp > fetchedOp && state.log.adopt(message.entries())) {
+    if (lastOp > fetchedOp && state.log.isFollowedBy(message.entries().getFirst())) {
+      state.log.adopt(message.entries());
       fetchedOp = lastOp;
       fetches.onAnswer(state.now());
       proceed();
@@ -125,13 +125,7 @@ public final class NewPrimary {
     }
     if (best == null && hasHeardEnough()) {
       chosenNanos = state.now();
-      best =
-          Stream.concat(reports.entrySet().stream(), copyReports.entrySet().stream())
-              .max(
-                  Map.Entry.comparingByValue(
-                      comparingLong(DoViewChange::lastNormalView)
-                          .thenComparingLong(DoViewChange::op)))
-              .orElseThrow();
+      best = chooseLog();
     }
     if (best != null && !isWon() && betterPrimary() == null && fetches.take(state.now())) {
       state.host.send(best.getKey(), new GetEntries(state.view(), state.log.end(fetchedOp)));
@@ -140,7 +134,11 @@ public final class NewPrimary {
 
   /** Whether this log now holds every entry that an earlier view can have committed. */
   public boolean isWon() {
-    return best != null && state.log.holds(best.getValue().op(), best.getValue().lastNormalView());
+    return best != null
+        && state.log.holds(
+            best.getValue().op(),
+            best.getValue().lastNormalView(),
+            best.getValue().hashes().getLast());
   }
 
   /** Whether an old disk among the reports could hide an entry that an absent member holds. */
@@ -155,6 +153,57 @@ public final class NewPrimary {
    */
   public boolean mayHaveForgottenViews() {
     return needsEveryReport();
+  }
+
+  /** Present if two branches of a fork may each have committed, and no member is left to ask. */
+  public @Nullable Divergence divergence() {
+    return divergence;
+  }
+
+  /** All reported logs, newest first. */
+  private List<Map.Entry<Member, DoViewChange>> logs() {
+    return Stream.concat(reports.entrySet().stream(), copyReports.entrySet().stream())
+        .sorted(
+            Map.Entry.comparingByValue(
+                comparingLong(DoViewChange::lastNormalView)
+                    .thenComparingLong(DoViewChange::op)
+                    .reversed()))
+        .toList();
+  }
+
+  private void reportForks(Member from, DoViewChange report) {
+    for (Map.Entry<Member, DoViewChange> other : logs()) {
+      if (Forks.between(report, other.getValue()) != 0) {
+        state.onFork(report.lastNormalView(), from.equals(state.self) ? other.getKey() : from);
+      }
+    }
+  }
+
+  /**
+   * The newest log, unless it is a branch of a fork that cannot have committed while another may
+   * have. Null for as long as two branches may have.
+   */
+  private Map.@Nullable Entry<Member, DoViewChange> chooseLog() {
+    Forks forks = new Forks(state.members(), reports);
+    List<Map.Entry<Member, DoViewChange>> logs = logs();
+    for (Map.Entry<Member, DoViewChange> log : logs) {
+      Map.Entry<Member, DoViewChange> rival =
+          logs.stream()
+              .filter(it -> forks.wouldLose(log.getValue(), it.getValue()))
+              .findFirst()
+              .orElse(null);
+      if (rival == null) {
+        return log;
+      }
+      if (forks.wouldLose(rival.getValue(), log.getValue())) {
+        if (!canHearMore() && unresponsive.isEmpty()) {
+          long op = Forks.between(log.getValue(), rival.getValue());
+          divergence = new Divergence(op, rival.getKey().node(), log.getKey().node());
+        }
+        break;
+      }
+    }
+    return null;
   }
 
   private boolean hasHeardEnough() {
@@ -181,8 +230,13 @@ public final class NewPrimary {
   private boolean needsEveryReport() {
     return reportsWithoutRestart() < state.members().majority()
         && reports.values().stream().noneMatch(DoViewChange::vouches)
-        && silentMembers()
-            .anyMatch(member -> !copyReports.containsKey(member) && !state.host.isReplaced(member));
+        && canHearMore();
+  }
+
+  /** Whether some member has not shown its log, and may still have it. */
+  private boolean canHearMore() {
+    return silentMembers()
+        .anyMatch(member -> !copyReports.containsKey(member) && !state.host.isReplaced(member));
   }
 
   private long reportsWithoutRestart() {

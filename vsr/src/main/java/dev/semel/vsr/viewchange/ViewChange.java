@@ -106,24 +106,18 @@ public final class ViewChange implements Role {
 
   private void report() {
     ReplicaLog log = state.log;
-    if (state.isCopy()) {
-      if (!state.primary().equals(state.self)) {
-        state.host.send(
-            state.primary(), new CopyReport(state.view(), log.lastOp(), log.lastView()));
-      }
-      return;
-    }
     DoViewChange report =
         new DoViewChange(
             state.view(),
             log.lastOp(),
             log.lastView(),
+            log.tailHashes(),
             log.lastView() <= bootView && !state.isFormerWitness(),
             state.isWitness());
     if (newPrimary != null) {
       newPrimary.onReport(state.self, report);
     } else if (!state.primary().equals(state.self)) {
-      state.host.send(state.primary(), report);
+      state.host.send(state.primary(), state.isCopy() ? new CopyReport(report) : report);
     }
   }
 

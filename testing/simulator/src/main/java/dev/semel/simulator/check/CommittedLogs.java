@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommittedLogs implements Checker {
   /** A group just after an entry, first known to be committed at {@code nanos}. */
-  public record Point(long op, long entryView, Members members, GroupImage image, long nanos) {}
+  public record Point(
+      long op, long entryView, long hash, Members members, GroupImage image, long nanos) {}
 
   private final World world;
   private final History history;
@@ -46,7 +47,7 @@ public final class CommittedLogs implements Checker {
     this.history = history;
     this.catalogues = catalogues;
     for (Members members : founders) {
-      points.add(new ArrayList<>(List.of(new Point(0, 0, members, GroupImage.EMPTY, 0))));
+      points.add(new ArrayList<>(List.of(new Point(0, 0, 0, members, GroupImage.EMPTY, 0))));
       entries.add(new ArrayList<>());
     }
   }
@@ -80,7 +81,9 @@ public final class CommittedLogs implements Checker {
       return;
     }
     Entry first = log.get((int) entry.op() - 1);
-    if (first.view() != entry.view() || !Arrays.equals(first.body(), entry.body())) {
+    if (first.view() != entry.view()
+        || first.hash() != entry.hash()
+        || !Arrays.equals(first.body(), entry.body())) {
       throw new Violation(
           "committed logs agree",
           "%s, but the entry of view %x was".formatted(event, first.view()));
@@ -93,6 +96,9 @@ public final class CommittedLogs implements Checker {
       throw new Violation(
           "committed logs agree", "group " + group + " op " + entry.op() + " follows another log");
     }
+    if (entry.hash() != entry.chainedTo(last.hash()).hash()) {
+      throw new Violation("entries are chained by hash", "group " + group + " op " + entry.op());
+    }
     if (Members.epochOf(entry.view()) != last.members().epoch()
         && !trailsReconfiguration(entry, last)) {
       throw new Violation(
@@ -103,7 +109,7 @@ public final class CommittedLogs implements Checker {
     GroupImage image = last.image().with(changes);
     Members members = last.members().after(entry);
     entries.get(group).add(entry);
-    of(group).add(new Point(entry.op(), entry.view(), members, image, world.now()));
+    of(group).add(new Point(entry.op(), entry.view(), entry.hash(), members, image, world.now()));
     count(entry, last.members(), members);
     addDecisions(changes, committed).forEach(it -> history.record(new Event.Committed(it)));
   }

@@ -33,7 +33,8 @@ public final class StoredState implements Checker {
     Checkpoint checkpoint = stored.checkpoint();
     List<Point> log = logs.of(stored.group());
     Point point = log.get((int) Math.min(checkpoint.op(), log.size() - 1));
-    if (!checkpoint.equals(new Checkpoint(point.op(), point.entryView(), point.members()))) {
+    if (!checkpoint.equals(
+        new Checkpoint(point.op(), point.entryView(), point.hash(), point.members()))) {
       throw new Violation("a checkpoint lies on the committed log", stored.toString());
     }
     List<Row> wanted = RecentEffects.withPagesSplit(point.image().rows());
