@@ -28,6 +28,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [Copied folders, late holders and lost commits](copies-and-late-holders.md). *Its rule for a majority of copies was replaced* by [moved folders](moved-folders.md).
 - [Moved folders, and what a copy proves](moved-folders.md). *Its rule for a majority of copies was replaced* by the next page's.
 - [Deleting `semel recover`, and copies that never go on by themselves](deleting-recover.md)
+- [Chaining entries by hash](hash-chain.md)
 - [Catching up](catching-up.md)
 - [The cluster map, and founding](cluster-map.md)
 - [Placing groups on nodes](placement.md)

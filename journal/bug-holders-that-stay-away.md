@@ -1,6 +1,6 @@
 # A command is lost if its holder is put back and the others stay away
 
-Open.
+A limit, which the manual states as [an assumption](../docs/guarantees.md#assumptions).
 
 **Found by.** A model, testing release 1.0.0 from outside.
 
@@ -18,4 +18,4 @@ that was cut off](bug-cut-off-member-vouches.md).
 
 **What is left.** The loss is proved once a holder returns, unless that holder crashed before it wrote down that the command had committed.
 
-**Test.** `RestartWaitTest.aCommitIsKeptThoughOneHolderIsPutBackAndTheOthersStayAwayPastTheWait`, expected to fail.
+**Test.** `AssumptionsTest` plays both runs, and finds the survivors' disks and messages equal byte for byte.

@@ -1,6 +1,6 @@
 # A machine that is put back is missed if its peers stopped just after the snapshot
 
-Open.
+Fixed for a primary that writes on, by [chaining entries by hash](hash-chain.md). The rest is a limit, which the manual states as [an assumption](../docs/guarantees.md#assumptions).
 
 **Found by** a model, while testing [the fix for a machine that writes more than it lost](bug-put-back-machine-outruns-its-loss.md).
 
@@ -22,4 +22,4 @@ The new message makes an earlier build of level 4 drop the rest of its frame, in
 or report. And it missed the case that is now fixed. A whole fix puts a checksum of the log into every entry's identity, and so changes most messages and stored entries.
 Making commits wait for checked offsets would add two syncs and two round trips to each, and was not built.
 
-**Test.** `OldDiskScriptsTest.soIsOneWhosePeersStoppedAtOnce`, which is expected to fail. The test before it gives the peers 250 ms.
+**Test.** `OldDiskScriptsTest.soIsOneWhosePeersStoppedAtOnce`, `ForkTest` and `AssumptionsTest`. The test before it gives the peers 250 ms.

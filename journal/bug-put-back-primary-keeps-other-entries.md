@@ -1,5 +1,7 @@
 # A primary that was put back kept other entries than its group had committed
 
+This fix was replaced by [the hash chain](hash-chain.md).
+
 **Found by** a model, while trying a fix for [a machine that is put back by a moment](bug-put-back-by-a-moment.md).
 
 **How it showed.** In the simulator, a primary acknowledged a command, lost power at once, and was put back with its memory to before that command. It took
