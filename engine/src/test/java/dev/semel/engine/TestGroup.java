@@ -330,9 +330,6 @@ final class TestGroup {
     }
 
     @Override
-    public void requestJumpAbove(long lostView) {}
-
-    @Override
     public boolean inContact() {
       return inContact;
     }

@@ -498,14 +498,7 @@ public final class HostedReplica {
     if (engine == null || primaryRole == null || !primaryRole.isServing()) {
       return;
     }
-    if (primaryRole.wantsJump()) {
-      if (callDrain.isOver(engine, executor.nanos()) && tryQuiesce(engine, this::steer)) {
-        LOG.warn(
-            "group {}: jumping above a view that a receiver knows from before the restore", group);
-        primaryRole.jump();
-      }
-      return;
-    }
+
     ReconfigurationPlanner planner = planner(primaryRole);
     ReconfigurationPlanner.Reconfiguration change =
         planner.nextReconfiguration(engine.offerFeatureLevel(planner.supportedFeatureLevel()));

@@ -147,11 +147,6 @@ public final class DestinationState {
       }
       case Result.StaleView stale -> {
         lastError = "the receiver knows the later view " + stale.knownView();
-        // The receiver has accepted no view since the restore, so that one is of the lost history.
-        // If a later view of this log has begun instead, the jump cannot commit.
-        if (record.restore().isPending()) {
-          log.requestJumpAbove(stale.knownView());
-        }
       }
       case Result.Alarm alarm -> {
         lastError = alarm.why();

@@ -188,11 +188,6 @@ public final class DecisionLog {
     leavingOp = op;
   }
 
-  /** See {@link PrimaryLog#requestJumpAbove}. */
-  public void requestJumpAbove(long lostView) {
-    primaryLog.requestJumpAbove(lostView);
-  }
-
   /** Once true, work that comes back from the disk or from a destination is dropped. */
   public boolean isStopped() {
     return stopped;

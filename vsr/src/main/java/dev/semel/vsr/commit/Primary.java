@@ -36,9 +36,6 @@ public final class Primary implements Role, PrimaryLog {
    */
   private static final int CAUGHT_UP_FRACTION_OF_WINDOW = 2;
 
-  /** A receiver that names a later view is broken, and a jump there would use up the views. */
-  private static final long HIGHEST_LOST_VIEW = (1L << 53) - (1L << 48);
-
   private record End(long lastOp, long commit) {}
 
   private final ReplicaState state;
@@ -76,9 +73,6 @@ public final class Primary implements Role, PrimaryLog {
 
   /** The uncommitted reconfiguration in the log. The epoch's commit number stops there. */
   private long reconfigurationOp = NEVER;
-
-  /** The epoch that the engine has asked the group to jump to, or 0. */
-  private int wantedEpoch;
 
   private @Nullable Member successor;
   private long handOverNanos = NEVER;
@@ -148,23 +142,6 @@ public final class Primary implements Role, PrimaryLog {
   @Override
   public long confirmedRound() {
     return confirmedRound;
-  }
-
-  @Override
-  public void requestJumpAbove(long lostView) {
-    if (lostView > view && lostView < HIGHEST_LOST_VIEW) {
-      wantedEpoch = Math.max(wantedEpoch, Members.epochOf(lostView) + 1);
-    }
-  }
-
-  public boolean wantsJump() {
-    return wantedEpoch != 0;
-  }
-
-  /** Ends the epoch for the one that the engine has asked for. Nothing more may be appended. */
-  public void jump() {
-    check(isServing(), "only a serving primary reconfigures");
-    reconfigure(state.members().in(wantedEpoch));
   }
 
   @Override

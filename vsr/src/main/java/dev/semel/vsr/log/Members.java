@@ -21,7 +21,7 @@ public record Members(int epoch, List<Member> slots) {
     return (int) (view >>> Integer.SIZE);
   }
 
-  /** Whether this is the first entry of the epoch that a restore jumped to. */
+  /** Whether this is the first entry of the epoch that an earlier release's restore jumped to. */
   public static boolean followsEpochJump(Entry entry) {
     return epochOf(entry.view()) > epochOf(entry.previousView()) + 1;
   }
@@ -67,12 +67,6 @@ public record Members(int epoch, List<Member> slots) {
     List<Member> next = new ArrayList<>(slots);
     next.set(slots.indexOf(leaver), learner);
     return new Members(epoch + 1, next);
-  }
-
-  /** The same members in a later epoch. */
-  public Members in(int laterEpoch) {
-    Invariant.check(laterEpoch > epoch, "an epoch only rises");
-    return new Members(laterEpoch, slots);
   }
 
   /** The members once {@code entry} has committed. */

@@ -28,12 +28,6 @@ public interface PrimaryLog {
   /** The highest round in which a majority confirmed this view. */
   long confirmedRound();
 
-  /**
-   * Asks for the group to move to an epoch above that of {@code lostView}, a view of the history
-   * that a restore gave up. That ends this view, though not at once.
-   */
-  void requestJumpAbove(long lostView);
-
   /** Whether a majority has answered lately. Without one, refuse clients and send no effects. */
   boolean inContact();
 }

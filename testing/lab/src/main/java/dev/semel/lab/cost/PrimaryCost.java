@@ -312,9 +312,6 @@ final class PrimaryCost {
     }
 
     @Override
-    public void requestJumpAbove(long lostView) {}
-
-    @Override
     public boolean inContact() {
       return true;
     }
