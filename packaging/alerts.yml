@@ -83,10 +83,10 @@ groups:
 
       - alert: SemelReceiverOutdated
         expr: max by (destination) (semel_destination_outdated_receiver) > 0
-        for: 10m
-        labels: { severity: ticket }
+        for: 1m
+        labels: { severity: page }
         annotations:
-          summary: "The receiver of {{ $labels.destination }} lacks leases and the check for a restored store. Run semel check-receiver."
+          summary: "The receiver of {{ $labels.destination }} lacks leases, so its effects wait. Upgrade it, and run semel check-receiver."
 
       - alert: SemelGroupsShortOfMembers
         expr: sum(semel_groups_short_of_members) > 0

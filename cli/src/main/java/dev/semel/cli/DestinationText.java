@@ -137,7 +137,7 @@ final class DestinationText {
             error -> troubles.add(error.isEmpty() ? "unreachable" : "unreachable: " + error));
     if (!where(reports, DestinationReport::outdatedReceiver).isEmpty()) {
       troubles.add(
-          "its receiver lacks leases and the check for a restored store; run semel check-receiver");
+          "its receiver lacks leases, so its effects wait; upgrade it, and run semel check-receiver");
     }
     return troubles;
   }

@@ -281,15 +281,18 @@ class DestinationsTest extends ProcessTest {
   }
 
   @Test
-  void anOutdatedReceiverStillWorksAndStatusSaysWhatItLacks() throws Exception {
+  void anOutdatedReceiverGetsNothingUntilItIsUpgradedAndStatusSaysWhy() throws Exception {
     assertThat(status()).doesNotContain("lacks");
     shopIsOutdated = true;
     cluster.start(1);
 
     emit("shop", "it");
-    awaitOutcome("it", "succeeded");
     eventually(() -> assertThat(status()).containsPattern("shop +its receiver lacks leases"));
     assertThat(metrics()).contains("semel_destination_outdated_receiver{destination=\"shop\"} 1.0");
+    assertThat(actions).isEmpty();
+
+    shopIsOutdated = false;
+    awaitOutcome("it", "succeeded");
   }
 
   @Test

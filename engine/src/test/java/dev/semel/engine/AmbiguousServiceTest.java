@@ -60,28 +60,6 @@ class AmbiguousServiceTest {
   }
 
   @Test
-  @ExpectedToFail("Known issue: restore-hides-an-unreported-action")
-  void aReceiverThatActedAndWasRestoredBeforeAnyReplyIsNotCalledAgain() {
-    group.startWithPay(DestinationKind.FENCED);
-    actAndGive(FakeServices.TIMED_OUT);
-    group.order("o");
-    group.runSeconds(6);
-    assertThat(pay.actions).containsExactly("o");
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: receiver-without-leases")
-  void aReceiverWithoutLeasesIsFencedBeforeANewViewShows() {
-    pay.outdated = true;
-    group.startWithPay(DestinationKind.FENCED);
-    group.order("o");
-    long oldFence = pay.fence;
-    pay.down = true;
-    group.newView().runSeconds(5);
-    assertThat(!group.primary.report().opened() || pay.fence > oldFence).isTrue();
-  }
-
-  @Test
   @ExpectedToFail("Known issue: trials-become-unknown")
   void anOutageBehindAGatewayLeavesNoMoreUnknownOnceTheBreakerIsOpen() {
     group.startWithPay(DestinationKind.AT_MOST_ONCE);

@@ -70,6 +70,11 @@ final class FakeServices implements Sender {
     /** Whether it knows neither leases nor the checks for a restore. */
     boolean outdated;
 
+    /** Whether it reserves each ID, and acts once a call shows that reservation's count. */
+    boolean reserves;
+
+    final Map<Long, Long> reservedAt = new TreeMap<>();
+
     /** The most outcomes that fit in a reply that the sender can receive. */
     int largestPage = Integer.MAX_VALUE;
 
@@ -153,10 +158,16 @@ final class FakeServices implements Sender {
       return new Result.Closed();
     }
     if (call instanceof EffectCall.Fenced fenced && !service.outdated) {
-      if (fenced.acknowledged() > service.highest) {
+      if (fenced.acknowledged() > service.highest
+          || (service.reserves && fenced.reservations() > service.reservations)) {
         return RESTORED;
       } else if (fenced.lease().millis() <= millis.getAsLong()) {
         return new Result.LeaseExpired();
+      } else if (service.reserves) {
+        long count = service.reservedAt.computeIfAbsent(sequence, _ -> ++service.reservations);
+        if (fenced.reservations() < count) {
+          return new Result.Reserved(count);
+        }
       }
     }
     boolean duplicate =

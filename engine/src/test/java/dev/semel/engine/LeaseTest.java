@@ -121,14 +121,18 @@ class LeaseTest {
   }
 
   @Test
-  void aReceiverWithoutAClockIsAwaitedEvenIfTheOldViewCouldNotReachIt() {
+  void aReceiverWithoutLeasesGetsNoEffectUntilItIsUpgraded() {
     pay.outdated = true;
     group.newView().order("a");
-    pay.down = true;
-    group.order("b");
-    group.runSeconds(3);
-    long startMillis = group.runningMillis();
-    assertThat(openNextView()).isGreaterThanOrEqualTo(startMillis + 500);
+    group.runSeconds(5);
+    group.newView().runSeconds(5);
+    assertThat(pay.calls).isEmpty();
+    assertThat(group.report("pay").outdatedReceiver()).isTrue();
+
+    pay.outdated = false;
+    group.runSeconds(2);
+    assertThat(pay.actions).containsExactly("a");
+    assertThat(group.report("pay").outdatedReceiver()).isFalse();
   }
 
   @Test

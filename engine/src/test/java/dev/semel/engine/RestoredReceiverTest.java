@@ -9,6 +9,7 @@ import dev.semel.format.ServiceAnswer;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -174,18 +175,41 @@ class RestoredReceiverTest {
   }
 
   @Test
-  void anOutdatedReceiverIsCheckedAfterAnyFailureBeforeItIsSentMore() {
-    pay.outdated = true;
+  void aReceiverThatActedAndWasRestoredBeforeItRepliedIsNotCalledAgain() {
+    pay.reserves = true;
     group.startWithPay(DestinationKind.FENCED);
-    group.order("a");
-    assertThat(group.report("pay").outdatedReceiver()).isTrue();
-    pay.down = true;
-    group.order("b");
-    pay.highest = 0;
-    pay.down = false;
-    group.order("c");
-    group.runSeconds(2);
-    assertThat(group.report("pay").alarm()).contains("has lost effects");
-    assertThat(pay.actions).containsExactly("a");
+    pay.losesReply =
+        _ -> {
+          pay.losesReply = _ -> false;
+          pay.taken.clear();
+          pay.reservedAt.clear();
+          pay.highest = 0;
+          pay.reservations = 0;
+          return true;
+        };
+    group.order("o");
+    group.runSeconds(3);
+    group.newView().runSeconds(3);
+    assertThat(pay.actions).containsExactly("o");
+    assertThat(group.report("pay").alarm()).isNotNull();
+  }
+
+  @Test
+  void aReservationActsOnlyOnceItsCountHasCommitted() {
+    pay.reserves = true;
+    group.startWithPay(DestinationKind.FENCED);
+    pay.instead =
+        _ -> {
+          group.backupsAnswer = false;
+          return null;
+        };
+    group.order("o");
+    group.run(Duration.ofMillis(200));
+    assertThat(pay.reservations).isOne();
+    assertThat(pay.actions).isEmpty();
+
+    group.replicate(group.log.size());
+    group.run(Duration.ofMillis(20));
+    assertThat(pay.actions).containsExactly("o");
   }
 }

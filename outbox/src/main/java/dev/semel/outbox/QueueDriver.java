@@ -88,6 +88,8 @@ final class QueueDriver {
         advance(nowNanos); // An idle queue has no lease, and asks for one while its effects commit.
       } else if (dispatcher.hasCommitted() && maySend(nowNanos)) {
         dispatcher.dispatch(nowNanos);
+      } else if (fence != null) {
+        dispatcher.liftUnusedMarks(); // A reserved effect that cannot go on waits as a retry does.
       }
     }
   }

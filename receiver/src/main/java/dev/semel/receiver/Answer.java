@@ -11,6 +11,12 @@ public sealed interface Answer {
   /** The service had acted on an earlier call for this effect. */
   record Duplicate(Outcome outcome) implements Answer {}
 
+  /**
+   * The ID is reserved, and the service has not acted. It acts on a later call, which must show
+   * that the sender has committed this count of reservations.
+   */
+  record Reserved(long reservations) implements Answer {}
+
   /** The call's view is below the fence. */
   record StaleView(long fence) implements Answer {}
 

@@ -22,6 +22,8 @@ public sealed interface Call {
    * Asks the service to act, unless it already has.
    *
    * @param acknowledged a sequence of this source that the receiver has accepted before, or 0
+   * @param reservations the count of the source's reservations that the sender has committed, or
+   *     {@link #UNCOUNTED}
    */
   record Effect(
       EffectId id,
@@ -29,8 +31,23 @@ public sealed interface Call {
       String store,
       int fingerprint,
       @Nullable ClockTime lease,
-      long acknowledged)
+      long acknowledged,
+      long reservations)
       implements Call {
+    /** The sender names no count, and does not know {@link Answer.Reserved}. */
+    public static final long UNCOUNTED = -1;
+
+    /** A call that names no count of reservations. */
+    public Effect(
+        EffectId id,
+        long view,
+        String store,
+        int fingerprint,
+        @Nullable ClockTime lease,
+        long acknowledged) {
+      this(id, view, store, fingerprint, lease, acknowledged, UNCOUNTED);
+    }
+
     /** A call with no lease, which acknowledges nothing. */
     public Effect(EffectId id, long view, String store, int fingerprint) {
       this(id, view, store, fingerprint, null, 0);
@@ -54,6 +71,10 @@ public sealed interface Call {
       CRC32C fingerprint = new CRC32C();
       fingerprint.update(body);
       return new Effect(id, view, store, (int) fingerprint.getValue(), lease, acknowledged);
+    }
+
+    public Effect withReservations(long count) {
+      return new Effect(id, view, store, fingerprint, lease, acknowledged, count);
     }
 
     @Override

@@ -11,10 +11,6 @@ import java.util.function.LongSupplier;
  * database server's start time, so that no lease is valid at a replica that takes over. A process
  * that has no earlier reading, or has lost track of the clock, begins a new era. Each other process
  * then takes a turn, since it cannot tell what the clock showed when that era's leases were made.
- *
- * <p>Processes of build e92b62ad call the clock START alone, and keep a group's lease in the row of
- * the group's number. So every lease is stored there for them, and those of the full identity also
- * in a row that they leave alone.
  */
 final class JdbcLeases {
   /** A lease ends with its server's clock, so the table is unlogged and a renewal needs no sync. */
@@ -52,9 +48,9 @@ final class JdbcLeases {
   static final String END_MILLIS =
       """
       coalesce((SELECT end_millis FROM semel_lease
-        WHERE cluster = ? AND grp = ? AND view = ? AND clock = ? AND clock IN (%s, %s)), 0)
+        WHERE cluster = ? AND grp = ? AND view = ? AND clock = ? AND clock = %s), 0)
       """
-          .formatted(CLOCK, START);
+          .formatted(CLOCK);
 
   private final Statements statements;
   private final JdbcTransaction transaction;
@@ -70,13 +66,7 @@ final class JdbcLeases {
     Source source = call.source();
     ClockTime lease = call.lease();
     String clock = lease == null ? "" : lease.clock();
-    int row = clock.equals(startOf(clock)) ? source.group() : ownRow(source);
-    return new Object[] {source.cluster(), row, call.view(), clock};
-  }
-
-  /** Whether the lease is on the clock of that identity, as this build or an older one names it. */
-  static boolean isOn(String identity, ClockTime lease) {
-    return lease.clock().equals(identity) || lease.clock().equals(startOf(identity));
+    return new Object[] {source.cluster(), rowOf(source), call.view(), clock};
   }
 
   /** The identity without its turn. */
@@ -130,29 +120,23 @@ final class JdbcLeases {
   void extend(Source source, long view, ClockTime lease) throws SQLException {
     statements.update(
         """
-        INSERT INTO semel_lease AS old
-        SELECT ?, grp, ?, clock, ? FROM (VALUES (?, ?), (?, ?)) AS shown (grp, clock)
-        WHERE grp >= 0 OR clock <> %s
+        INSERT INTO semel_lease AS old VALUES (?, ?, ?, ?, ?)
         ON CONFLICT (cluster, grp) DO UPDATE
         SET view = excluded.view, clock = excluded.clock, end_millis = excluded.end_millis
         WHERE (old.view, old.clock) <> (excluded.view, excluded.clock)
           OR old.end_millis < excluded.end_millis
-        """
-            .formatted(START),
+        """,
         source.cluster(),
+        rowOf(source),
         view,
-        lease.millis(),
-        source.group(),
-        startOf(lease.clock()),
-        ownRow(source),
-        lease.clock());
+        lease.clock(),
+        lease.millis());
   }
 
-  private static String startOf(String identity) {
-    return identity.split("-", 2)[0];
-  }
-
-  private static int ownRow(Source source) {
+  /**
+   * A lease's {@code grp}. Processes with earlier libraries share the table, and look there too.
+   */
+  private static int rowOf(Source source) {
     return -1 - source.group();
   }
 }

@@ -152,7 +152,7 @@ public final class JdbcReceiver {
         tables.raiseFence(call.source(), call.view());
         transaction.commit();
       } else if (lease != null
-          && JdbcLeases.isOn(clock, lease)
+          && lease.clock().equals(clock)
           && lease.millis() > gate.leaseEndMillis()) {
         // This commits by itself, so that the lease's row is not locked while an action runs.
         leases.extend(call.source(), call.view(), lease);

@@ -72,9 +72,10 @@ public final class Receiver {
   }
 
   /**
-   * Answers a call, for a service that acts elsewhere. If the call takes an effect's ID, that is
-   * made durable and then the action runs. If the action throws, nobody knows what it did, so the
-   * effect stays in progress.
+   * Answers a call, for a service that acts elsewhere. An effect's first call reserves its ID
+   * durably. The action runs on the next, once the sender has committed the count of reservations,
+   * so that a restore which loses the reservation cannot go unnoticed. If the action throws, nobody
+   * knows what it did, so the effect stays in progress.
    */
   public synchronized void reserve(
       Call call, Consumer<Reservation> action, Consumer<Answer> reply) {
@@ -85,10 +86,20 @@ public final class Receiver {
     }
     Call.Effect effect = (Call.Effect) call;
     SourceState source = state.of(effect.source());
-    source.raiseReservations(source.reservations() + 1);
-    records.reservations(effect.source(), source.reservations());
-    TakenEffect reserved = store(effect.id(), effect.fingerprint(), null);
-    Reservation reservation = reservation(effect.id(), reserved, reply);
+    TakenEffect reserved = source.get(effect.id().sequence());
+    if (reserved == null) {
+      source.raiseReservations(source.reservations() + 1);
+      records.reservations(effect.source(), source.reservations());
+      reserved = store(effect.id(), effect.fingerprint(), null, source.reservations());
+    }
+    if (effect.reservations() != Call.Effect.UNCOUNTED
+        && effect.reservations() < reserved.awaitedCount()) {
+      answer(new Answer.Reserved(reserved.awaitedCount()), reply);
+      return;
+    }
+    TakenEffect started = new TakenEffect(effect.fingerprint(), null);
+    Reservation reservation = reservation(effect.id(), started, reply);
+    source.put(effect.id().sequence(), started);
     journal.whenDurable(() -> action.accept(reservation));
   }
 
@@ -146,7 +157,7 @@ public final class Receiver {
       records.released(id);
       journal.whenDurable(() -> reply.accept(Refusal.UNAVAILABLE));
     } else {
-      store(id, reserved.fingerprint(), outcome);
+      store(id, reserved.fingerprint(), outcome, 0);
       answer(new Answer.Accepted(outcome), reply);
     }
   }
@@ -159,7 +170,7 @@ public final class Receiver {
     Call.Effect effect = (Call.Effect) call;
     int fingerprint = effect.fingerprint();
     Outcome outcome = action.get();
-    store(effect.id(), fingerprint, outcome);
+    store(effect.id(), fingerprint, outcome, 0);
     return new Answer.Accepted(outcome);
   }
 
@@ -200,12 +211,13 @@ public final class Receiver {
   }
 
   private @Nullable Answer decideEffect(Call.Effect call, SourceState source, long leaseEndMillis) {
-    if (call.acknowledged() > source.highest()) {
+    if (call.acknowledged() > source.highest() || call.reservations() > source.reservations()) {
       return Refusal.RESTORED;
     }
     TakenEffect earlier = source.get(call.id().sequence());
-    if (earlier != null) {
-      return earlier.answerRepeat(call);
+    Answer repeated = earlier == null ? null : earlier.answerRepeat(call);
+    if (repeated != null) {
+      return repeated;
     }
     if (source.closed().contains(call.id().sequence())) {
       return Refusal.CLOSED;
@@ -216,10 +228,11 @@ public final class Receiver {
   private Answer decideControl(Call call, SourceState source) {
     if (call instanceof Call.Taken taken) {
       PageBuilder page = new PageBuilder(taken);
+      // An effect that awaits its next call is left out, so that a new primary sends it.
       source.scan(
           taken.after(),
           taken.through(),
-          (sequence, effect) -> page.add(sequence, effect.outcome()));
+          (sequence, effect) -> effect.awaitsCall() || page.add(sequence, effect.outcome()));
       return page.build();
     }
     if (call instanceof Call.Closed closed) {
@@ -233,9 +246,10 @@ public final class Receiver {
   }
 
   /** If memory runs out here, the service may have acted on an effect that nothing remembers. */
-  private TakenEffect store(EffectId id, int fingerprint, @Nullable Outcome outcome) {
+  private TakenEffect store(
+      EffectId id, int fingerprint, @Nullable Outcome outcome, long awaitedCount) {
     try {
-      TakenEffect effect = new TakenEffect(fingerprint, outcome);
+      TakenEffect effect = new TakenEffect(fingerprint, outcome, awaitedCount);
       state.of(id.source()).put(id.sequence(), effect);
       records.taken(id.source(), id.sequence(), effect);
       return effect;

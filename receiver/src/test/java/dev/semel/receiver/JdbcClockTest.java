@@ -263,24 +263,6 @@ class JdbcClockTest {
     sql(CLOCK_IS + "to_timestamp(0) + interval '%d milliseconds'".formatted(databaseMillis));
   }
 
-  /** Build e92b62ad names the clock by the server's start, and looks only at the group's row. */
-  @Test
-  void leasesPassBothWaysBetweenThisBuildAndAnOlderOne() throws SQLException {
-    leaseOf(0);
-    setClockBack("1 hour");
-    Position ours = leaseOf(60_000);
-    String start =
-        sql("SELECT to_hex((extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint)");
-    long endMillis = ours.clock().millis();
-
-    Position theirs = new Position(ours.store(), 0, new ClockTime(start, endMillis - 1));
-    assertThat(answer(effect(1, theirs))).isEqualTo(new Answer.Accepted(DONE));
-    assertThat(answer(effect(2, ours))).isEqualTo(new Answer.Accepted(DONE));
-    assertThat(
-            sql("SELECT clock || '.' || end_millis FROM semel_lease WHERE grp = " + SOURCE.group()))
-        .isEqualTo(start + '.' + endMillis);
-  }
-
   private Position leaseOf(long millis) throws SQLException {
     Position shown = (Position) answer(new Call.Fence(SOURCE, 1));
     return new Position(

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What every store must do. */
@@ -100,7 +101,12 @@ abstract class ReceiverContract {
       assertThat(answer).as("step %d: %s", step, call).isEqualTo(model.answer(call, outcome));
       seen.merge(answer.getClass(), 1, Integer::sum);
     }
-    assertThat(seen).containsOnlyKeys(Answer.class.getPermittedSubclasses());
+    // These actions commit with their IDs, so none is reserved.
+    assertThat(seen)
+        .containsOnlyKeys(
+            Stream.of(Answer.class.getPermittedSubclasses())
+                .filter(type -> type != Answer.Reserved.class)
+                .toList());
   }
 
   @Test

@@ -30,9 +30,7 @@ public final class CheckReceiverCommand implements Callable<Integer> {
   private enum Verdict {
     PASSED,
     FAILED,
-    SKIPPED,
-    /** The receiver leaves out a part of the protocol, which breaks no rule. */
-    MISSING
+    SKIPPED
   }
 
   private record Finding(String check, Verdict verdict, String detail) {}
@@ -94,14 +92,17 @@ public final class CheckReceiverCommand implements Callable<Integer> {
           ProbeSender.connect(
               target, new ProbeSender.Sample(method, path, contentType, body), token);
       ReceiverChecks.ALWAYS.forEach(check -> findings.add(run(check, probe)));
-      // Requests go to each process in turn. If any of them shows a clock, all must pass the lease
-      // and restore checks.
+      // Requests go to each process in turn.
       if (urls.stream().anyMatch(_ -> probe.fence(1).expect("ok").showsClock())) {
         LeaseChecks.ALL.forEach(check -> findings.add(run(check, probe)));
         RestoreChecks.ALL.forEach(check -> findings.add(run(check, probe)));
       } else {
-        findings.add(missing(LeaseChecks.IF_MISSING));
-        findings.add(missing(RestoreChecks.IF_MISSING));
+        findings.add(
+            new Finding(
+                "leases and restore checks",
+                Verdict.FAILED,
+                "the reply to a fence has no semel-clock, so Semel sends this receiver no effects;"
+                    + " upgrade semel-receiver, or see docs/fenced-protocol.md"));
       }
       findings.add(
           token != null
@@ -150,10 +151,6 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     return new Finding(check.name(), Verdict.SKIPPED, "needs " + option);
   }
 
-  private static Finding missing(MissingPart missing) {
-    return new Finding(missing.part(), Verdict.MISSING, missing.cost());
-  }
-
   private void awaitRestart() {
     output.progress("Kill the service, start it again, then press Enter.");
     try {
@@ -176,12 +173,6 @@ public final class CheckReceiverCommand implements Callable<Integer> {
     }
     if (report.checks().size() == 1) {
       return text + "Nothing else could be checked. Are the URL, --http and --token-file right?";
-    }
-    if (report.checks().stream().anyMatch(each -> each.verdict() == Verdict.MISSING)) {
-      text.append(
-          "The reply to a fence has no semel-clock, so this receiver follows the protocol of Semel"
-              + " 1.0.0. To add what is missing, upgrade semel-receiver or see"
-              + " docs/fenced-protocol.md.\n");
     }
     return text + (report.passed() ? "No rule was broken." : "This receiver is not safe to use.");
   }

@@ -16,13 +16,6 @@ final class LeaseChecks {
           new Check("a renewal covers no lease of another clock", LeaseChecks::keepsClocksApart),
           new Check("a lease covers one view of one group", LeaseChecks::keepsLeasesApart));
 
-  /** The risk that remains with a receiver that has no leases. */
-  static final MissingPart IF_MISSING =
-      new MissingPart(
-          "leases",
-          "while a new primary cannot reach this service, it still takes the old primary's"
-              + " effects, though none twice");
-
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long PAUSE_MILLIS = 300;
 

@@ -25,6 +25,7 @@ record ProbeCall(String request, String echoed, String echo, HttpResponse respon
           "closed",
           "different-body",
           "in-progress",
+          "reserved",
           "lease-expired",
           "restored");
   private static final Pattern CLOCK =
@@ -68,6 +69,10 @@ record ProbeCall(String request, String echoed, String echo, HttpResponse respon
   /** The status and body, as they appear in an item of {@code taken}. */
   String outcome() {
     return response.status() + ",\"" + Base64.getEncoder().encodeToString(response.body()) + '"';
+  }
+
+  long awaitedCount() {
+    return expect("reserved").response.headers().getLong("semel-reservations", -1);
   }
 
   boolean showsClock() {

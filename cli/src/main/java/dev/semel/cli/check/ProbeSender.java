@@ -67,6 +67,10 @@ record ProbeSender(
     return showing("semel-acknowledged", Long.toString(sequence));
   }
 
+  ProbeSender counting(long reservations) {
+    return showing("semel-reservations", Long.toString(reservations));
+  }
+
   private ProbeSender showing(String header, String value) {
     return new ProbeSender(
         target, sample, token, store, cluster, group, destination, Map.of(header, value));

@@ -5,22 +5,16 @@ import static dev.semel.cli.check.ProtocolViolation.expectEqual;
 import java.util.List;
 
 /**
- * The rules for noticing a restored store, which bind a receiver that shows a clock. No store is
- * restored: the probe claims effects that it never sent, which looks the same to the receiver.
+ * The rules for noticing a restored store. No store is restored: the probe claims effects that it
+ * never sent, which looks the same to the receiver.
  */
 final class RestoreChecks {
   static final List<Check> ALL =
       List.of(
           new Check("an effect call finds a restore", RestoreChecks::checksAcknowledged),
+          new Check("a reservation acts only once it is counted", RestoreChecks::awaitsCount),
           new Check("closed finds a restore", RestoreChecks::checksAcceptedRanges),
           new Check("an effect can be given up", RestoreChecks::closesWhatWasNeverTaken));
-
-  /** The risk that remains with a receiver that has no restore checks. */
-  static final MissingPart IF_MISSING =
-      new MissingPart(
-          "restore checks",
-          "if this service's store falls back to an earlier copy under traffic, actions that were"
-              + " reported as done can be lost with no alarm");
 
   private RestoreChecks() {}
 
@@ -33,6 +27,30 @@ final class RestoreChecks {
     expectEqual(probe.highest(2), "5", "highest, after calls that found a restore,");
     probe.closed(2, "[5,5]").expect("ok");
     probe.acknowledging(5).effect(7, 2).expect("accepted");
+  }
+
+  /** A receiver that makes no reservations accepts the first call, and shows no count. */
+  private static void awaitsCount(ProbeSender probe) {
+    ProbeCall first = probe.counting(0).effect(1, 1).expect("accepted", "reserved");
+    long count = probe.fence(1).json().path("reservations").asLong();
+    if (count == 0 && first.result().equals("accepted")) {
+      return;
+    }
+    expectEqual(
+        Long.toString(first.awaitedCount()),
+        Long.toString(count),
+        "semel-reservations, which a fence also shows,");
+    probe.counting(0).effect(1, 1).expect("reserved");
+    expectEqual(
+        probe.taken(1, 0, 1, 1).json().path("taken").toString(),
+        "[]",
+        "taken, while a reservation awaits its next call,");
+    probe.counting(count + 1).effect(1, 1).expect("restored");
+    ProbeCall counted = probe.counting(count).effect(1, 1).expect("accepted", "reserved");
+    // The service may have given the ID back, in which case it has been reserved anew.
+    if (counted.result().equals("reserved") && counted.awaitedCount() <= count) {
+      counted.expect("accepted");
+    }
   }
 
   private static void checksAcceptedRanges(ProbeSender probe) {

@@ -46,7 +46,7 @@ class CheckReceiverTest {
   @ValueSource(strings = {"1.1", "2"})
   void theLibraryPasses(String http) throws IOException {
     assertThat(check(List.of(receiver(Flaw.NONE, 5)), "--http", http, "--restart")).isZero();
-    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(21);
+    assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(22);
   }
 
   /** The flaws that only a race shows get actions that last long enough to be raced. */
@@ -82,6 +82,8 @@ class CheckReceiverTest {
     "KEEPS_ONE_LEASE_FOR_ALL,            1, a lease covers one view of one group",
     "IGNORES_ACKNOWLEDGED,               1, an effect call finds a restore",
     "EXPECTS_MORE_THAN_ACKNOWLEDGED,     1, an effect call finds a restore",
+    "ACTS_BEFORE_IT_IS_COUNTED,          1, a reservation acts only once it is counted",
+    "NEVER_SEES_THE_COUNT_RISE,          1, a reservation acts only once it is counted",
     "IGNORES_ACCEPTED_ABOVE,             1, closed finds a restore",
     "EXPECTS_EVERY_CLOSED_EFFECT,        1, an effect can be given up"
   })
@@ -97,12 +99,10 @@ class CheckReceiverTest {
   }
 
   @Test
-  void aReceiverOfTheFirstReleasePassesAndIsToldWhatItLacks() throws IOException {
-    assertThat(check(List.of(receiver(Flaw.FOLLOWS_THE_FIRST_RELEASE, 1)), "--restart")).isZero();
+  void aReceiverOfTheFirstReleaseFailsAndIsToldWhatItLacks() throws IOException {
+    assertThat(check(List.of(receiver(Flaw.FOLLOWS_THE_FIRST_RELEASE, 1)), "--restart")).isOne();
     assertThat(output.toString().lines().filter(line -> line.startsWith("PASSED"))).hasSize(13);
-    assertThat(output.toString())
-        .contains("MISSING leases: while a new primary cannot reach this service")
-        .contains("MISSING restore checks: ", "lost with no alarm", "no semel-clock");
+    assertThat(output.toString()).contains("FAILED  leases and restore checks: ", "no semel-clock");
   }
 
   @Test

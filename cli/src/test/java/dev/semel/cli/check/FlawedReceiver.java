@@ -68,6 +68,8 @@ final class FlawedReceiver implements HttpHandler, Journal {
     KEEPS_ONE_LEASE_FOR_ALL,
     IGNORES_ACKNOWLEDGED,
     EXPECTS_MORE_THAN_ACKNOWLEDGED,
+    ACTS_BEFORE_IT_IS_COUNTED,
+    NEVER_SEES_THE_COUNT_RISE,
     IGNORES_ACCEPTED_ABOVE,
     EXPECTS_EVERY_CLOSED_EFFECT
   }
@@ -172,7 +174,12 @@ final class FlawedReceiver implements HttpHandler, Journal {
               store,
               flaw == Flaw.IGNORES_THE_BODY ? 0 : effect.fingerprint(),
               misreadLease(call),
-              misreadAcknowledged(effect));
+              misreadAcknowledged(effect),
+              switch (flaw) {
+                case ACTS_BEFORE_IT_IS_COUNTED -> Call.Effect.UNCOUNTED;
+                case NEVER_SEES_THE_COUNT_RISE -> Math.min(0, effect.reservations());
+                default -> effect.reservations();
+              });
     };
   }
 

@@ -26,7 +26,8 @@ public final class OpenEffect {
     /** The take-over has found its answer, which waits its turn for the handler. */
     RECOVERED,
     /**
-     * Its {@link EffectProgress.Marked} progress is in the log, and must commit before the call.
+     * Its {@link EffectProgress.Marked} progress, or the count of its reservation, is in the log
+     * and must commit before the call.
      */
     MARKING,
     IN_FLIGHT,
@@ -45,7 +46,7 @@ public final class OpenEffect {
         case CHECKING -> this == QUEUED || this == RECOVERED || this == HANDLING || isSetAside();
         case RECOVERED -> this == HANDLING;
         case MARKING -> this == IN_FLIGHT || this == QUEUED || isSetAside();
-        case IN_FLIGHT -> this == HANDLING || isSetAside();
+        case IN_FLIGHT -> this == HANDLING || this == MARKING || isSetAside();
         case BACKING_OFF, PARKED -> this == QUEUED || this == HANDLING || this == CHECKING;
         case HANDLING -> this == CLOSED || this == BACKING_OFF;
         case CLOSED -> false;

@@ -356,7 +356,11 @@ public final class Dispatcher implements CallListener, EndedCalls.Caller {
         if (again.failed()) {
           countFailure(effect, again.retryAfterMillis() == 0);
         }
-        if (result instanceof Result.LeaseExpired && effect.attempts <= PROMPT_ATTEMPTS) {
+        if (result instanceof Result.Reserved) {
+          effect
+              .attempts--; // The next call is the second half of this attempt, and keeps its slot.
+          awaitMark(effect);
+        } else if (result instanceof Result.LeaseExpired && effect.attempts <= PROMPT_ATTEMPTS) {
           retryAfter(effect, again.why(), 0, 0); // It waits for the renewal instead.
         } else {
           backOff(effect, again.why(), again.retryAfterMillis());

@@ -33,6 +33,9 @@ public final class FencedProtocol implements CallProtocol {
   /** An unanswered fence request is repeated after this time, in case it was lost. */
   private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** A receiver that lacks leases is fenced this often, to see whether it has been upgraded. */
+  private static final long UPGRADE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int FENCES_IN_FLIGHT = 4;
 
   private final PrimaryPorts ports;
@@ -60,19 +63,11 @@ public final class FencedProtocol implements CallProtocol {
   /** Whether the store that earlier views called has confirmed it. Another's fence stops none. */
   private boolean earlierViewsFenced;
 
-  private boolean outdated;
+  private boolean lacksLeases;
   private boolean busy;
   private int fencesInFlight;
   private long fenceDueNanos;
   private long repliedNanos;
-
-  /**
-   * Whether calls wait for a reply to a control call that started after {@link #suspectNanos}. An
-   * outdated receiver cannot tell that it was restored, and any failure may have been its restart.
-   */
-  private boolean suspect;
-
-  private long suspectNanos;
 
   public FencedProtocol(
       PrimaryLog primaryLog,
@@ -113,9 +108,9 @@ public final class FencedProtocol implements CallProtocol {
     return confirmed;
   }
 
-  /** Whether the receiver knows neither leases nor the checks for a restore. */
+  /** Whether the receiver knows no leases. It gets no effects, since it would take late ones. */
   public boolean isOutdated() {
-    return outdated;
+    return lacksLeases;
   }
 
   /** Whether no call of an earlier view can be taken any more. */
@@ -165,14 +160,12 @@ public final class FencedProtocol implements CallProtocol {
     logTimeout(nowNanos);
     boolean unreachable = destinationState.address().isUnreachable(nowNanos);
     if (confirmed || unreachable) {
-      // An outdated receiver ignores leases and would take a late call at any time. Its lease stays
-      // in the log even while it is unreachable, so that the next view waits and tries to fence it.
-      lease.advance(!unreachable || outdated, nowNanos);
+      lease.advance(!unreachable && !lacksLeases, nowNanos);
     }
     boolean needsReply =
-        suspect
-            || (restoreCheck.needsReply() && nowNanos - repliedNanos >= PATIENCE_NANOS)
-            || (busy && !outdated && lease.needsReading(nowNanos));
+        (restoreCheck.needsReply() && nowNanos - repliedNanos >= PATIENCE_NANOS)
+            || lacksLeases
+            || (busy && lease.needsReading(nowNanos));
     if ((!confirmed || (needsReply && !destinationState.record().halted()))
         && nowNanos - fenceDueNanos >= 0
         && destinationState.allows(ControlCall.FENCE, nowNanos)
@@ -183,10 +176,6 @@ public final class FencedProtocol implements CallProtocol {
       ports
           .sender()
           .fence(destinationState.channel(), lease.until(), then.andThen(_ -> fencesInFlight--));
-    }
-    if (outdated) {
-      reports
-          .repeat(); // Only a reply to a control call can show that such a receiver was restored.
     }
     if (confirmed
         && destinationState.allowsCalls()
@@ -215,7 +204,7 @@ public final class FencedProtocol implements CallProtocol {
 
   @Override
   public boolean maySend(long nowNanos) {
-    return confirmed && (outdated ? !suspect : lease.isUsable(nowNanos));
+    return confirmed && !lacksLeases && lease.isUsable(nowNanos);
   }
 
   @Override
@@ -235,8 +224,9 @@ public final class FencedProtocol implements CallProtocol {
         effect.sequence,
         effect.path,
         effect.body,
-        outdated ? null : lease.until(),
-        restoreCheck.acknowledged());
+        lease.until(),
+        restoreCheck.acknowledged(),
+        restoreCheck.committedReservations());
   }
 
   @Override
@@ -252,6 +242,11 @@ public final class FencedProtocol implements CallProtocol {
         onInProgress();
         mayBeWorkingOn(effect);
         return new Again("in progress at the receiver", false, 0);
+      }
+      case Result.Reserved(long reservations) -> {
+        destinationState.onReply();
+        effect.op = Math.max(effect.op, restoreCheck.onReserved(reservations));
+        return new Again("the receiver has reserved it, and acts on the next call", false, 0);
       }
       case Result.LeaseExpired _ -> {
         lease.onRefused(effect.calledNanos);
@@ -280,7 +275,7 @@ public final class FencedProtocol implements CallProtocol {
         if (failed == null || failed.maybeTaken()) {
           mayBeWorkingOn(effect);
         }
-        suspectRestart();
+        reports.repeat();
         return new Again(
             destinationState.onFailure(failure),
             true,
@@ -301,14 +296,6 @@ public final class FencedProtocol implements CallProtocol {
     unanswered.add(effect.sequence, ports.nanos());
   }
 
-  private void suspectRestart() {
-    reports.repeat();
-    if (outdated && !suspect) {
-      suspect = true;
-      suspectNanos = ports.nanos();
-    }
-  }
-
   private Consumer<Result.OfFence> expectReply(ControlCall call) {
     RestoreCheck.Known known = restoreCheck.known();
     long askedNanos = ports.nanos();
@@ -320,7 +307,7 @@ public final class FencedProtocol implements CallProtocol {
         case Result.Fenced reply -> onFenced(reply, known, askedNanos);
         case Result.Failure failure -> {
           destinationState.onControlFailure(call, failure);
-          suspectRestart();
+          reports.repeat();
           // Any other failure comes from a receiver that works, and will not soon be over.
           long failingNanos =
               failure instanceof Result.Failed
@@ -334,7 +321,7 @@ public final class FencedProtocol implements CallProtocol {
   }
 
   private void onFenced(Result.Fenced reply, RestoreCheck.Known known, long askedNanos) {
-    if (!confirmed || suspect) {
+    if (!confirmed) {
       log.requestFlush(); // The view may open now, and calls may go on.
     }
     confirmed = true;
@@ -343,13 +330,12 @@ public final class FencedProtocol implements CallProtocol {
     if (earlierViewsFenced && ports.nanos() - earlierViewsEndNanos < 0) {
       earlierViewsEndNanos = ports.nanos();
     }
-    outdated = reply.time() == null;
-    suspect &= askedNanos - suspectNanos < 0;
-    fenceDueNanos = ports.nanos();
-    repliedNanos = fenceDueNanos;
+    lacksLeases = reply.time() == null;
+    repliedNanos = ports.nanos();
+    fenceDueNanos = repliedNanos + (lacksLeases ? UPGRADE_POLL_NANOS : 0);
     destinationState.onReply();
     boolean isSound = restoreCheck.check(reply, known);
-    lease.advance(true, ports.nanos());
+    lease.advance(!lacksLeases, ports.nanos());
     if (busy && isSound && reply.time() != null) {
       lease.onReading(reply.time(), askedNanos);
     }

@@ -8,6 +8,9 @@ import dev.semel.outbox.effect.SequenceJump;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Checks that a fenced receiver's store and this log still belong together. A receiver that shows
@@ -34,6 +37,12 @@ final class RestoreCheck {
   private long highest;
   private long reservations;
 
+  /** The most reservations that a reply to a control call has shown. */
+  private long reservationsAtControl;
+
+  /** The counts of reservations that have been logged, from the last that has committed. */
+  private final NavigableMap<Long, Long> reservationsByOp = new TreeMap<>();
+
   // How often it has said "in progress", and how many of those answers the log accounts for.
   private long inProgressAnswers;
   private long inProgressLogged;
@@ -51,6 +60,8 @@ final class RestoreCheck {
     this.jump = jump;
     this.highest = receiver().highest();
     this.reservations = receiver().reservations();
+    this.reservationsAtControl = reservations;
+    reservationsByOp.put(log.tipOp(), reservations);
   }
 
   /** A sequence that the receiver has taken, or 0. A receiver that lacks it has lost data. */
@@ -66,6 +77,43 @@ final class RestoreCheck {
 
   Known known() {
     return new Known(acknowledged(), reservations, inProgressAnswers);
+  }
+
+  /**
+   * The count that a call may show. A reservation up to it may act, since every later primary would
+   * notice its loss.
+   */
+  long committedReservations() {
+    Long next;
+    while ((next = reservationsByOp.higherKey(reservationsByOp.firstKey())) != null
+        && log.mayLeave(next)) {
+      reservationsByOp.pollFirstEntry();
+    }
+    Map.Entry<Long, Long> oldest = reservationsByOp.firstEntry();
+    return log.mayLeave(oldest.getKey()) ? oldest.getValue() : 0;
+  }
+
+  /** Logs the count that a reservation waits for, and returns the op that commits it. */
+  long onReserved(long count) {
+    reservations = Math.max(reservations, count);
+    logIfRisen();
+    log.requestFlush();
+    return reservationsByOp.lastKey();
+  }
+
+  private void logIfRisen() {
+    if (reservations > receiver().reservations() || highest > atLeast(receiver().highest())) {
+      destinationState.updateShown(
+          new ReceiverRecord(
+              receiver().store(), receiver().forgivenThrough(), highest, reservations));
+      onLogged();
+    }
+  }
+
+  private void onLogged() {
+    if (reservations != reservationsByOp.lastEntry().getValue()) {
+      reservationsByOp.put(log.tipOp(), reservations);
+    }
   }
 
   void onAccepted(long sequence) {
@@ -106,6 +154,7 @@ final class RestoreCheck {
   void forget() {
     highest = 0;
     reservations = 0;
+    reservationsAtControl = 0;
     logReceiver("", sequences.issued());
     if (sequences.issued() > 0) {
       excuse(new Range(1, sequences.issued()));
@@ -119,17 +168,16 @@ final class RestoreCheck {
       destinationState.halt(alarm);
       return false;
     }
-    boolean isLatest = reply.reservations() >= reservations;
+    boolean isLatest = reply.reservations() >= reservationsAtControl;
+    reservationsAtControl = Math.max(reservationsAtControl, reply.reservations());
     highest = Math.max(highest, reply.highestSequence());
     reservations = Math.max(reservations, reply.reservations());
     inProgressLogged = Math.max(inProgressLogged, known.inProgressAnswers());
     // Any reply may be the only one to count an effect whose call then fails, so each is logged.
     if (receiver().store().isEmpty()) {
       logReceiver(reply.store(), receiver().forgivenThrough());
-    } else if (reservations > receiver().reservations()
-        || highest > atLeast(receiver().highest())) {
-      destinationState.updateShown(
-          new ReceiverRecord(reply.store(), receiver().forgivenThrough(), highest, reservations));
+    } else {
+      logIfRisen();
     }
     if (isLogRestored()) {
       goOnAbove(reply.highestSequence());
@@ -193,6 +241,7 @@ final class RestoreCheck {
     ReceiverRecord next = new ReceiverRecord(store, forgivenThrough, highest, reservations);
     if (!next.equals(receiver())) {
       destinationState.update(destinationState.record().withReceiver(next));
+      onLogged();
     }
   }
 

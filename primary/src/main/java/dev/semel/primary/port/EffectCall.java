@@ -14,12 +14,27 @@ public sealed interface EffectCall {
   /**
    * A call to a fenced receiver.
    *
-   * @param lease until when the receiver may take this view's effects; null if it has no clock
+   * @param lease until when the receiver may take this view's effects; null for no limit
    * @param acknowledged a sequence that the receiver has accepted before, or 0
+   * @param reservations the receiver's count of them as the log has committed it, or {@link
+   *     #UNCOUNTED}
    */
   record Fenced(
-      long sequence, String path, byte[] body, @Nullable ReceiverTime lease, long acknowledged)
-      implements EffectCall {}
+      long sequence,
+      String path,
+      byte[] body,
+      @Nullable ReceiverTime lease,
+      long acknowledged,
+      long reservations)
+      implements EffectCall {
+    /** The call names no count, so a reservation acts at once. */
+    public static final long UNCOUNTED = -1;
+
+    public Fenced(
+        long sequence, String path, byte[] body, @Nullable ReceiverTime lease, long acknowledged) {
+      this(sequence, path, body, lease, acknowledged, UNCOUNTED);
+    }
+  }
 
   /**
    * A call to a third party, which cannot tell that its sender has been deposed.

@@ -25,6 +25,9 @@ public sealed interface Result {
   /** The service has taken the effect and has no answer yet. */
   record InProgress() implements OfSend {}
 
+  /** A fenced receiver has reserved the ID, and acts once a call shows this count as committed. */
+  record Reserved(long reservations) implements OfSend {}
+
   /** A fenced receiver was told earlier that this effect is closed. */
   record Closed() implements OfSend {}
 

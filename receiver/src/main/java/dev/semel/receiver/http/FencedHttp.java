@@ -29,6 +29,7 @@ public final class FencedHttp {
   public static final String CLOCK = "semel-clock";
   public static final String LEASE = "semel-lease";
   public static final String ACKNOWLEDGED = "semel-acknowledged";
+  public static final String RESERVATIONS = "semel-reservations";
 
   public static final String FENCE_PATH = "/semel/v1/fence";
   public static final String TAKEN_PATH = "/semel/v1/taken";
@@ -70,13 +71,16 @@ public final class FencedHttp {
     if (effect != null) {
       String acknowledged = headers.get(ACKNOWLEDGED);
       EffectId id = HeaderText.effect(EFFECT, effect);
-      return Call.Effect.of(
-          id,
-          view,
-          required(headers, STORE),
-          body,
-          lease(headers, id.source()),
-          acknowledged == null ? 0 : HeaderText.decimal(ACKNOWLEDGED, acknowledged));
+      String count = headers.get(RESERVATIONS);
+      Call.Effect call =
+          Call.Effect.of(
+              id,
+              view,
+              required(headers, STORE),
+              body,
+              lease(headers, id.source()),
+              acknowledged == null ? 0 : HeaderText.decimal(ACKNOWLEDGED, acknowledged));
+      return count == null ? call : call.withReservations(HeaderText.decimal(RESERVATIONS, count));
     }
     if (path.endsWith(FENCE_PATH)) {
       return new Call.Fence(source(headers), view, lease(headers, source(headers)));
@@ -106,9 +110,10 @@ public final class FencedHttp {
       return json(call, ControlBodies.write(page), null);
     }
     if (answer instanceof Answer.StaleView stale) {
-      String fence = Long.toString(stale.fence());
-      return new Reply(
-          CONFLICT, Map.of(RESULT, "stale-view", echoName(call), echo(call), VIEW, fence), NO_BODY);
+      return refusal(call, "stale-view", VIEW, stale.fence());
+    }
+    if (answer instanceof Answer.Reserved reserved) {
+      return refusal(call, "reserved", RESERVATIONS, reserved.reservations());
     }
     return switch ((Answer.Refusal) answer) {
       case IN_PROGRESS -> refusal(call, "in-progress");
@@ -172,6 +177,13 @@ public final class FencedHttp {
 
   private static Reply refusal(Call call, String result) {
     return new Reply(CONFLICT, Map.of(RESULT, result, echoName(call), echo(call)), NO_BODY);
+  }
+
+  private static Reply refusal(Call call, String result, String header, long number) {
+    return new Reply(
+        CONFLICT,
+        Map.of(RESULT, result, echoName(call), echo(call), header, Long.toString(number)),
+        NO_BODY);
   }
 
   private static String echoName(Call call) {

@@ -67,22 +67,34 @@ final class DestinationClient {
 
   void send(EffectCall call, CallListener listener) {
     ReceiverTime lease = call instanceof EffectCall.Fenced fenced ? fenced.lease() : null;
-    effectClient.send(new EffectExchange(head(lease), target(call.path()), call, listener));
+    long reservations =
+        call instanceof EffectCall.Fenced fenced
+            ? fenced.reservations()
+            : EffectCall.Fenced.UNCOUNTED;
+    effectClient.send(
+        new EffectExchange(head(lease, reservations), target(call.path()), call, listener));
   }
 
   @SuppressWarnings("ReferenceEquality") // Headers that are refreshed are a new object.
-  private EffectExchange.Head head(@Nullable ReceiverTime lease) {
+  private EffectExchange.Head head(@Nullable ReceiverTime lease, long reservations) {
     Headers configured = endpoint.headers();
-    if (head == null || configured != headConfigured || !Objects.equals(lease, headLease)) {
+    if (head == null
+        || configured != headConfigured
+        || !Objects.equals(lease, headLease)
+        || reservations != head.reservations()) {
       Headers fields = headers(settings.contentType);
       if (settings.fenced()) {
         addLease(fields.add(FencedMessages.VIEW, view).add(FencedMessages.STORE, store), lease);
+      }
+      if (reservations != EffectCall.Fenced.UNCOUNTED) {
+        fields.add(FencedMessages.RESERVATIONS, Long.toString(reservations));
       }
       head =
           new EffectExchange.Head(
               settings,
               fields.shared(),
               AsciiString.cached(idPrefix),
+              reservations,
               endpoint.maxReplyBytes(),
               bodies);
       headLease = lease;

@@ -15,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One effect's call over HTTP. Like an {@link HttpAttempt}, it gives exactly one result. */
 final class EffectExchange extends Exchange {
-  /** What a channel's calls have in common until its lease or a secret changes. */
+  /** What a channel's calls have in common until its lease, its count or a secret changes. */
   record Head(
       DestinationSettings settings,
       Headers fields,
       AsciiString idPrefix,
+      long reservations,
       int maxReplyBytes,
       ArrivingBodies bodies) {}
 
@@ -89,7 +90,8 @@ final class EffectExchange extends Exchange {
 
   private Result.OfSend read(HttpResponse response) {
     return idempotencyKey == null
-        ? FencedMessages.effectReply(response, head.idPrefix.toString(), sequence)
+        ? FencedMessages.effectReply(
+            response, head.idPrefix.toString(), sequence, head.reservations)
         : new Result.Response(
             response.status(),
             response.headers()::getAll,

@@ -26,6 +26,8 @@ final class FencedMessages {
   static final AsciiString VIEW = AsciiString.cached("semel-view");
   static final AsciiString LEASE = AsciiString.cached("semel-lease");
   static final AsciiString ACKNOWLEDGED = AsciiString.cached("semel-acknowledged");
+  static final AsciiString RESERVATIONS = AsciiString.cached("semel-reservations");
+
   static final String FENCE_PATH = "/semel/v1/fence";
   static final String TAKEN_PATH = "/semel/v1/taken";
   static final String CLOSED_PATH = "/semel/v1/closed";
@@ -57,7 +59,8 @@ final class FencedMessages {
     return json.toString().getBytes(US_ASCII);
   }
 
-  static Result.OfSend effectReply(HttpResponse response, String idPrefix, long sequence) {
+  static Result.OfSend effectReply(
+      HttpResponse response, String idPrefix, long sequence, long reservationsShown) {
     String result = response.headers().get(RESULT);
     if (result == null || !isId(response.headers().get(EFFECT), idPrefix, sequence)) {
       return failure("", response);
@@ -66,6 +69,10 @@ final class FencedMessages {
       case "accepted" -> new Result.Accepted(answer(response), false);
       case "duplicate" -> new Result.Accepted(answer(response), true);
       case "in-progress" -> new Result.InProgress();
+      case "reserved" -> {
+        long count = response.headers().getLong(RESERVATIONS, 0);
+        yield count > reservationsShown ? new Result.Reserved(count) : malformed("an effect call");
+      }
       case "closed" -> new Result.Closed();
       case "lease-expired" -> new Result.LeaseExpired();
       case "different-body" ->

@@ -16,21 +16,17 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /**
  * P4: once a client, a status or an effect call has shown a view, no receiver takes an effect of a
- * lower one. A receiver without a clock may, but only if the group has tried for half a second to
- * fence it. Any receiver's fence only rises, until it is restored.
+ * lower one. Any receiver's fence only rises, until it is restored.
  */
 public final class OldViewsRejected implements Checker {
-  private static final long CLOCKLESS_WAIT_NANOS = 500 * World.MILLI;
 
   private record FenceKey(Provider provider, int group) {}
 
   private final World world;
   private final CommittedLogs logs;
-  private final Predicate<Provider> hasClock;
 
   /** For each service and group, when each view was first answered. */
   private final Map<FenceKey, NavigableMap<Long, Long>> answered = new HashMap<>();
@@ -40,10 +36,9 @@ public final class OldViewsRejected implements Checker {
   /** For each group, the views that have shown. */
   private final Map<Integer, NavigableSet<Long>> shown = new HashMap<>();
 
-  public OldViewsRejected(World world, CommittedLogs logs, Predicate<Provider> hasClock) {
+  public OldViewsRejected(World world, CommittedLogs logs) {
     this.world = world;
     this.logs = logs;
-    this.hasClock = hasClock;
   }
 
   @Override
@@ -72,12 +67,7 @@ public final class OldViewsRejected implements Checker {
       return false;
     }
     world.reached(Rare.OLD_CALL_AT_UNFENCED_RECEIVER);
-    return hasClock.test(call.provider())
-        || logs.of(group).stream()
-            .noneMatch(
-                point ->
-                    point.entryView() > call.view()
-                        && world.now() - point.nanos() >= CLOCKLESS_WAIT_NANOS);
+    return true;
   }
 
   private void onAdmitted(Event.Admitted admitted) {

@@ -100,9 +100,6 @@ public sealed interface Event {
   /** A receiver has been put back from a backup, which undoes what it did for these calls. */
   record Restored(Provider provider, List<ObservedCall> lost) implements Event {}
 
-  /** A primary has heard a receiver's position, for which it had asked at {@code askedNanos}. */
-  record PositionHeard(Provider provider, int group, long view, long askedNanos) implements Event {}
-
   /** A fenced service has decided a call in this view, and has made that durable. */
   record Admitted(Provider provider, int group, long view, long arrivedNanos) implements Event {}
 

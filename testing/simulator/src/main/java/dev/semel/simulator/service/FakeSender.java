@@ -96,17 +96,7 @@ final class FakeSender implements Sender {
   @Override
   public void fence(
       DestinationChannel channel, @Nullable ReceiverTime lease, Consumer<Result.OfFence> then) {
-    long askedNanos = world.now();
-    Consumer<Result.OfFence> heard =
-        result -> {
-          if (result instanceof Result.Fenced) {
-            Provider provider = Provider.named(channel.destination().name());
-            history.record(
-                new Event.PositionHeard(provider, channel.group(), channel.view(), askedNanos));
-          }
-        };
-    Exchange<Result.OfFence> exchange =
-        new Exchange<>(channel, Result.OfFence.class, then.andThen(heard));
+    Exchange<Result.OfFence> exchange = new Exchange<>(channel, Result.OfFence.class, then);
     boolean lost = exchange.suffers(CallFault.LOST_FENCE);
     exchange.write(
         receiver -> {

@@ -22,6 +22,7 @@ import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ final class FencedService {
   private final ProviderLedger ledger;
   private final Provider provider;
   private final FakeJournal journal;
-  private final boolean hasClock;
+  private boolean hasClock;
 
   /** The service's own durable record of what it did under a reservation. */
   private final Map<EffectId, Outcome> outcomes = new HashMap<>();
@@ -65,9 +66,15 @@ final class FencedService {
     this.journal = new FakeJournal(world);
     this.hasClock = world.prng().chance(0.8);
     this.receiver = open();
+    if (!hasClock) {
+      world.after(world.prng().millis(500, 10_000), () -> hasClock = true);
+    }
   }
 
-  /** Whether it knows leases and the checks for a restore. One written for 1.0.0 does not. */
+  /**
+   * Whether it knows leases and the checks for a restore. One written for 1.0.0 does not, until it
+   * is upgraded.
+   */
   boolean hasClock() {
     return hasClock;
   }
@@ -119,11 +126,14 @@ final class FencedService {
   private boolean isLate(DestinationChannel channel, ObservedCall call) {
     long sequence = call.id().sequence();
     return ledger.lookUp(call.intent()) == ProviderLedger.Finding.NOTHING
-        && LongStream.of(receiver.openSequences(source(channel)))
-            .noneMatch(open -> open == sequence)
+        && !isOpen(channel, sequence)
         && acted.stream()
             .anyMatch(
                 other -> other.id().group() == channel.group() && other.id().sequence() > sequence);
+  }
+
+  private boolean isOpen(DestinationChannel channel, long sequence) {
+    return Arrays.binarySearch(receiver.openSequences(source(channel)), sequence) >= 0;
   }
 
   private void endLateEffect() {
@@ -164,10 +174,15 @@ final class FencedService {
     long acknowledged = hasClock ? sent.acknowledged() : 0;
     Call effect =
         Call.Effect.of(
-            id, channel.view(), channel.store(), sent.body(), lease(sent.lease()), acknowledged);
+                id, channel.view(), channel.store(), sent.body(), lease(sent.lease()), acknowledged)
+            .withReservations(hasClock ? sent.reservations() : Call.Effect.UNCOUNTED);
     Consumer<Answer> answer = replying(channel, effect, Result.OfSend.class, reply);
     if (provider == Provider.COURIER) {
+      boolean wasOpen = isOpen(channel, sequence);
       receiver.reserve(effect, reservation -> act(call, reservation), answer);
+      if (!wasOpen && isOpen(channel, sequence)) {
+        history.record(new Event.Reserved(call));
+      }
     } else if (receiver.transact(effect, this::decide, answer) instanceof Answer.Accepted taken) {
       journal.commitWith(() -> record(call, taken.outcome()));
     }
@@ -236,7 +251,6 @@ final class FencedService {
   }
 
   private void act(ObservedCall call, Reservation reservation) {
-    history.record(new Event.Reserved(call));
     if (world.prng().chance(0.03)) {
       unlessRestarted(reservation::release);
       return;
@@ -284,6 +298,7 @@ final class FencedService {
               through < ((Call.Taken) call).through());
       case Answer.Refusal.IN_PROGRESS ->
           counted(Rare.CALL_FOUND_IN_PROGRESS, new Result.InProgress());
+      case Answer.Reserved(long reservations) -> new Result.Reserved(reservations);
       case Answer.Refusal.CLOSED -> new Result.Closed();
       case Answer.Refusal.DIFFERENT_BODY, Answer.Refusal.WRONG_STORE, Answer.Refusal.RESTORED ->
           new Result.Alarm(answer.toString());

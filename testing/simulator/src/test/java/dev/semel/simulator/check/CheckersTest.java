@@ -167,9 +167,7 @@ class CheckersTest {
 
   private OldViewsRejected fence() {
     return new OldViewsRejected(
-        world,
-        new CommittedLogs(world, new History(world), new Catalogues(), List.of()),
-        _ -> true);
+        world, new CommittedLogs(world, new History(world), new Catalogues(), List.of()));
   }
 
   /** Emits the charge, and writes a note for a second. */

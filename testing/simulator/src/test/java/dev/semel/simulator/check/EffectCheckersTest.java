@@ -4,7 +4,6 @@ import static dev.semel.simulator.check.CheckersTest.rejects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.format.EffectId;
-import dev.semel.format.FeatureLevel;
 import dev.semel.primary.report.EffectReport;
 import dev.semel.primary.report.EffectReport.State;
 import dev.semel.primary.request.GroupReply;
@@ -20,7 +19,6 @@ import dev.semel.simulator.history.ObservedCall;
 import dev.semel.simulator.history.Provider;
 import dev.semel.simulator.history.Resolution;
 import dev.semel.simulator.world.World;
-import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.log.Member;
 import dev.semel.vsr.log.Members;
 import java.util.List;
@@ -128,7 +126,7 @@ class EffectCheckersTest {
 
   @Test
   void aLostEffectMustBeFollowedByAnAlarmInItsOwnGroup() {
-    Checker checker = new RestoreNoticed(world, _ -> FeatureLevel.EFFECT_PAGES);
+    Checker checker = new RestoreNoticed(world);
     checker.observe(new Event.Restored(Provider.PAYMENT, List.of(FENCED)));
     checker.observe(new Event.Alarmed(Provider.PAYMENT, 1, "restored"));
     assertThat(checker.unfinished()).contains("no alarm");
@@ -140,16 +138,15 @@ class EffectCheckersTest {
 
   @Test
   void aReceiverThatNobodyFencedMayNotTakeAnOldViewOnceAStatusHasShownANewOne() {
-    rejects(fenceAfter(10_000, true), "old view", new Event.Arrived(FENCED), taken());
-  }
-
-  @Test
-  void aReceiverWithoutAClockMayTakeAnOldViewOnlyAfterHalfASecond() {
-    Checker late = fenceAfter(500, false);
-    late.observe(new Event.Arrived(FENCED));
-    late.observe(taken());
-
-    rejects(fenceAfter(499, false), "old view", new Event.Arrived(FENCED), taken());
+    Members members = new Members(0, List.of(new Member(1, 1)));
+    CommittedLogs logs =
+        new CommittedLogs(world, new History(world), new Catalogues(), List.of(members));
+    rejects(
+        new OldViewsRejected(world, logs),
+        "old view",
+        new Event.Shown(0, 6),
+        new Event.Arrived(FENCED),
+        taken());
   }
 
   private static void assertExcusedOnlyWhileItMayApply(
@@ -165,19 +162,6 @@ class EffectCheckersTest {
     checker.observe(
         new Event.Answered(attempt, new GroupReply.Failure(GroupReply.Problem.CONFLICT, ""), null));
     assertThat(checker.unfinished()).isNotNull();
-  }
-
-  /** A checker that has seen view 6 start and show, so many milliseconds ago. */
-  private OldViewsRejected fenceAfter(long millis, boolean hasClock) {
-    Members members = new Members(0, List.of(new Member(1, 1)));
-    CommittedLogs logs =
-        new CommittedLogs(world, new History(world), new Catalogues(), List.of(members));
-    logs.observe(new Event.Learnt(1, 0, new Entry(1, 6, 0, Entry.Kind.VIEW_START, new byte[0])));
-    OldViewsRejected fence = new OldViewsRejected(world, logs, _ -> hasClock);
-    fence.observe(new Event.Shown(0, 6));
-    world.after(millis * World.MILLI, () -> {});
-    world.step();
-    return fence;
   }
 
   private static Event taken() {
