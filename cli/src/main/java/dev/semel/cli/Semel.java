@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       StatusCommand.class,
       NodesCommand.class,
+      BackupCommand.class,
       InspectCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,

@@ -1,6 +1,9 @@
 package dev.semel.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.semel.host.Host;
+import dev.semel.host.port.ArchivePorts;
 import dev.semel.http.server.HttpServer;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -90,6 +93,8 @@ public final class Node {
     loops = threads.loops();
     bars = new Bars(self.id(), ports::wallMillis);
     EngineFactory engineFactory = EngineFactory.open(options, budget, threads, ports, bars);
+    ArchivePorts archive =
+        ArchiveSetup.portsFor(options.file(), engineFactory.engine().destinations());
     folder = DataFolder.open(options.data());
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
@@ -106,6 +111,7 @@ public final class Node {
             threads.maintenance());
     HostFolder hostFolder =
         new RealHostFolder(
+            () -> requireNonNull(maps.map()).drill() ? null : archive,
             new RealHostFolder.Parts(
                 self.id(),
                 folder,

@@ -3,6 +3,7 @@ package dev.semel.server;
 import com.sun.management.OperatingSystemMXBean;
 import dev.semel.host.Host;
 import dev.semel.host.disk.DurablePosition;
+import dev.semel.host.port.ArchivePorts;
 import dev.semel.host.port.Assignment;
 import dev.semel.host.port.Bootstrap;
 import dev.semel.host.port.HostListener;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,10 +68,12 @@ final class RealHostFolder implements HostFolder {
     }
   }
 
+  private final Supplier<@Nullable ArchivePorts> archive;
   private final Parts parts;
   private @Nullable OpenDisk disk;
 
-  RealHostFolder(Parts parts) {
+  RealHostFolder(Supplier<@Nullable ArchivePorts> archive, Parts parts) {
+    this.archive = archive;
     this.parts = parts;
   }
 
@@ -171,7 +175,7 @@ final class RealHostFolder implements HostFolder {
         opened.store,
         parts.ports()::wallMillis,
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
-        null,
+        archive.get(),
         listener);
   }
 }

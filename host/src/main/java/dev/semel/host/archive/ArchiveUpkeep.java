@@ -47,7 +47,7 @@ final class ArchiveUpkeep {
   private record Latest(Reached reached, long wallMillis, long uploadedBytes) {
     static Latest of(int group, ArchivedCheckpoint stored) {
       return new Latest(
-          new Reached(group, stored.op(), stored.checkpoint().view()),
+          new Reached(group, stored.op(), stored.checkpoint().hash()),
           stored.wallMillis(),
           stored.parts().stream()
               .filter(part -> part.owner() == stored.number())

@@ -149,7 +149,7 @@ public final class GroupArchiver {
         && log.bytesThrough(last) - log.bytesThrough(sentOp) < FULL_OFFER_BYTES) {
       last++;
     }
-    Reached reached = beforeGap == null ? new Reached(group, last, log.viewAt(last)) : beforeGap;
+    Reached reached = beforeGap == null ? new Reached(group, last, log.hashAt(last)) : beforeGap;
     Mark mark =
         new Mark(
             group,
@@ -267,11 +267,11 @@ public final class GroupArchiver {
 
   /** Whether the archive is proved to hold this log, and not one that the group has lost. */
   private boolean isArchivedLog(Reached reached) {
-    return isComparable(reached) && log.viewAt(reached.op()) == reached.hash();
+    return isComparable(reached) && log.hashAt(reached.op()) == reached.hash();
   }
 
   private boolean forksAt(Reached reached) {
-    return isComparable(reached) && log.viewAt(reached.op()) != reached.hash();
+    return isComparable(reached) && log.hashAt(reached.op()) != reached.hash();
   }
 
   private boolean isComparable(Reached reached) {

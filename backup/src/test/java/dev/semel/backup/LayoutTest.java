@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ArchiveTest {
+class LayoutTest {
   private static final ArchiveKey KEY = new ArchiveKey("k".repeat(32));
 
   private final MemoryStore store = new MemoryStore();

@@ -1,0 +1,155 @@
+package dev.semel.backup.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.backup.read.GroupEnd;
+import dev.semel.backup.read.HistoryReader;
+import dev.semel.backup.store.BadArchive;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** One reading of a history. It writes nothing, and the cluster may run and prune meanwhile. */
+public final class Verification {
+  private static final int READS_AT_ONCE = 8;
+
+  private interface Read {
+    void run() throws IOException;
+  }
+
+  /** An object that has gone missing is no fault if the latest manifest no longer keeps it. */
+  private record Check(Read read, Predicate<HistoryManifest> isKept) {}
+
+  private final ArchivedHistory history;
+  private final Consumer<String> faults;
+  private final AtomicLong done = new AtomicLong();
+  private volatile long total;
+
+  /** Each fault is a sentence that names the object. */
+  public Verification(ArchivedHistory history, Consumer<String> faults) {
+    this.history = history;
+    this.faults = faults;
+  }
+
+  /** From any thread: how many checks have been made. */
+  public long done() {
+    return done.get();
+  }
+
+  /** From any thread: how many checks there are, or 0 until that is known. */
+  public long total() {
+    return total;
+  }
+
+  /**
+   * Throws only if the store fails.
+   *
+   * @param onlyLatest to read only what a restore to the history's end needs
+   */
+  public void run(boolean onlyLatest) throws IOException {
+    try {
+      HistoryReader reader = new HistoryReader(history);
+      HistoryManifest manifest = reader.manifest();
+      List<Check> checks = new ArrayList<>();
+      manifest
+          .description()
+          .jars()
+          .values()
+          .forEach(digest -> checks.add(new Check(() -> history.jar(digest), _ -> true)));
+      long[] afterOps = new long[manifest.description().groups()];
+      long[] throughOps = new long[afterOps.length];
+      for (int each = 0; each < afterOps.length; each++) {
+        int group = each;
+        Read ends =
+            () -> {
+              GroupEnd end = reader.end(group);
+              afterOps[group] = end.latest().op();
+              throughOps[group] = end.op();
+              long last = end.latest().number();
+              checks.addAll(
+                  parts(
+                      group, onlyLatest ? last : manifest.checkpoints().get(group).first(), last));
+            };
+        faultOf(new Check(ends, _ -> true)).ifPresent(faults);
+      }
+      checks.addFirst(new Check(() -> reader.replay(afterOps, throughOps, _ -> {}), _ -> true));
+      Stream<Check> all = checks.stream();
+      long count = checks.size();
+      for (int node : onlyLatest ? Set.<Integer>of() : reader.streamEnds().keySet()) {
+        long first = manifest.stream(node).first();
+        long last = requireNonNull(reader.streamEnds().get(node)).number();
+        count += last - first + 1;
+        all =
+            Stream.concat(
+                all,
+                LongStream.rangeClosed(first, last)
+                    .mapToObj(
+                        number ->
+                            new Check(
+                                () -> history.stream(node).get(number),
+                                now -> now.stream(node).first() <= number)));
+      }
+      total = count;
+      all.gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::faultOf))
+          .forEach(
+              fault -> {
+                done.incrementAndGet();
+                fault.ifPresent(faults);
+              });
+    } catch (BadArchive fault) {
+      faults.accept(String.valueOf(fault.getMessage()));
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  /** A part that several checkpoints share is read once, for the latest of them. */
+  private Collection<Check> parts(int group, long first, long last) {
+    CheckpointShelf shelf = history.checkpoints(group);
+    Map<ArchivedCheckpoint.Part, Check> checks = new LinkedHashMap<>();
+    for (long each = first; each <= last; each++) {
+      long number = each;
+      Predicate<HistoryManifest> isKept = now -> now.checkpoints().get(group).first() <= number;
+      Read list =
+          () ->
+              shelf
+                  .series()
+                  .get(number)
+                  .parts()
+                  .forEach(part -> checks.put(part, new Check(() -> shelf.read(part), isKept)));
+      faultOf(new Check(list, isKept)).ifPresent(faults);
+    }
+    return checks.values();
+  }
+
+  private Optional<String> faultOf(Check check) {
+    try {
+      try {
+        check.read().run();
+        return Optional.empty();
+      } catch (BadArchive fault) {
+        HistoryManifest now = history.manifests().latest();
+        return Optional.ofNullable(fault.getMessage())
+            .filter(_ -> now == null || check.isKept().test(now));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

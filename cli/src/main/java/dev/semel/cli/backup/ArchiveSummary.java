@@ -1,0 +1,90 @@
+package dev.semel.cli.backup;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.layout.StreamEnd;
+import dev.semel.backup.read.GroupEnd;
+import dev.semel.backup.read.HistoryReader;
+import dev.semel.backup.store.BadArchive;
+import dev.semel.cli.terminal.Columns;
+import dev.semel.cli.terminal.Output;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code semel backup status} prints. */
+public final class ArchiveSummary {
+  private ArchiveSummary() {}
+
+  /** The times are absent if there is a fault. */
+  private record Summary(
+      String history,
+      boolean sealed,
+      @Nullable String earliest,
+      @Nullable String latest,
+      long checkpointBytes,
+      List<Integer> incompleteGroups,
+      @Nullable String fault) {}
+
+  /** Returns the exit code. */
+  public static int print(Archive archive, Output output) throws IOException {
+    List<Summary> all = new ArrayList<>();
+    Columns table = new Columns("HISTORY", "STATE", "EARLIEST", "LATEST", "CHECKPOINTS", "");
+    for (String name : archive.histories()) {
+      Summary it = summarize(name, archive.history(name));
+      all.add(it);
+      String verdict =
+          it.incompleteGroups().isEmpty()
+              ? "complete"
+              : "incomplete: the effects of %d groups do not wait for it"
+                  .formatted(it.incompleteGroups().size());
+      table.add(
+          name,
+          it.sealed() ? "sealed" : "open",
+          Objects.toString(it.earliest(), "-"),
+          Objects.toString(it.latest(), "-"),
+          (it.checkpointBytes() >> 20) + " MiB",
+          Objects.toString(it.fault(), verdict));
+    }
+    output.result(Map.of("histories", all), table.toString().strip());
+    if (all.stream().anyMatch(it -> it.fault() != null)) {
+      return 1;
+    }
+    return all.stream().allMatch(it -> it.sealed() || it.incompleteGroups().isEmpty()) ? 0 : 3;
+  }
+
+  private static Summary summarize(String name, ArchivedHistory history) throws IOException {
+    try {
+      HistoryReader reader = new HistoryReader(history);
+      long earliest = 0;
+      long latest =
+          reader.streamEnds().values().stream().mapToLong(StreamEnd::wallMillis).max().orElse(0);
+      long bytes = 0;
+      List<Integer> incomplete = new ArrayList<>();
+      for (int group = 0; group < reader.manifest().description().groups(); group++) {
+        GroupEnd end = reader.end(group);
+        long first = reader.manifest().checkpoints().get(group).first();
+        earliest = Math.max(earliest, history.checkpoints(group).series().get(first).wallMillis());
+        latest = Math.max(latest, end.latest().wallMillis());
+        bytes += end.latest().bytes();
+        if (!end.complete()) {
+          incomplete.add(group);
+        }
+      }
+      return new Summary(
+          name,
+          history.isSealed(),
+          Instant.ofEpochMilli(earliest).toString(),
+          Instant.ofEpochMilli(latest).toString(),
+          bytes,
+          incomplete,
+          null);
+    } catch (BadArchive fault) {
+      return new Summary(name, history.isSealed(), null, null, 0, List.of(), fault.getMessage());
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.semel.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.semel.backup.store.FolderStore;
+import dev.semel.client.Call;
+import dev.semel.client.SemelClient;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.Transport;
+import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.ServerOptions;
+import dev.semel.processes.LocalCluster;
+import dev.semel.server.admin.ClusterStatus;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An archive in a folder, as an operator meets it. */
+class BackupTest extends ProcessTest {
+  private final EventLoopGroup loops = Transport.loops("services", 1);
+  private final List<String> actions = new CopyOnWriteArrayList<>();
+  private final List<String> emitted = new ArrayList<>();
+
+  @BeforeEach
+  void configure() throws IOException {
+    HttpServer sms =
+        HttpServer.start(
+            loops,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new ServerOptions(),
+            (request, responder) -> {
+              actions.add(request.path());
+              responder.respond(HttpResponse.json(200, "{}".getBytes(UTF_8)));
+            });
+    Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
+    cluster.configure(
+        """
+        groups = 4
+        loops = 1
+        settings.outbox.destinations = "sms"
+        destinations.sms = { kind = "at-most-once", provider = "http-status", url = "http://127.0.0.1:%d" }
+        backup = { url = "archive", key = "${file:backup.key}" }
+        """
+            .formatted(sms.address().getPort()),
+        3);
+  }
+
+  @AfterEach
+  void stop() {
+    loops.shutdownGracefully();
+  }
+
+  @Test
+  void whileTheArchiveIsGoneCommandsGoOnAndEffectsWaitEvenAcrossAFailOver() throws Exception {
+    cluster.startAll();
+    emitAndAwait();
+    move("archive", "away");
+    awaitStatus(3, "wait for the archive");
+    emit();
+    cluster.node(1).kill();
+    emit();
+    assertThat(actions).hasSize(8);
+    assertThat(semel("destinations", "resume", "sms").exitedWith(1).out())
+        .contains("the archive does not have it yet");
+
+    move("away", "archive");
+    awaitActions();
+    assertThat(semel("backup", "status").succeeded().out()).contains("complete");
+    semel("backup", "verify").succeeded();
+  }
+
+  @Test
+  void detachingLetsEffectsGoOnAndMarksTheArchiveUntilItIsAttached() throws Exception {
+    cluster.startAll();
+    emitAndAwait();
+    move("archive", "away");
+    emit();
+    semel("backup", "detach").succeeded();
+    awaitActions();
+
+    move("away", "archive");
+    eventually(
+        () ->
+            assertThat(semel("backup", "status").exitedWith(3).out())
+                .contains("4 groups do not wait"));
+    awaitStatus(3, "semel backup attach");
+    semel("backup", "attach").succeeded();
+    eventually(() -> semel("backup", "status").succeeded());
+  }
+
+  @Test
+  void itIsTurnedOnNodeByNodeAndANodeWithoutItThenSendsNothing() throws Exception {
+    edit("backup =", "#backup =");
+    cluster.startAll();
+    emitAndAwait();
+    edit("#backup =", "backup =");
+    for (int node = 1; node <= 3; node++) {
+      cluster.start(node);
+      cluster.await(ClusterStatus::healthy);
+      emitAndAwait();
+    }
+    eventually(() -> semel("backup", "status").succeeded());
+    semel("backup", "verify").succeeded();
+
+    edit("backup =", "#backup =");
+    cluster.startAll();
+    emit();
+    awaitStatus(3, "an archive that not every node has");
+    assertThat(actions).hasSize(emitted.size() - 8);
+    semel("backup", "detach").succeeded();
+    awaitActions();
+  }
+
+  @Test
+  void aSealedClusterServesNothingEvenAfterARestart() throws Exception {
+    String name = cluster.startAll().map().cluster();
+    emitAndAwait();
+    cluster.file().backup().open().history(name).seal();
+    cluster.start(1);
+    eventually(
+        () ->
+            assertThat(semel("status").exitedWith(1).out().lines())
+                .filteredOn(line -> line.contains("a restore has taken over"))
+                .hasSize(3));
+  }
+
+  @Test
+  void verifyNamesEveryBadObject() throws Exception {
+    Path history = folder.resolve("archive/histories/" + cluster.startAll().map().cluster());
+    emitAndAwait();
+    eventually(() -> semel("backup", "status").succeeded());
+    cluster.close();
+    String missing = lastButOne(history, "streams/1/0/");
+    String damaged = lastButOne(history, "streams/2/0/");
+    Files.delete(history.resolve(missing));
+    Files.writeString(history.resolve(damaged), "rot", StandardOpenOption.APPEND);
+    Files.copy(
+        history.resolve("groups/0/checkpoints/0/1"),
+        history.resolve("groups/1/checkpoints/0/1"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(semel("backup", "verify").exitedWith(1).err())
+        .contains(
+            missing + " is missing",
+            damaged + " is damaged",
+            "groups/1/checkpoints/0/1 is foreign");
+
+    Files.writeString(folder.resolve("backup.key"), "x".repeat(32));
+    assertThat(semel("backup", "status").exitedWith(1).err()).contains("another key");
+  }
+
+  private static String lastButOne(Path history, String folder) throws IOException {
+    return folder
+        + (new FolderStore(history)
+                .list(folder).stream().mapToInt(Integer::parseInt).max().orElseThrow()
+            - 1);
+  }
+
+  private void emitAndAwait() throws IOException {
+    emit();
+    awaitActions();
+  }
+
+  private void emit() throws IOException {
+    try (SemelClient client =
+        SemelClient.builder(cluster.urls()).threads(1).deadline(LocalCluster.PATIENCE).build()) {
+      for (int i = 0; i < 8; i++) {
+        String name = "n" + emitted.size();
+        emitted.add("/" + name);
+        String body = "{\"effects\": [{\"destination\": \"sms\", \"path\": \"/" + name + "\"}]}";
+        client.send(Call.command("outbox", name, "transact", name, body.getBytes(UTF_8))).join();
+      }
+    }
+  }
+
+  private void awaitActions() {
+    eventually(() -> assertThat(actions).containsExactlyInAnyOrderElementsOf(emitted));
+    eventually(() -> assertThat(semel("effects", "list").succeeded().out()).doesNotContain("sms"));
+  }
+
+  private void awaitStatus(int exitCode, String text) {
+    eventually(
+        () ->
+            assertThat(semel("status").exitedWith(exitCode).out().lines())
+                .filteredOn(line -> line.contains(text))
+                .hasSize(3));
+  }
+
+  private void move(String from, String to) throws IOException {
+    Files.move(folder.resolve(from), folder.resolve(to));
+  }
+
+  private void edit(String from, String to) throws IOException {
+    Files.writeString(cluster.config(), Files.readString(cluster.config()).replace(from, to));
+  }
+
+  private Run semel(String... arguments) {
+    return Run.on(cluster, arguments);
+  }
+
+  private static void eventually(ThrowingRunnable assertion) {
+    Awaitility.await().atMost(LocalCluster.PATIENCE).pollInSameThread().untilAsserted(assertion);
+  }
+}
