@@ -2,13 +2,13 @@
 
 **Found by.** A model, testing from outside.
 
-**How it showed.** Open. While a new primary cannot reach a receiver that was written for 1.0.0, that receiver still takes the old
+**How it showed.** Fixed. While a new primary cannot reach a receiver that was written for 1.0.0, that receiver still takes the old
 primary's calls. Each effect still acts once.
 
 **Cause.** Such a receiver learns of a view only from a call.
 
-**Fix.** None is possible in Semel. To the new primary, a receiver that is down and one that only the old primary reaches look the
-same. Waiting for the fence would stop all of a group's commands, and its other destinations, for as long as one service is down.
-The cure is a receiver with leases, and `semel status` names those that lack them.
+**Fix.** Such a receiver is sent no effects, so no old view has a call there. They wait until a fence's reply shows a clock, and `semel status` says why.
+This page first said that no fix is possible, since waiting for the fence would stop a group for as long as one service is down. That assumed that the receiver must be served.
+Halting the destination with an alarm was rejected, because the receiver's upgrade is all that is needed, and shows by itself.
 
-**Test.** `AmbiguousServiceTest.aReceiverWithoutLeasesIsFencedBeforeANewViewShows` is expected to fail.
+**Test.** `LeaseTest.aReceiverWithoutLeasesGetsNoEffectUntilItIsUpgraded`, and planted mistake 17b. A fifth of the simulator's receivers start without a clock, and `OldViewsRejected` no longer excuses them.

@@ -2,13 +2,12 @@
 
 **Found by.** A model, reading the code.
 
-**How it showed.** Open. A receiver reserves an effect, acts elsewhere, and fails before any reply has counted the reservation. It
+**How it showed.** Fixed. A receiver reserves an effect, acts elsewhere, and fails before any reply has counted the reservation. It
 returns from an older backup, and the repeat acts again with no alarm.
 
 **Cause.** No record of the action is left at the receiver or at the sender.
 
-**Fix.** None is possible. Take two runs: in one the call was lost on its way and the receiver restarted, and in the other it
-acted and was restored to its state before the call. Both sides hold the same state in both runs, and the first needs the repeat.
-Only the service's own records of its actions tell them apart.
+**Fix.** The action waits for a second call, which shows that the sender has committed the reservation's count. See [counted reservations](counted-reservations.md).
+This page first said that no fix is possible: a call that was lost before a restart, and one that acted before a restore, leave both sides in the same state. That assumed that the first call acts.
 
-**Test.** `AmbiguousServiceTest.aReceiverThatActedAndWasRestoredBeforeAnyReplyIsNotCalledAgain` is expected to fail.
+**Test.** `RestoredReceiverTest.aReceiverThatActedAndWasRestoredBeforeItRepliedIsNotCalledAgain`, the simulator's `RestoreNoticed`, and planted mistake 26f.

@@ -51,6 +51,27 @@ class ReceiverTest extends ReceiverContract {
   }
 
   @Test
+  void theServiceActsOnlyOnACallThatShowsItsReservationsCount() throws Exception {
+    Call.Effect call = effect(1, 1);
+    receiver.reserve(call.withReservations(0), reservations::add, replies::add);
+    receiver.reserve(call.withReservations(0), reservations::add, replies::add);
+    receiver.reserve(call.withReservations(2), reservations::add, replies::add);
+    assertThat(replies).isEmpty();
+    journal.sync();
+    assertThat(replies)
+        .containsExactly(new Answer.Reserved(1), new Answer.Reserved(1), Refusal.RESTORED);
+    assertThat(reservations).isEmpty();
+    assertThat(answer(new Call.Taken(SOURCE, 1, store(), 0, 5, 10)))
+        .isEqualTo(new Page(List.of(), 5));
+
+    receiver.reserve(call.withReservations(1), reservations::add, replies::add);
+    receiver.reserve(call.withReservations(1), reservations::add, replies::add);
+    journal.sync();
+    assertThat(reservations).hasSize(1);
+    assertThat(replies).hasSize(4).endsWith(Refusal.IN_PROGRESS);
+  }
+
+  @Test
   void theServiceActsOnlyOnceItsReservationIsDurable() throws Exception {
     receiver.reserve(effect(1, 1), reservations::add, replies::add);
     assertThat(reservations).isEmpty();
