@@ -8,6 +8,7 @@ import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
+import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.Unicode;
 import dev.semel.app.json.ValueJson;
 import dev.semel.format.AppKey;
@@ -108,7 +109,7 @@ public final class Handlers {
 
   /** Binds a command's input, and gives it to its handler. */
   public static <I> Object run(CommandHandler<I> handler, Class<I> input, Transaction transaction) {
-    return handler.handle(transaction, ValueJson.readInput(transaction.rawInput(), input));
+    return handler.handle(transaction, Codecs.readInput(transaction.rawInput(), input));
   }
 
   /** Why a request with this key and body cannot be given to any handler; or null. */

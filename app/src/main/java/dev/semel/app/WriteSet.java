@@ -7,7 +7,6 @@ import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.Unicode;
-import dev.semel.app.json.ValueJson;
 import dev.semel.format.AppKey;
 import dev.semel.format.Intent;
 import java.time.Duration;
@@ -146,7 +145,7 @@ public abstract class WriteSet<R> implements Transaction {
   /** Runs the handler, and returns its reply as JSON. */
   public final byte[] decide(Function<Transaction, Object> handler) {
     try {
-      byte[] reply = ValueJson.write(handler.apply(this));
+      byte[] reply = Codecs.writeMessage(handler.apply(this));
       spend(reply.length);
       return reply;
     } finally {
@@ -164,7 +163,7 @@ public abstract class WriteSet<R> implements Transaction {
 
   /** A refusal's reply as JSON. It is logged as any reply is, so it has the same limit. */
   public final byte[] replyTo(Refusal refusal) {
-    byte[] reply = ValueJson.write(new RefusalReply(refusal.detail()));
+    byte[] reply = Codecs.writeMessage(new RefusalReply(refusal.detail()));
     checkWithinLimit(reply.length);
     return reply;
   }
@@ -192,7 +191,7 @@ public abstract class WriteSet<R> implements Transaction {
     if (type == byte[].class) {
       return Optional.of(type.cast(stored));
     }
-    StoredJson.Bound<T> record = StoredJson.read(stored, type);
+    StoredJson.Bound<T> record = Codecs.read(stored, type);
     if (record.lacks() != null) {
       partlyRead = partlyRead.isEmpty() ? new HashMap<>() : partlyRead;
       partlyRead.put(name, record.lacks());
@@ -222,7 +221,7 @@ public abstract class WriteSet<R> implements Transaction {
   @Override
   public final void emit(Effect effect) {
     HandlerStack.requireRoom();
-    add(effect, effect.body() instanceof byte[] own ? own : ValueJson.write(effect.body()));
+    add(effect, effect.body() instanceof byte[] own ? own : Codecs.writeMessage(effect.body()));
   }
 
   @Override
@@ -282,7 +281,7 @@ public abstract class WriteSet<R> implements Transaction {
   @Override
   public final byte[] toJson(Object value) {
     HandlerStack.requireRoom();
-    return ValueJson.write(value);
+    return Codecs.writeMessage(value);
   }
 
   private byte[] toRecord(Object value) {

@@ -8,26 +8,34 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.semel.app.json.ApplicationTypes;
 import dev.semel.app.json.StoredJson;
+import dev.semel.app.json.ValueJson;
 import java.io.IOException;
+import java.lang.invoke.MethodType;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Vets a class and all that its fields can hold, once, and writes its values. Thread-safe. */
+/**
+ * Vets a class and all that its fields can hold, once, and binds its values. The codecs are the
+ * only writers of stored records. For a plain class they also stand in for Jackson elsewhere, and
+ * leave to it whatever is unusual. Thread-safe.
+ */
 public final class Codecs {
   private static final ClassValue<ValueCodec> BY_CLASS =
       new ClassValue<>() {
         @Override
         protected ValueCodec computeValue(Class<?> type) {
-          return vet(type);
+          return new Codecs().vet(type);
         }
       };
 
@@ -41,12 +49,28 @@ public final class Codecs {
         }
       };
 
+  /** The codec of a class that Jackson binds in the same way. */
+  private static final ClassValue<Optional<ValueCodec>> PLAIN =
+      new ClassValue<>() {
+        @Override
+        protected Optional<ValueCodec> computeValue(Class<?> type) {
+          Codecs codecs = new Codecs();
+          try {
+            return Optional.of(codecs.vet(type)).filter(_ -> codecs.isPlain);
+          } catch (IllegalArgumentException notStorable) {
+            return Optional.empty();
+          }
+        }
+      };
+
   private final ObjectMapper mapper = StoredJson.newMapper();
 
   /** The records that have been begun, since a record may hold others of its own type. */
   private final Map<JavaType, RecordCodec> records = new HashMap<>();
 
   private final List<SubtypeCodec> subtypes = new ArrayList<>();
+
+  private boolean isPlain = true;
 
   private Codecs() {}
 
@@ -60,27 +84,64 @@ public final class Codecs {
       return bytes.clone();
     }
     try {
-      return BY_CLASS.get(value.getClass()).toJson(value);
+      return BY_CLASS.get(value.getClass()).toJson(value, true);
     } catch (NotStorable e) {
       throw e.at(value.getClass().getTypeName());
     }
   }
 
-  private static ValueCodec vet(Class<?> actual) {
-    Codecs codecs = new Codecs();
-    JavaType type = codecs.mapper.constructType(nameOf(actual));
-    ValueCodec codec = codecs.of(type, null);
+  /** As {@link StoredJson#read}. */
+  public static <T> StoredJson.Bound<T> read(byte[] json, Class<T> type) {
+    T value = readIfOrdinary(json, type, true);
+    return value == null ? StoredJson.read(json, type) : new StoredJson.Bound<>(value, null);
+  }
+
+  /** As {@link ValueJson#readInput}. */
+  public static <T> T readInput(byte[] json, Class<T> type) {
+    T value = readIfOrdinary(json, type, false);
+    return value == null ? ValueJson.readInput(json, type) : value;
+  }
+
+  /** As {@link ValueJson#write}, for a reply or an effect's body. */
+  public static byte[] writeMessage(@Nullable Object value) {
+    Optional<ValueCodec> codec = value == null ? Optional.empty() : PLAIN.get(value.getClass());
+    try {
+      return codec.isEmpty() ? ValueJson.write(value) : codec.get().toJson(value, false);
+    } catch (NotStorable butMayBeSent) {
+      return ValueJson.write(value);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Class.cast refuses a primitive's box.
+  static <T> @Nullable T readIfOrdinary(byte[] json, Class<T> type, boolean isRecord) {
+    Optional<ValueCodec> codec = PLAIN.get(type);
+    if (codec.isEmpty()) {
+      return null;
+    }
+    try {
+      JsonInput in = new JsonInput(json, isRecord);
+      Object value = codec.get().read(in);
+      in.end();
+      return (T) value;
+    } catch (RuntimeException forJacksonToWord) {
+      return null;
+    }
+  }
+
+  private ValueCodec vet(Class<?> actual) {
+    JavaType type = mapper.constructType(nameOf(actual));
+    ValueCodec codec = of(type, null);
     if (actual.isRecord()) {
       // A reader may ask for the record's interface, so that must be able to tell it from the
       // others.
       ApplicationTypes.of(actual).stream()
           .filter(each -> each.isAnnotationPresent(JsonTypeInfo.class))
-          .forEach(each -> codecs.of(codecs.mapper.constructType(each), null));
+          .forEach(each -> of(mapper.constructType(each), null));
     }
-    codecs.records.values().forEach(RecordCodec::checkNames);
-    codecs.subtypes.forEach(SubtypeCodec::checkNames);
+    records.values().forEach(RecordCodec::checkNames);
+    subtypes.forEach(SubtypeCodec::checkNames);
     try {
-      var _ = codecs.mapper.readValue("null", type);
+      var _ = mapper.readValue("null", type);
     } catch (IOException e) {
       throw new NotStorable("could not be read (" + e.getMessage() + ")", "Change its annotations");
     }
@@ -89,7 +150,9 @@ public final class Codecs {
 
   /** The class that a reader would ask for, to get an object of this one. */
   private static Class<?> nameOf(Class<?> actual) {
-    if (Enum.class.isAssignableFrom(actual) && !actual.isEnum()) {
+    if (actual.isPrimitive()) {
+      return MethodType.methodType(actual).wrap().returnType();
+    } else if (Enum.class.isAssignableFrom(actual) && !actual.isEnum()) {
       return actual.getSuperclass();
     }
     return Stream.of(Map.class, Collection.class, ZoneId.class, actual)
@@ -99,6 +162,15 @@ public final class Codecs {
   }
 
   private ValueCodec of(JavaType type, @Nullable JsonFormat format) {
+    ValueCodec codec = choose(type, format);
+    isPlain &=
+        codec instanceof ValueCodec.WithReader
+            || codec instanceof RecordCodec
+            || (codec instanceof SubtypeCodec typed && typed.hasTypeIds());
+    return codec;
+  }
+
+  private ValueCodec choose(JavaType type, @Nullable JsonFormat format) {
     Class<?> raw = type.getRawClass();
     ValueCodec scalar = raw.isEnum() ? Scalars.ofEnum(raw, mapper) : Scalars.of(raw);
     if (scalar != null) {
@@ -107,6 +179,10 @@ public final class Codecs {
       return Containers.array(of(type.getContentType(), format));
     } else if (Containers.isKnown(raw)) {
       ValueCodec elements = of(type.getContentType(), format);
+      if (raw == List.class || raw == Set.class) {
+        return Containers.readable(
+            elements, raw == List.class ? ArrayList::new : LinkedHashSet::new);
+      }
       return type.isMapLikeType() ? map(type, elements) : Containers.collection(elements);
     } else if (raw == Object.class || raw == Number.class) {
       requireNoFormat(format);
@@ -125,7 +201,10 @@ public final class Codecs {
 
   private ValueCodec map(JavaType type, ValueCodec values) {
     Class<?> key = type.getKeyType().getRawClass();
-    return new Containers.Entries(MapKeys.of(key), key == Object.class, values);
+    var entries = new Containers.Entries(MapKeys.of(key), key == Object.class, values);
+    return type.hasRawClass(Map.class) && key == String.class
+        ? new ValueCodec.WithReader(entries, entries::readMap)
+        : entries;
   }
 
   private RecordCodec record(JavaType type) {
@@ -137,7 +216,9 @@ public final class Codecs {
     if (codec == null) {
       codec = new RecordCodec(raw);
       records.put(type, codec);
-      codec.define(RecordFields.of(type, mapper, this::of));
+      RecordFields fields = RecordFields.of(type, mapper, this::of);
+      codec.define(fields);
+      isPlain &= fields.all().size() == fields.components() && StoredAnnotations.arePlain(raw);
     }
     return codec;
   }

@@ -1,8 +1,6 @@
 package dev.semel.app.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.semel.app.json.ApplicationTypes;
-import java.io.IOException;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -34,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Codecs for arrays, collections and maps, of which only the elements are stored. */
@@ -93,23 +92,36 @@ final class Containers {
 
   static ValueCodec array(ValueCodec elements) {
     return (array, out) -> {
-      out.writeStartArray();
+      out.open('[');
       for (int i = 0; i < Array.getLength(array); i++) {
         elements.writeOrNull(array instanceof Object[] all ? all[i] : Array.get(array, i), out);
       }
-      out.writeEndArray();
+      out.close(']');
     };
   }
 
   static ValueCodec collection(ValueCodec elements) {
     return (collection, out) -> {
       requireOnlyElements(collection);
-      out.writeStartArray();
+      out.open('[');
       for (Object element : (Collection<?>) collection) {
         elements.writeOrNull(element, out);
       }
-      out.writeEndArray();
+      out.close(']');
     };
+  }
+
+  /** A codec for a {@code List} or a {@code Set}, which {@code empty} makes. */
+  static ValueCodec readable(ValueCodec elements, Supplier<Collection<@Nullable Object>> empty) {
+    return new ValueCodec.WithReader(
+        collection(elements),
+        in -> {
+          Collection<@Nullable Object> all = empty.get();
+          for (boolean more = in.open('[', ']'); more; more = in.next(']')) {
+            all.add(element(in, elements));
+          }
+          return all;
+        });
   }
 
   /**
@@ -120,15 +132,25 @@ final class Containers {
   record Entries(Function<Object, String> keys, boolean keysMayClash, ValueCodec values)
       implements ValueCodec {
     @Override
-    public void write(Object map, JsonGenerator out) throws IOException {
-      out.writeStartObject();
+    public void write(Object map, JsonOutput out) {
+      out.open('{');
       writeFields(map, keysMayClash ? new HashSet<>() : null, out);
-      out.writeEndObject();
+      out.close('}');
+    }
+
+    /** Only for a {@code Map} with strings as keys. */
+    Object readMap(JsonInput in) {
+      Map<String, @Nullable Object> all = new LinkedHashMap<>();
+      for (boolean more = in.open('{', '}'); more; more = in.next('}')) {
+        int before = all.size();
+        all.put(in.name(), element(in, values));
+        JsonInput.require(all.size() > before);
+      }
+      return all;
     }
 
     /** Adds each name to {@code taken}, unless that is null. */
-    void writeFields(Object map, @Nullable Set<String> taken, JsonGenerator out)
-        throws IOException {
+    void writeFields(Object map, @Nullable Set<String> taken, JsonOutput out) {
       requireOnlyElements(map);
       for (Map.Entry<?, ?> entry : ((Map<?, ?>) map).entrySet()) {
         if (entry.getKey() == null) {
@@ -138,10 +160,14 @@ final class Containers {
         if (taken != null && !taken.add(name)) {
           throw new NotStorable("would have two entries named " + name, "Use another key");
         }
-        out.writeFieldName(name);
+        out.name(name);
         values.writeOrNull(entry.getValue(), out);
       }
     }
+  }
+
+  private static @Nullable Object element(JsonInput in, ValueCodec codec) {
+    return in.isRecord && in.takesNull() ? null : codec.read(in);
   }
 
   private static void requireOnlyElements(Object container) {

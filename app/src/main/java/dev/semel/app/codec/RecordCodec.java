@@ -1,12 +1,12 @@
 package dev.semel.app.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.semel.app.codec.RecordFields.Part;
 import dev.semel.app.codec.RecordFields.Role;
-import java.io.IOException;
+import dev.semel.app.json.RequiredFields;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,7 +14,35 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a Java record from its fields, so that no accessor can stand in for one. */
 final class RecordCodec implements ValueCodec {
+  /** A field, with what each write and read of it needs. */
+  private static final class Slot {
+    final Part field;
+    final byte[] name;
+
+    /** Jackson writes a reply from the accessors, which may differ from the fields. */
+    final MethodHandle accessor;
+
+    final boolean mayBeNull;
+    final boolean mayBeNullInInput;
+
+    Slot(Part field) {
+      RecordComponent component = field.component();
+      this.field = field;
+      name = JsonOutput.encodeName(field.name());
+      accessor = component == null ? field.getter() : RecordFields.accessorOf(component);
+      mayBeNull = component != null && !component.getType().isPrimitive();
+      mayBeNullInInput = component != null && mayBeNull && RequiredFields.isOptional(component);
+    }
+  }
+
   private final Class<?> type;
+  private Slot[] slots = {};
+
+  /**
+   * The slots that have names in the JSON: its own, and in their places those of unwrapped parts.
+   */
+  private Slot[] named = {};
+
   private RecordFields fields = RecordFields.NONE;
 
   /** Every name that a reader takes as one of this record's, with those of its unwrapped parts. */
@@ -27,6 +55,7 @@ final class RecordCodec implements ValueCodec {
   /** Called once, apart from the constructor, since a field's codec may be this one. */
   void define(RecordFields vetted) {
     fields = vetted;
+    slots = vetted.all().stream().map(Slot::new).toArray(Slot[]::new);
   }
 
   /** Refuses two fields of one name. All the records that this one holds have been defined. */
@@ -40,6 +69,59 @@ final class RecordCodec implements ValueCodec {
             .at(type.getName());
       }
     }
+    named = namedSlots().toArray(Slot[]::new);
+  }
+
+  private Stream<Slot> namedSlots() {
+    return Stream.of(slots)
+        .flatMap(it -> it.field.role() == Role.UNWRAPPED ? partIn(it).namedSlots() : Stream.of(it));
+  }
+
+  private static RecordCodec partIn(Slot unwrapped) {
+    return (RecordCodec) unwrapped.field.codec();
+  }
+
+  @Override
+  public Object read(JsonInput in) {
+    return fields.isWhole()
+        ? fields.construct(new Object[] {slots[0].field.codec().read(in)})
+        : readFields(in, in.open('{', '}'));
+  }
+
+  Object readFields(JsonInput in, boolean hasAny) {
+    @Nullable Object[] values = new Object[named.length];
+    JsonInput.require(named.length <= Long.SIZE);
+    long seen = 0;
+    int index = 0;
+    for (boolean more = hasAny; more; more = in.next('}')) {
+      // Fields nearly always come in the order of the components.
+      for (int tried = 1; !in.takes(named[index].name); tried++) {
+        JsonInput.require(tried < named.length);
+        index = (index + 1) % named.length;
+      }
+      JsonInput.require((seen & (1L << index)) == 0);
+      seen |= 1L << index;
+      values[index] = in.takesNull() ? null : named[index].field.codec().read(in);
+      index = index + 1 == named.length ? 0 : index + 1;
+    }
+    for (int i = 0; i < values.length; i++) {
+      JsonInput.require(
+          values[i] != null || (in.isRecord ? named[i].mayBeNull : named[i].mayBeNullInInput));
+    }
+    return construct(values, 0);
+  }
+
+  private Object construct(@Nullable Object[] values, int from) {
+    @Nullable Object[] arguments = new Object[slots.length];
+    for (int i = 0, next = from; i < slots.length; i++) {
+      if (slots[i].field.role() == Role.UNWRAPPED) {
+        arguments[i] = partIn(slots[i]).construct(values, next);
+        next += partIn(slots[i]).named.length;
+      } else {
+        arguments[i] = values[next++];
+      }
+    }
+    return fields.construct(arguments);
   }
 
   boolean hasName(String name) {
@@ -83,48 +165,51 @@ final class RecordCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Object record, JsonGenerator out) throws IOException {
+  public void write(Object record, JsonOutput out) {
     if (fields.isWhole()) {
       writeFields(record, out);
     } else {
-      out.writeStartObject();
+      out.open('{');
       writeFields(record, out);
-      out.writeEndObject();
+      out.close('}');
     }
   }
 
-  void writeFields(Object record, JsonGenerator out) throws IOException {
-    List<Part> all = fields.all();
+  void writeFields(Object record, JsonOutput out) {
     @Nullable Object[] arguments = new Object[fields.components()];
-    for (int i = 0; i < all.size(); i++) {
-      Part field = all.get(i);
-      Object value = field.valueIn(record);
+    for (int i = 0; i < slots.length; i++) {
+      Part field = slots[i].field;
+      Object value = RecordFields.call(out.isRecord ? field.getter() : slots[i].accessor, record);
       if (i < arguments.length) {
         arguments[i] = value;
       }
       try {
-        writeField(field, value, out);
+        writeField(slots[i], value, out);
       } catch (NotStorable e) {
         throw e.at(field.place());
       }
     }
-    checkConstructor(arguments);
+    if (out.isRecord) {
+      checkConstructor(arguments);
+    }
   }
 
-  private void writeField(Part field, @Nullable Object value, JsonGenerator out)
-      throws IOException {
+  private void writeField(Slot slot, @Nullable Object value, JsonOutput out) {
+    Part field = slot.field;
     switch (field.role()) {
       case ALWAYS, UNLESS_NULL -> {
         if (value != null || field.role() == Role.ALWAYS) {
-          out.writeFieldName(field.name());
+          out.name(slot.name);
           field.codec().writeOrNull(value, out);
         }
       }
       case WHOLE -> field.codec().write(present(value), out);
-      case UNWRAPPED -> ((RecordCodec) field.codec()).writeFields(present(value), out);
+      case UNWRAPPED -> partIn(slot).writeFields(present(value), out);
       case REST -> {
         if (value != null) {
-          ((Containers.Entries) field.codec()).writeFields(value, new HashSet<>(names), out);
+          ((Containers.Entries)
+                  (field.codec() instanceof WithReader it ? it.writer() : field.codec()))
+              .writeFields(value, new HashSet<>(names), out);
         }
       }
       case IGNORED -> {}
@@ -156,7 +241,8 @@ final class RecordCodec implements ValueCodec {
       Part field = fields.all().get(i);
       Object again = field.valueIn(copy);
       if (!Objects.equals(again, arguments[i])
-          && !Arrays.equals(field.codec().toJson(again), field.codec().toJson(arguments[i]))) {
+          && !Arrays.equals(
+              field.codec().toJson(again, true), field.codec().toJson(arguments[i], true))) {
         throw new NotStorable(
                 "is changed by its record's constructor at each read",
                 "Make that change in a factory method")

@@ -1,6 +1,5 @@
 package dev.semel.app.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
@@ -24,6 +24,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.UndeclaredThrowableException;
@@ -68,6 +69,7 @@ record RecordFields(
    *
    * @param place its class and its Java name, for errors
    * @param namesRead its name and its aliases
+   * @param component null for a field that a getter adds
    */
   record Part(
       String place,
@@ -75,7 +77,8 @@ record RecordFields(
       Set<String> namesRead,
       Role role,
       MethodHandle getter,
-      ValueCodec codec) {
+      ValueCodec codec,
+      @Nullable RecordComponent component) {
     @Nullable Object valueIn(Object record) {
       return call(getter, record);
     }
@@ -102,7 +105,8 @@ record RecordFields(
       for (int i = 0; i < components.length; i++) {
         Field field = raw.getDeclaredField(components[i].getName());
         try {
-          all.add(component(field, canonical.getParameters()[i], description, codecs));
+          all.add(
+              component(components[i], field, canonical.getParameters()[i], description, codecs));
         } catch (NotStorable e) {
           throw e.at(raw.getName() + "." + field.getName());
         }
@@ -126,6 +130,7 @@ record RecordFields(
   }
 
   private static Part component(
+      RecordComponent component,
       Field field,
       Parameter parameter,
       BeanDescription owner,
@@ -144,7 +149,8 @@ record RecordFields(
     Collections.addAll(namesRead, aliases == null ? new String[0] : aliases.value());
     if (role == Role.IGNORED) {
       MethodHandle zero = MethodHandles.empty(MethodType.methodType(field.getType(), Object.class));
-      return new Part(place, name, namesRead, role, generic(zero), (_, out) -> out.writeNull());
+      return new Part(
+          place, name, namesRead, role, generic(zero), (_, out) -> out.ascii("null"), component);
     } else if ((role == Role.ALWAYS || role == Role.UNLESS_NULL)
         && owner.findProperties().stream().noneMatch(it -> it.getName().equals(name))) {
       throw new NotStorable("is renamed or hidden by another member", "Annotate the component");
@@ -158,7 +164,8 @@ record RecordFields(
         namesRead,
         role,
         generic(MethodHandles.lookup().unreflectGetter(field)),
-        codecs.apply(accessor.getType(), annotations.get(JsonFormat.class)));
+        codecs.apply(accessor.getType(), annotations.get(JsonFormat.class)),
+        component);
   }
 
   private static Role roleOf(StoredAnnotations annotations, BeanDescription owner) {
@@ -176,7 +183,7 @@ record RecordFields(
     } else if (annotations.get(JsonUnwrapped.class) != null) {
       return Role.UNWRAPPED;
     }
-    return property != null && property.required()
+    return property != null && (property.required() || property.isRequired() == OptBoolean.TRUE)
         ? Role.ALWAYS
         : inclusion(annotations.get(JsonInclude.class), owner);
   }
@@ -210,17 +217,28 @@ record RecordFields(
                 Set.of(property.getName()),
                 inclusion(getter.getAnnotation(JsonInclude.class), owner),
                 generic(MethodHandles.lookup().unreflect(getter.getAnnotated())),
-                (value, out) -> out.writeRawValue(anyJson(value, mapper))));
+                (value, out) -> out.raw(anyJson(value, mapper)),
+                null));
       }
     }
     return added;
   }
 
-  private static String anyJson(Object value, ObjectMapper mapper) {
+  private static byte[] anyJson(Object value, ObjectMapper mapper) {
     try {
-      return new String(mapper.writeValueAsBytes(value), UTF_8);
+      return mapper.writeValueAsBytes(value);
     } catch (JacksonException e) {
       throw new NotStorable("is not JSON (" + e.getOriginalMessage() + ")", "Add @JsonIgnore");
+    }
+  }
+
+  static MethodHandle accessorOf(RecordComponent component) {
+    Method accessor = component.getAccessor();
+    accessor.setAccessible(true);
+    try {
+      return generic(MethodHandles.lookup().unreflect(accessor));
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("an application's records are open to Semel", e);
     }
   }
 
@@ -228,7 +246,7 @@ record RecordFields(
     return handle.asType(MethodType.genericMethodType(1));
   }
 
-  private static @Nullable Object call(MethodHandle handle, Object argument) {
+  static @Nullable Object call(MethodHandle handle, Object argument) {
     try {
       return (Object) handle.invokeExact(argument);
     } catch (RuntimeException | Error e) {

@@ -1,6 +1,6 @@
 package dev.semel.app.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -13,6 +13,7 @@ import dev.semel.app.json.Verbatim;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -29,6 +30,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAccessor;
+import java.util.Base64;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
@@ -62,11 +64,26 @@ final class Scalars {
   /** An enum has few values, so each is read back once, whatever annotations shape it. */
   @SuppressWarnings("EnumOrdinal") // It only indexes the constants.
   static ValueCodec ofEnum(Class<?> type, ObjectMapper mapper) {
-    String[] constants =
-        Stream.of(type.getEnumConstants())
+    Object[] constants = type.getEnumConstants();
+    byte[][] texts =
+        Stream.of(constants)
             .map(it -> readBack(it, type, mapper, "Give each constant a text of its own"))
-            .toArray(String[]::new);
-    return (value, out) -> out.writeRawValue(constants[((Enum<?>) value).ordinal()]);
+            .toArray(byte[][]::new);
+    ValueCodec writer = (value, out) -> out.raw(texts[((Enum<?>) value).ordinal()]);
+    if (Stream.of(texts).anyMatch(text -> text[0] != '"')) {
+      return writer;
+    }
+    Map<String, Object> byText = new HashMap<>();
+    for (int i = 0; i < texts.length; i++) {
+      byText.put(new JsonInput(texts[i], true).text(), constants[i]);
+    }
+    return new ValueCodec.WithReader(
+        writer,
+        in -> {
+          Object constant = byText.get(in.text());
+          JsonInput.require(constant != null);
+          return requireNonNull(constant);
+        });
   }
 
   /** Whether a format keeps a value depends on the value, so each one under it is read back. */
@@ -77,7 +94,7 @@ final class Scalars {
     mapper.configOverride(type).setFormat(format);
     mapper.configure(SerializationFeature.WRITE_DATES_WITH_ZONE_ID, !format.hasPattern());
     String cure = "Remove its @JsonFormat, or round the value to what that keeps";
-    return (value, out) -> out.writeRawValue(readBack(value, type, mapper, cure));
+    return (value, out) -> out.raw(readBack(value, type, mapper, cure));
   }
 
   static String digitsOf(Object number) {
@@ -90,14 +107,14 @@ final class Scalars {
     return text;
   }
 
-  private static String readBack(Object value, Class<?> type, ObjectMapper mapper, String cure) {
+  private static byte[] readBack(Object value, Class<?> type, ObjectMapper mapper, String cure) {
     try {
       byte[] json = mapper.writeValueAsBytes(value);
       Object copy = mapper.readValue(json, type);
       if (!Objects.deepEquals(value, copy)) {
         throw new NotStorable("has " + value + ", which would read back as " + copy, cure);
       }
-      return new String(json, UTF_8);
+      return json;
     } catch (IOException e) {
       throw new NotStorable("has " + value + ", which could not be read back", cure);
     }
@@ -113,6 +130,7 @@ final class Scalars {
             String.class,
             Character.class,
             UUID.class,
+            URI.class,
             Currency.class,
             Instant.class,
             LocalDate.class,
@@ -136,18 +154,55 @@ final class Scalars {
 
   private static Map<Class<?>, ValueCodec> codecs() {
     Map<Class<?>, ValueCodec> all = new HashMap<>();
-    TEXTS.forEach((type, text) -> all.put(type, (it, out) -> out.writeString(text.apply(it))));
-    for (Class<?> whole : List.of(Byte.class, Short.class, Integer.class, Long.class)) {
-      all.put(whole, (it, out) -> out.writeNumber(((Number) it).longValue()));
-    }
-    all.put(Boolean.class, (it, out) -> out.writeBoolean((Boolean) it));
-    all.put(Float.class, (it, out) -> out.writeNumber((Float) it));
-    all.put(Double.class, (it, out) -> out.writeNumber((Double) it));
-    all.put(BigInteger.class, (it, out) -> out.writeNumber(digitsOf(it)));
-    all.put(BigDecimal.class, (it, out) -> out.writeNumber(digitsOf(it)));
-    all.put(byte[].class, (it, out) -> out.writeBinary((byte[]) it));
-    all.put(char[].class, (it, out) -> out.writeString(new String((char[]) it)));
-    all.put(Verbatim.class, (it, out) -> out.writeRawValue(((Verbatim) it).json()));
+    TEXTS.forEach((type, text) -> all.put(type, (it, out) -> out.text(text.apply(it))));
+    Map.<Class<?>, Function<String, Object>>of(
+            UUID.class, UUID::fromString,
+            Currency.class, Currency::getInstance,
+            Instant.class, Instant::parse,
+            LocalDate.class, LocalDate::parse,
+            LocalTime.class, LocalTime::parse,
+            LocalDateTime.class, LocalDateTime::parse,
+            OffsetDateTime.class, OffsetDateTime::parse,
+            Duration.class, Duration::parse)
+        .forEach((type, parse) -> addReader(all, type, in -> parsed(in.text(), parse)));
+    ValueCodec whole = (it, out) -> out.number(((Number) it).longValue());
+    List.of(Byte.class, Short.class, Integer.class, Long.class).forEach(it -> all.put(it, whole));
+    all.put(String.class, (it, out) -> out.text((String) it));
+    all.put(Boolean.class, (it, out) -> out.ascii(it.toString()));
+    all.put(Float.class, Scalars::writeFraction);
+    all.put(Double.class, Scalars::writeFraction);
+    all.put(BigInteger.class, (it, out) -> out.ascii(digitsOf(it)));
+    all.put(BigDecimal.class, (it, out) -> out.ascii(digitsOf(it)));
+    all.put(byte[].class, (it, out) -> out.text(Base64.getEncoder().encodeToString((byte[]) it)));
+    all.put(char[].class, (it, out) -> out.text(new String((char[]) it)));
+    all.put(Verbatim.class, (it, out) -> out.raw(((Verbatim) it).bytes()));
+
+    addReader(all, String.class, JsonInput::text);
+    addReader(all, Boolean.class, JsonInput::bool);
+    addReader(all, Integer.class, in -> Math.toIntExact(in.whole()));
+    addReader(all, Long.class, JsonInput::whole);
+    addReader(all, Double.class, in -> Double.valueOf(in.decimal()));
+    addReader(all, BigDecimal.class, in -> new BigDecimal(in.decimal()));
     return Map.copyOf(all);
+  }
+
+  private static void addReader(
+      Map<Class<?>, ValueCodec> all, Class<?> type, Function<JsonInput, Object> reader) {
+    all.put(type, new ValueCodec.WithReader(requireNonNull(all.get(type)), reader));
+  }
+
+  /** The JDK also takes "1-2-3-4-5" for a UUID, which Jackson refuses. */
+  private static Object parsed(String text, Function<String, Object> parse) {
+    Object value = parse.apply(text);
+    JsonInput.require(!(value instanceof UUID) || value.toString().equals(text));
+    return value;
+  }
+
+  private static void writeFraction(Object number, JsonOutput out) {
+    if (Double.isFinite(((Number) number).doubleValue())) {
+      out.ascii(number.toString());
+    } else {
+      out.text(number.toString());
+    }
   }
 }

@@ -21,6 +21,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import dev.semel.app.json.ApplicationTypes;
 import java.lang.annotation.Annotation;
@@ -82,6 +83,32 @@ record StoredAnnotations(Field field, AnnotatedMethod accessor, Parameter parame
         }
       }
     }
+  }
+
+  /** Whether a vetted record has no annotation under which Jackson binds it unlike its codec. */
+  static boolean arePlain(Class<?> record) {
+    return ApplicationTypes.of(record).stream()
+        .flatMap(each -> ApplicationTypes.partsOf(each).stream())
+        .flatMap(part -> Stream.of(part.getDeclaredAnnotations()))
+        .allMatch(StoredAnnotations::isPlain);
+  }
+
+  private static boolean isPlain(Annotation annotation) {
+    return switch (annotation) {
+      case JsonProperty it ->
+          !it.required() && it.isRequired() == OptBoolean.DEFAULT && it.index() < 0;
+      case JsonInclude it ->
+          it.value() == JsonInclude.Include.NON_NULL && it.content() == JsonInclude.Include.ALWAYS;
+      case JsonIgnoreProperties it -> !it.allowGetters();
+      case JsonAlias _,
+          JsonUnwrapped _,
+          JsonValue _,
+          JsonTypeInfo _,
+          JsonTypeName _,
+          JsonSubTypes _ ->
+          true;
+      default -> !annotation.annotationType().getPackageName().contains("jackson");
+    };
   }
 
   private static boolean isAllowed(Annotation it, AnnotatedElement part, Constructor<?> canonical) {

@@ -1,7 +1,6 @@
 package dev.semel.app.codec;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -134,19 +133,37 @@ final class SubtypeCodec implements ValueCodec {
     return subtypes.values().stream().filter(it -> it.record.hasName(name)).count() == 1;
   }
 
+  boolean hasTypeIds() {
+    return property != null;
+  }
+
   @Override
-  public void write(Object value, JsonGenerator out) throws IOException {
+  public Object read(JsonInput in) {
+    // An input may name only the subtypes that are listed, and a record any that are permitted.
+    JsonInput.require(in.isRecord && in.open('{', '}') && in.name().equals(property));
+    String id = in.text();
+    for (Subtype subtype : subtypes.values()) {
+      if (subtype.id.equals(id)) {
+        return subtype.record.readFields(in, in.next('}'));
+      }
+    }
+    throw JsonInput.UNUSUAL;
+  }
+
+  @Override
+  public void write(Object value, JsonOutput out) {
     Subtype subtype = subtypes.get(value.getClass());
     if (subtype == null) {
       throw new NotStorable(
           "has a " + value.getClass().getName(),
           "List that in the @JsonSubTypes of " + base.getName());
     }
-    out.writeStartObject();
+    out.open('{');
     if (property != null) {
-      out.writeStringField(property, subtype.id);
+      out.name(property);
+      out.text(subtype.id);
     }
     subtype.record.writeFields(value, out);
-    out.writeEndObject();
+    out.close('}');
   }
 }

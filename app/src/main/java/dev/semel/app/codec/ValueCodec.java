@@ -1,42 +1,50 @@
 package dev.semel.app.codec;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
-import java.io.IOException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the values of one vetted type. */
+/** Writes the values of one vetted type, and reads them where their JSON is ordinary. */
 interface ValueCodec {
   /**
    * Writes a value.
    *
    * @throws NotStorable if it would not read back as it is
    */
-  void write(Object value, JsonGenerator out) throws IOException;
+  void write(Object value, JsonOutput out);
 
-  default void writeOrNull(@Nullable Object value, JsonGenerator out) throws IOException {
+  /**
+   * Reads a value that is not null.
+   *
+   * @throws RuntimeException if Jackson must decide what the JSON means
+   */
+  default Object read(JsonInput in) {
+    throw JsonInput.UNUSUAL;
+  }
+
+  default void writeOrNull(@Nullable Object value, JsonOutput out) {
     if (value == null) {
-      out.writeNull();
+      out.ascii("null");
     } else {
       write(value, out);
     }
   }
 
-  default byte[] toJson(@Nullable Object value) {
-    ByteArrayBuilder bytes = new ByteArrayBuilder();
-    try (JsonGenerator out = Generators.FACTORY.createGenerator(bytes)) {
-      writeOrNull(value, out);
-    } catch (IOException e) {
-      throw new NotStorable("is nested too deeply", "Split it");
-    }
-    return bytes.toByteArray();
+  default byte[] toJson(@Nullable Object value, boolean isRecord) {
+    JsonOutput out = new JsonOutput(isRecord);
+    writeOrNull(value, out);
+    return out.toArray();
   }
 
-  /** Holds the one factory that all codecs share. */
-  final class Generators {
-    private static final JsonFactory FACTORY = new JsonFactory();
+  /** A codec that can read too. */
+  record WithReader(ValueCodec writer, Function<JsonInput, Object> reader) implements ValueCodec {
+    @Override
+    public void write(Object value, JsonOutput out) {
+      writer.write(value, out);
+    }
 
-    private Generators() {}
+    @Override
+    public Object read(JsonInput in) {
+      return reader.apply(in);
+    }
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Makes each component of an input record required and not null, unless it is {@code @Nullable} or
  * a primitive with a default.
  */
-final class RequiredFields extends JacksonAnnotationIntrospector {
+public final class RequiredFields extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
 
   @Override
@@ -119,7 +119,7 @@ final class RequiredFields extends JacksonAnnotationIntrospector {
             .contains(component.getName());
   }
 
-  private static boolean isOptional(RecordComponent component) {
+  public static boolean isOptional(RecordComponent component) {
     if (component.getType().isPrimitive()) {
       JsonProperty declared = component.getAccessor().getAnnotation(JsonProperty.class);
       return declared != null && !declared.defaultValue().isEmpty();

@@ -12,8 +12,10 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.semel.app.json.StoredJson;
 import dev.semel.app.json.ValueJson;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -74,7 +76,8 @@ class CodecFuzzTest {
   record Numbers(
       byte a, short b, Integer c, Long d, float e, double f, BigInteger g, BigDecimal h, char i) {}
 
-  record Texts(UUID a, Currency c, Character d, Duration e, Period f, ZoneId g, ZoneOffset h) {}
+  record Texts(
+      UUID a, URI b, Currency c, Character d, Duration e, Period f, ZoneId g, ZoneOffset h) {}
 
   record Times(
       Instant a, LocalDate b, LocalTime c, LocalDateTime d, OffsetDateTime e, MonthDay f) {}
@@ -94,7 +97,8 @@ class CodecFuzzTest {
       Map<Character, Long> f,
       Map<Boolean, Long> g,
       Map<UUID, Long> h,
-      Map<Byte, Long> i) {}
+      Map<Byte, Long> i,
+      Map<URI, Long> j) {}
 
   record TimeKeys(
       Map<Instant, Long> a,
@@ -153,5 +157,109 @@ class CodecFuzzTest {
       assertThat(new String(Codecs.write(value), UTF_8))
           .isEqualTo(new String(ValueJson.write(value), UTF_8));
     }
+  }
+
+  record Invoice(
+      UUID id,
+      Instant at,
+      LocalDate day,
+      LocalTime from,
+      LocalDateTime local,
+      OffsetDateTime offset,
+      Duration length,
+      Currency currency,
+      BigDecimal total,
+      double rate,
+      @Nullable Sku sku,
+      Map<String, List<Integer>> counts) {}
+
+  record Nested(long before, @JsonUnwrapped Basket basket, @Nullable String after) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Line.class,
+        Nested.class,
+        Parcel.class,
+        Invoice.class,
+        long.class,
+        Double.class,
+        BigDecimal.class,
+        String.class,
+        Instant.class,
+        OffsetDateTime.class,
+        LocalDateTime.class,
+        Duration.class,
+        UUID.class
+      })
+  void whatIsReadDirectlyIsWhatJacksonReads(Class<?> type) throws ReflectiveOperationException {
+    int direct = 0;
+    for (int i = 0; i < 4 * VALUES; i++) {
+      byte[] json = Codecs.write(values.of(type, 1));
+      for (int edits = random.nextInt(3); edits > 0; edits--) {
+        json = damaged(json);
+      }
+      Object record = Codecs.readIfOrdinary(json, type, true);
+      Object input = Codecs.readIfOrdinary(json, type, false);
+      try {
+        if (record != null) {
+          direct++;
+          assertThat(StoredJson.read(json, type)).isEqualTo(new StoredJson.Bound<>(record, null));
+        }
+        if (input != null) {
+          assertThat((Object) ValueJson.readInput(json, type)).isEqualTo(input);
+        }
+      } catch (RuntimeException e) {
+        throw new AssertionError("only Jackson refuses " + new String(json, UTF_8), e);
+      }
+    }
+    assertThat(direct).isGreaterThan(VALUES / 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Nested.class,
+        Parcel.class,
+        Invoice.class,
+        RareTimes.class,
+        Sparse.class,
+        Masked.class
+      })
+  void aMessageIsWhatJacksonWrites(Class<?> type) throws ReflectiveOperationException {
+    for (int i = 0; i < VALUES; i++) {
+      Object value = values.of(type, 0);
+      assertThat(new String(Codecs.writeMessage(value), UTF_8))
+          .isEqualTo(new String(ValueJson.write(value), UTF_8));
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Sparse(String note) {}
+
+  record Masked(@JsonProperty("z") long cents, String card) {
+    @Override
+    public String card() {
+      return "****";
+    }
+  }
+
+  /** Replaces a few bytes with a token, a random byte, or a piece of the same document. */
+  private byte[] damaged(byte[] json) {
+    String[] tokens = {
+      "", " ", "\n", ",", "-", "0", ".0", "e2", "null", "\"", "\\", "}", "Z", "z", "+", "60"
+    };
+    int from = random.nextInt(json.length + 1);
+    int piece = random.nextInt(json.length + 1);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(json, 0, from);
+    switch (random.nextInt(4)) {
+      case 0 -> out.write(random.nextInt());
+      case 1 -> out.write(json, piece, Math.min(json.length - piece, random.nextInt(24)));
+      default -> out.writeBytes(tokens[random.nextInt(tokens.length)].getBytes(UTF_8));
+    }
+    int to = Math.min(json.length, from + random.nextInt(random.nextBoolean() ? 2 : 16));
+    out.write(json, to, json.length - to);
+    return out.toByteArray();
   }
 }

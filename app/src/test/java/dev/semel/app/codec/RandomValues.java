@@ -137,7 +137,7 @@ final class RandomValues {
       case "year" -> Year.from(time);
       case "yearmonth" -> YearMonth.from(time);
       case "monthday" -> MonthDay.from(time);
-      case "duration" -> Duration.ofSeconds(spread(), time.getNano());
+      case "duration" -> Duration.ofSeconds(spread(), random.nextInt(1_000) * 1_000L);
       case "period" -> Period.of((int) whole, (int) spread(), (int) spread());
       case "zoneid" -> zone;
       case "zoneoffset" -> offset;

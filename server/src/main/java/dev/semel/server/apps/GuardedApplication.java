@@ -7,6 +7,7 @@ import dev.semel.api.QueryHandler;
 import dev.semel.api.Registry;
 import dev.semel.api.Settings;
 import dev.semel.app.Handlers;
+import dev.semel.app.codec.Codecs;
 import dev.semel.app.json.ValueJson;
 import dev.semel.server.settings.BadSetting;
 import java.util.Set;
@@ -85,7 +86,7 @@ final class GuardedApplication implements Application {
           name,
           byte[].class,
           destinations,
-          (tx, _) -> guard.run(tx, () -> ValueJson.write(Handlers.run(handler, input, tx))));
+          (tx, _) -> guard.run(tx, () -> Codecs.writeMessage(Handlers.run(handler, input, tx))));
     }
 
     @Override
@@ -94,7 +95,7 @@ final class GuardedApplication implements Application {
       registry.query(
           name,
           (records, parameters) ->
-              guard.run(records, () -> ValueJson.write(handler.handle(records, parameters))));
+              guard.run(records, () -> Codecs.writeMessage(handler.handle(records, parameters))));
     }
 
     @Override

@@ -1,0 +1,193 @@
+package dev.semel.app.codec;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.app.json.Unicode;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * Reads the JSON that has only one meaning under every rule of binding. At anything else, the end
+ * of the document included, it throws, and Jackson starts again. So it has no rule or message of
+ * its own.
+ */
+final class JsonInput {
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack, and never leaves the package.
+  static final RuntimeException UNUSUAL = new Unusual();
+
+  // These are below each limit that Jackson is given.
+  private static final int MOST_DEPTH = 30;
+  private static final int LONGEST_NUMBER = 30;
+  private static final int LONGEST_NAME = 1_000;
+
+  private static final byte[] NULL = "null".getBytes(UTF_8);
+  private static final byte[] TRUE = "true".getBytes(UTF_8);
+  private static final byte[] FALSE = "false".getBytes(UTF_8);
+
+  /** False for a command's input, in which only what is {@code @Nullable} may be null. */
+  final boolean isRecord;
+
+  private final byte[] bytes;
+  private int at;
+  private int depth;
+
+  JsonInput(byte[] bytes, boolean isRecord) {
+    this.bytes = bytes;
+    this.isRecord = isRecord;
+  }
+
+  static void require(boolean isOrdinary) {
+    if (!isOrdinary) {
+      throw UNUSUAL;
+    }
+  }
+
+  /** Enters an array or an object, and returns whether it has an element. */
+  boolean open(char bracket, char closing) {
+    require(takes(bracket) && ++depth <= MOST_DEPTH);
+    return !closes(closing);
+  }
+
+  /** Returns whether another element follows. */
+  boolean next(char closing) {
+    boolean more = takes(',');
+    require(more || closes(closing));
+    return more;
+  }
+
+  void end() {
+    while (at < bytes.length) {
+      require(isSpace(bytes[at++]));
+    }
+  }
+
+  boolean takes(byte[] token) {
+    skipSpace();
+    int end = Math.min(bytes.length, at + token.length);
+    boolean found = Arrays.equals(bytes, at, end, token, 0, token.length);
+    at = found ? end : at;
+    return found;
+  }
+
+  boolean takesNull() {
+    return skipSpace() == 'n' && takes(NULL);
+  }
+
+  boolean bool() {
+    boolean value = takes(TRUE);
+    require(value || takes(FALSE));
+    return value;
+  }
+
+  long whole() {
+    boolean isNegative = takes('-');
+    int start = at;
+    int end = skipDigits();
+    require(end - start <= 18 && (bytes[start] != '0' || end == start + 1));
+    long value = 0;
+    for (int i = start; i < end; i++) {
+      value = value * 10 + bytes[i] - '0';
+    }
+    return isNegative ? -value : value;
+  }
+
+  /** A short number with no exponent, which no type's bounds exclude. */
+  String decimal() {
+    boolean isNegative = skipSpace() == '-';
+    int start = at;
+    boolean isZero = whole() == 0;
+    if (at < bytes.length && bytes[at] == '.') {
+      at++;
+      skipDigits();
+    } else {
+      require(!isNegative || !isZero);
+    }
+    require(at - start <= LONGEST_NUMBER);
+    return new String(bytes, start, at - start, ISO_8859_1);
+  }
+
+  String name() {
+    String name = text();
+    require(name.length() <= LONGEST_NAME && Unicode.isWellFormed(name) && takes(':'));
+    return name;
+  }
+
+  String text() {
+    require(takes('"'));
+    String part = unescapedPart();
+    if (bytes[at++] == '"') {
+      return part;
+    }
+    StringBuilder text = new StringBuilder(part);
+    do {
+      byte letter = bytes[at++];
+      if (letter == 'u') {
+        text.append((char) HexFormat.fromHexDigits(new String(bytes, at, 4, ISO_8859_1)));
+        at += 4;
+      } else {
+        text.append("\"\\/\b\t\n\f\r".charAt("\"\\/btnfr".indexOf(letter)));
+      }
+      text.append(unescapedPart());
+    } while (bytes[at++] != '"');
+    return text.toString();
+  }
+
+  /** Reads up to the next quotation mark or backslash. */
+  private String unescapedPart() {
+    int start = at;
+    int end = start;
+    int signs = 0;
+    for (byte b; (b = bytes[end]) != '"' && b != '\\'; end++) {
+      require((b & 0xE0) != 0);
+      signs |= b;
+    }
+    at = end;
+    if (signs >= 0) {
+      return new String(bytes, start, end - start, ISO_8859_1);
+    }
+    String part = new String(bytes, start, end - start, UTF_8);
+    require(part.indexOf('\uFFFD') < 0); // The JDK puts that in the place of bad UTF-8.
+    return part;
+  }
+
+  private int skipDigits() {
+    int start = at;
+    while (at < bytes.length && bytes[at] >= '0' && bytes[at] <= '9') {
+      at++;
+    }
+    require(at > start);
+    return at;
+  }
+
+  private boolean closes(char closing) {
+    boolean closes = takes(closing);
+    depth -= closes ? 1 : 0;
+    return closes;
+  }
+
+  private boolean takes(char token) {
+    boolean found = skipSpace() == token;
+    at += found ? 1 : 0;
+    return found;
+  }
+
+  private byte skipSpace() {
+    while (bytes[at] <= ' ' && isSpace(bytes[at])) {
+      at++;
+    }
+    return bytes[at];
+  }
+
+  private static boolean isSpace(byte b) {
+    return b == ' ' || b == '\n' || b == '\r' || b == '\t';
+  }
+
+  private static final class Unusual extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Unusual() {
+      super(null, null, false, false);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.semel.app.codec;
+
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * Builds one document as Jackson spells it. Each value ends with a comma, which a closing bracket
+ * replaces.
+ */
+final class JsonOutput {
+  private static final int CHARS_AT_ONCE = 48;
+  private static final int LONGEST_ESCAPE = 6;
+  private static final HexFormat HEX = HexFormat.of().withUpperCase();
+  private static final String SHORT_ESCAPES = "\"\\\b\t\n\f\r";
+  private static final String ESCAPE_LETTERS = "\"\\btnfr";
+
+  /** False for a reply or an effect's body, which nobody reads back. */
+  final boolean isRecord;
+
+  private byte[] bytes = new byte[384];
+  private int size;
+  private int depth;
+
+  JsonOutput(boolean isRecord) {
+    this.isRecord = isRecord;
+  }
+
+  /** A field's name with its quotes and colon, for {@link #name(byte[])}. */
+  static byte[] encodeName(String name) {
+    JsonOutput out = new JsonOutput(false);
+    out.name(name);
+    return Arrays.copyOf(out.bytes, out.size);
+  }
+
+  byte[] toArray() {
+    return Arrays.copyOf(bytes, size - 1);
+  }
+
+  void open(char bracket) {
+    if (++depth > StreamReadConstraints.DEFAULT_MAX_DEPTH) {
+      throw new NotStorable("is nested too deeply", "Split it");
+    }
+    makeRoom(1);
+    bytes[size++] = (byte) bracket;
+  }
+
+  void close(char bracket) {
+    depth--;
+    size -= bytes[size - 1] == ',' ? 1 : 0;
+    makeRoom(1);
+    bytes[size++] = (byte) bracket;
+    bytes[size++] = ',';
+  }
+
+  void name(byte[] encoded) {
+    raw(encoded);
+    size--;
+  }
+
+  void name(String name) {
+    text(name);
+    bytes[size - 1] = ':';
+  }
+
+  void raw(byte[] json) {
+    makeRoom(json.length);
+    System.arraycopy(json, 0, bytes, size, json.length);
+    size += json.length;
+    bytes[size++] = ',';
+  }
+
+  void ascii(String json) {
+    append(json);
+    bytes[size++] = ',';
+  }
+
+  void number(long whole) {
+    makeRoom(20);
+    size = NumberOutput.outputLong(whole, bytes, size);
+    bytes[size++] = ',';
+  }
+
+  void text(String text) {
+    makeRoom(2);
+    bytes[size++] = '"';
+    for (int from = 0; from < text.length(); from += CHARS_AT_ONCE) {
+      encode(text, from, Math.min(text.length(), from + CHARS_AT_ONCE));
+    }
+    bytes[size++] = '"';
+    bytes[size++] = ',';
+  }
+
+  private void encode(String text, int from, int end) {
+    makeRoom(LONGEST_ESCAPE * (end - from) + 1);
+    byte[] to = bytes;
+    int at = size;
+    for (int i = from; i < end; i++) {
+      char c = text.charAt(i);
+      if (c >= ' ' && c < 0x80 && c != '"' && c != '\\') {
+        to[at++] = (byte) c;
+      } else if (c < 0x80 || Character.isSurrogate(c)) {
+        size = at;
+        escape(c);
+        at = size;
+      } else if (c < 0x800) {
+        to[at++] = (byte) (0xC0 | (c >> 6));
+        to[at++] = (byte) (0x80 | (c & 0x3F));
+      } else {
+        to[at++] = (byte) (0xE0 | (c >> 12));
+        to[at++] = (byte) (0x80 | ((c >> 6) & 0x3F));
+        to[at++] = (byte) (0x80 | (c & 0x3F));
+      }
+    }
+    size = at;
+  }
+
+  private void escape(char c) {
+    int known = SHORT_ESCAPES.indexOf(c);
+    bytes[size++] = '\\';
+    bytes[size++] = (byte) (known < 0 ? 'u' : ESCAPE_LETTERS.charAt(known));
+    if (known < 0) {
+      append(HEX.toHexDigits(c));
+    }
+  }
+
+  private void append(String ascii) {
+    makeRoom(ascii.length());
+    for (int i = 0; i < ascii.length(); i++) {
+      bytes[size++] = (byte) ascii.charAt(i);
+    }
+  }
+
+  /** For so many bytes and a comma. */
+  private void makeRoom(int more) {
+    if (more >= bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + more + 1));
+    }
+  }
+}
