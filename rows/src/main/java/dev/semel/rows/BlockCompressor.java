@@ -1,5 +1,7 @@
 package dev.semel.rows;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -22,6 +24,9 @@ public final class BlockCompressor {
   private static final int DICTIONARY_BYTES = 2 << 10;
 
   private static final byte[] NO_DICTIONARY = new byte[0];
+
+  /** In a trained dictionary, the offsets 1, 4 and 8 lie between the tables and the text. */
+  private static final String END_OF_TABLES = "\1\0\0\0\4\0\0\0\10\0\0\0";
 
   /** Fewer bytes than this do not pay for a frame's header. */
   private static final int LEAST_BYTES = 48;
@@ -63,7 +68,25 @@ public final class BlockCompressor {
   public static byte[] train(List<byte[]> samples) {
     byte[] trained = new byte[DICTIONARY_BYTES];
     long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), trained);
-    return Arrays.copyOf(trained, Zstd.isError(length) ? 0 : (int) length);
+    return Zstd.isError(length)
+        ? NO_DICTIONARY
+        : withCommonText(Arrays.copyOf(trained, (int) length), samples);
+  }
+
+  /** Keeps only the text that half of the samples hold. */
+  private static byte[] withCommonText(byte[] dictionary, List<byte[]> samples) {
+    String all = new String(dictionary, ISO_8859_1);
+    List<String> texts = samples.stream().map(each -> new String(each, ISO_8859_1)).toList();
+    int keptUntil = all.indexOf(END_OF_TABLES) + END_OF_TABLES.length();
+    StringBuilder kept = new StringBuilder(all.substring(0, keptUntil));
+    for (int at = keptUntil; at + 6 <= all.length(); at++) {
+      String piece = all.substring(at, at + 6);
+      if (2 * texts.stream().filter(text -> text.contains(piece)).count() >= texts.size()) {
+        kept.append(all, Math.max(at, keptUntil), at + 6);
+        keptUntil = at + 6;
+      }
+    }
+    return kept.toString().getBytes(ISO_8859_1);
   }
 
   public byte[] dictionary() {
