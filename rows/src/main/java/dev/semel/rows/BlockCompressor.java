@@ -28,6 +28,9 @@ public final class BlockCompressor {
   /** In a trained dictionary, the offsets 1, 4 and 8 lie between the tables and the text. */
   private static final String END_OF_TABLES = "\1\0\0\0\4\0\0\0\10\0\0\0";
 
+  /** zstd requires as much text as the last of those offsets. It gets zeros. */
+  private static final int LEAST_TEXT_BYTES = 8;
+
   /** Fewer bytes than this do not pay for a frame's header. */
   private static final int LEAST_BYTES = 48;
 
@@ -64,29 +67,27 @@ public final class BlockCompressor {
     this.dictionary = dictionary;
   }
 
-  /** Makes a dictionary, in some tens of milliseconds. It is empty if the samples give none. */
+  /**
+   * Makes a dictionary {@link #withoutText}, in some tens of milliseconds. It is empty if the
+   * samples give none.
+   */
   public static byte[] train(List<byte[]> samples) {
     byte[] trained = new byte[DICTIONARY_BYTES];
     long length = Zstd.trainFromBuffer(samples.toArray(byte[][]::new), trained);
-    return Zstd.isError(length)
-        ? NO_DICTIONARY
-        : withCommonText(Arrays.copyOf(trained, (int) length), samples);
+    return Zstd.isError(length) ? NO_DICTIONARY : withoutText(trained);
   }
 
-  /** Keeps only the text that half of the samples hold. */
-  private static byte[] withCommonText(byte[] dictionary, List<byte[]> samples) {
-    String all = new String(dictionary, ISO_8859_1);
-    List<String> texts = samples.stream().map(each -> new String(each, ISO_8859_1)).toList();
-    int keptUntil = all.indexOf(END_OF_TABLES) + END_OF_TABLES.length();
-    StringBuilder kept = new StringBuilder(all.substring(0, keptUntil));
-    for (int at = keptUntil; at + 6 <= all.length(); at++) {
-      String piece = all.substring(at, at + 6);
-      if (2 * texts.stream().filter(text -> text.contains(piece)).count() >= texts.size()) {
-        kept.append(all, Math.max(at, keptUntil), at + 6);
-        keptUntil = at + 6;
-      }
+  /**
+   * Keeps only a dictionary's entropy tables, which say how common each byte and each length is.
+   * The rest is fragments of records, which would outlive those records in every group of the node.
+   */
+  public static byte[] withoutText(byte[] dictionary) {
+    int end = new String(dictionary, ISO_8859_1).indexOf(END_OF_TABLES);
+    if (end < 0) {
+      return NO_DICTIONARY;
     }
-    return kept.toString().getBytes(ISO_8859_1);
+    byte[] tables = Arrays.copyOf(dictionary, end + END_OF_TABLES.length());
+    return Arrays.copyOf(tables, tables.length + LEAST_TEXT_BYTES);
   }
 
   public byte[] dictionary() {

@@ -57,14 +57,15 @@ final class Dictionaries {
     this.samples = new ArrayList<>();
     this.cooldownEndNanos = ports.nanos();
     if (inherited.length > 0 && newest.get() == BlockCompressor.PLAIN) {
-      newest.compareAndSet(BlockCompressor.PLAIN, new BlockCompressor(inherited));
+      newest.compareAndSet(
+          BlockCompressor.PLAIN, new BlockCompressor(BlockCompressor.withoutText(inherited)));
     }
   }
 
   /** Looks at the open entry just before it is sealed, and may give it a new dictionary. */
   void beforeSeal(EntryWriter entry) {
     BlockCompressor offered = newest.get();
-    if (offered != adopted && entry.size() > 0) {
+    if (offered != adopted) {
       adopted = offered;
       entry.compressWith(offered);
       startAfresh();
