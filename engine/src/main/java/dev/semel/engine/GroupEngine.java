@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,7 @@ public final class GroupEngine {
   private final Function<Applier, Parts> assemble;
 
   private @Nullable Parts parts;
+  private List<WorkSource> sources = List.of();
   private long checkpointOp;
   private boolean opened;
   private long openedNanos;
@@ -101,6 +103,7 @@ public final class GroupEngine {
         applier.metadata().op() == primaryLog.lastOp(),
         "a new primary's pending state covers its whole log");
     parts = assemble.apply(applier);
+    sources = sourcesOf(parts);
     onCheckpoint(checkpointOp);
     requestFlushIfWorkWaits(parts);
   }
@@ -151,23 +154,39 @@ public final class GroupEngine {
   }
 
   private void takeTurn(Parts parts) {
-    parts.turn.take(() -> work(parts, SLICE_NANOS, SLICE_NANOS));
+    parts.turn.take(() -> work(parts, _ -> SLICE_NANOS));
   }
 
   /** The next primary gets the outcomes that are left from their services, or from the log. */
   private void takeLastTurn(Parts parts) {
-    parts.turn.take(() -> work(parts, LAST_OUTCOMES_NANOS, HAND_OVER_NANOS));
+    parts.turn.take(() -> work(parts, WorkSource::handOverNanos));
     // An outcome that is not logged now may be lost, so those whose rows have come still run.
     parts.pending.abandonRetries();
     parts.turn.take(() -> parts.pending.resume(() -> true));
   }
 
-  private void work(Parts parts, long outcomeSliceNanos, long requestSliceNanos) {
+  /** What a turn runs, in order: what is owed, then what has begun, and then what is new. */
+  private List<WorkSource> sourcesOf(Parts parts) {
+    return List.of(
+        new WorkSource(
+            parts.runner::hasOverdueOutcomes, parts.runner::runOutcomes, LAST_OUTCOMES_NANOS),
+        new WorkSource(parts.pending::hasWorkToResume, parts.pending::resume, HAND_OVER_NANOS),
+        new WorkSource(this::hasRequests, hasTime -> runRequests(parts, hasTime), HAND_OVER_NANOS));
+  }
+
+  private void work(Parts parts, ToLongFunction<WorkSource> sliceNanos) {
     openIfReady(parts);
-    parts.runner.runOutcomes(slice(outcomeSliceNanos));
-    parts.pending.resume(slice(requestSliceNanos));
-    BooleanSupplier hasTime = slice(requestSliceNanos);
-    while (opened && requests.size() > 0 && hasTime.getAsBoolean()) {
+    for (WorkSource source : sources) {
+      source.run().accept(slice(sliceNanos.applyAsLong(source)));
+    }
+  }
+
+  private boolean hasRequests() {
+    return opened && requests.size() > 0;
+  }
+
+  private void runRequests(Parts parts, BooleanSupplier hasTime) {
+    while (hasRequests() && hasTime.getAsBoolean()) {
       run(parts, requests.waiting.remove());
     }
   }
@@ -334,10 +353,10 @@ public final class GroupEngine {
   /** Work is left over by a slice that ended, by a lack of room, or by a view that was not open. */
   private void requestFlushIfWorkWaits(Parts parts) {
     openIfReady(parts);
-    if ((opened && requests.size() > 0)
-        || parts.pending.hasWorkToResume()
-        || parts.runner.hasOverdueOutcomes()) {
-      parts.log.requestFlush();
+    for (WorkSource source : sources) {
+      if (source.hasWork().getAsBoolean()) {
+        parts.log.requestFlush();
+      }
     }
   }
 
