@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -245,7 +246,7 @@ class ApplierTest {
     for (int round = 0; round < bytes.length; round++) {
       int before = group.log.size();
       for (int i = 0; i < 1000; i++) {
-        group.order("from-the-spring-catalogue-" + round + "-" + i);
+        group.order(orderId(round, i));
         if (i == 10) {
           bytes[round] =
               group.log.subList(before, group.commit).stream()
@@ -254,10 +255,8 @@ class ApplierTest {
         }
       }
       group.checkpoint(group.commit - 100 * round);
-      assertThat(group.newView().read("from-the-spring-catalogue-" + round + "-999"))
-          .isEqualTo("\"paid\"");
+      assertThat(group.newView().read(orderId(round, 999))).isEqualTo("\"paid\"");
     }
-    // Later orders have longer numbers, so with no dictionary they would take more.
     assertThat(bytes[1]).isLessThan(bytes[0]);
     assertThat(bytes[2]).isLessThan(bytes[0]);
   }
@@ -357,5 +356,9 @@ class ApplierTest {
           (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(8));
     }
     return damaged;
+  }
+
+  private static String orderId(int round, int number) {
+    return UUID.nameUUIDFromBytes(new ByteWriter().int32(round).int32(number).toArray()).toString();
   }
 }

@@ -2,7 +2,6 @@ package dev.semel.host;
 
 import dev.semel.base.Interval;
 import dev.semel.engine.Engine;
-import dev.semel.format.FeatureLevel;
 import dev.semel.host.balance.Balancer;
 import dev.semel.host.balance.CapacityCeiling;
 import dev.semel.host.balance.CapacityMeter;
@@ -171,9 +170,6 @@ final class ControlLoop {
       groupLoops.reviewPlacement();
       failureDetector.want(nodesSharingAGroup());
       measureLoad();
-      if (groups.stream().anyMatch(this::isUpgraded)) {
-        recorder.onUpgraded();
-      }
     }
     healthMonitor.tick(ticker.lateNanos());
     boolean heartbeatDue = ticker.nanos() >= heartbeatDueNanos;
@@ -197,14 +193,6 @@ final class ControlLoop {
     }
     long dueNanos = Math.min(heartbeatDueNanos, failureDetector.firstTimeoutNanos());
     return Math.max(0, dueNanos - ticker.nanos() - Ticker.TICK_NANOS);
-  }
-
-  /** Whether all of the group's members support level 4, after which none of them may go back. */
-  private boolean isUpgraded(GroupStatus group) {
-    return group.members().contains(cluster.self)
-        && group.members().stream()
-            .allMatch(
-                member -> cluster.health().featureLevelOf(member) >= FeatureLevel.LOGGED_CALLS);
   }
 
   private void measureLoad() {

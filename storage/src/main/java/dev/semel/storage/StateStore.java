@@ -42,8 +42,7 @@ public interface StateStore extends AutoCloseable {
 
   /**
    * Like {@link #openSnapshot}, but the snapshot keeps up with writes for as long as it can. Its
-   * checkpoint rises meanwhile, and the one to commit is that after the last chunk. Only a store of
-   * feature level 4 can read it.
+   * checkpoint rises meanwhile, and the one to commit is that after the last chunk.
    *
    * @param memoryBytes how much all such snapshots may hold of rows that they must send again
    */

@@ -49,11 +49,6 @@ public final class PositionRecorder {
     durable = writing;
   }
 
-  /** This node can no longer go back to a release before feature level 4. */
-  public void onUpgraded() {
-    log.shared().raiseVersion();
-  }
-
   /**
    * Returns whether this disk holds what a peer remembers of it, and if so raises that peer's
    * checked offset.
@@ -62,10 +57,8 @@ public final class PositionRecorder {
     if (!log.covers(remembered) || rememberedCheck > checked.getOrDefault(node, 0L)) {
       return false;
     }
-    if (isUpgraded()) {
-      // This class's own records raise nothing, or idle nodes would keep each other writing.
-      checked.merge(node, Math.min(log.shared().durable(), workEnd()), Math::max);
-    }
+    // This class's own records raise nothing, or idle nodes would keep each other writing.
+    checked.merge(node, Math.min(log.shared().durable(), workEnd()), Math::max);
     return true;
   }
 
@@ -84,7 +77,8 @@ public final class PositionRecorder {
   public void storeIfChanged(List<Long> disks) {
     List<DurablePosition> peerChecks = detector.checksOf(disks);
     if (log.shared().appended() > recordedEnd
-        || (isUpgraded() && !(checked.equals(writing) && peerChecks.equals(storedPeerChecks)))) {
+        || !checked.equals(writing)
+        || !peerChecks.equals(storedPeerChecks)) {
       storedPeerChecks = peerChecks;
       store(disks);
     }
@@ -116,14 +110,7 @@ public final class PositionRecorder {
 
   private List<LogRecord> recordsOf(List<Long> disks) {
     PeerPositions positions = new PeerPositions(disks.stream().map(detector::positionOf).toList());
-    return isUpgraded()
-        ? List.of(positions, new CheckedOffsets(checked, detector.checksOf(disks)))
-        : List.of(positions);
-  }
-
-  /** Whether the log may hold {@link CheckedOffsets}, which earlier releases cannot read. */
-  private boolean isUpgraded() {
-    return log.shared().hasLatestVersion();
+    return List.of(positions, new CheckedOffsets(checked, detector.checksOf(disks)));
   }
 
   private long workEnd() {

@@ -44,7 +44,7 @@ public record Heartbeat(
         in.bool(),
         in.varint(),
         NodeHealth.readFrom(in),
-        in.hasMore() ? in.varint() : 0,
-        in.hasMore() ? in.varint() : 0);
+        in.varint(),
+        in.varint());
   }
 }

@@ -78,14 +78,11 @@ public record ClusterStatus(
   /** What an operator should do about each kind of stall that there is. */
   public List<String> advice() {
     List<Integer> outdated =
-        answers.values().stream()
-            .filter(NodeStatus::runsFirstRelease)
-            .map(NodeStatus::node)
-            .toList();
+        answers.values().stream().filter(NodeStatus::runsOlderBuild).map(NodeStatus::node).toList();
     if (!outdated.isEmpty() && outdated.size() < answers.size()) {
       return List.of(
           """
-          Nodes %s run release 1.0.0, which cannot share a cluster with a later version. The upgraded
+          Nodes %s run an older build, which cannot share a cluster with this version. The upgraded
           nodes cannot go back, so stop the rest and start them with the new version."""
               .formatted(outdated));
     }

@@ -3,6 +3,7 @@ package dev.semel.server.admin;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.format.FeatureLevel;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
 import dev.semel.primary.report.PrimaryReport;
@@ -101,11 +102,13 @@ public record NodeStatus(
   }
 
   /**
-   * Whether the node runs release 1.0.0, which cannot talk to a later one. Only its status lacks
-   * this field; build 8faf95b names no version either.
+   * Whether the node's build cannot share a cluster with this one. Release 1.0.0 names neither a
+   * feature level nor transfer targets, and a node that is starting names level 0.
    */
-  public boolean runsFirstRelease() {
-    return condition.transferTargets() == null;
+  public boolean runsOlderBuild() {
+    int level = condition.featureLevel();
+    return condition.transferTargets() == null
+        || (level > 0 && level < FeatureLevel.LOWEST_WRITTEN);
   }
 
   /** Where a node is in its life. */

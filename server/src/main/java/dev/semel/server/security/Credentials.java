@@ -70,7 +70,7 @@ public record Credentials(Path folder) {
         : operatorTokens().stream().map(Credentials::nodeTokenOf).toList();
   }
 
-  /** What a node or {@code semel} shows. Earlier releases accept only the operator's token. */
+  /** What a node or {@code semel} shows. */
   public String tokenToShow() throws IOException {
     return hasOnlyNodeTokens() ? nodeTokens().getFirst() : operatorToken();
   }

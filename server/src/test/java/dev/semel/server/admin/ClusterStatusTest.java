@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Judging one group, whose members are nodes 1 to 5 of eight. */
 class ClusterStatusTest {
@@ -89,9 +91,14 @@ class ClusterStatusTest {
         .contains("nodes [2, 3] may lack the room");
   }
 
-  @Test
-  void aHalfDoneUpgradeFromTheFirstReleaseIsNamed() {
-    byte[] old = "{\"syncs\": \"QUICK\", \"fit\": true, \"heirs\": []}".getBytes(UTF_8);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"syncs\": \"QUICK\", \"fit\": true, \"heirs\": []}",
+        "{\"featureLevel\": 4, \"transferTargets\": []}"
+      })
+  void aHalfDoneUpgradeIsNamed(String condition) {
+    byte[] old = condition.getBytes(UTF_8);
     MEMBERS.forEach(node -> answer(node, null, MEMBERS, StatusJson.read(old, NodeHealth.class)));
     assertThat(clusterStatus.advice()).isEmpty();
 
@@ -99,7 +106,7 @@ class ClusterStatusTest {
     assertThat(clusterStatus.advice())
         .singleElement()
         .asString()
-        .startsWith("Nodes [2, 3, 4, 5] run release 1.0.0");
+        .startsWith("Nodes [2, 3, 4, 5] run an older build");
 
     MEMBERS.forEach(node -> answer(node, null, MEMBERS));
     assertThat(clusterStatus.advice()).isEmpty();

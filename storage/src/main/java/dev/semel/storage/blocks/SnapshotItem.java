@@ -25,6 +25,6 @@ enum SnapshotItem {
 
   /** The last item: the expiry watermark. */
   END,
-  /** From feature level 4 on: a list of keys of permanent rows that were sent and are now gone. */
+  /** A list of keys of permanent rows that were sent and are now gone. */
   DELETED_ROWS
 }

@@ -11,17 +11,14 @@ import java.util.List;
  * The file that lists the log's segments in the order of their use, spare ones last. A segment is
  * listed durably before it is written to, so a missing one is always noticed.
  *
- * @param version covers the records in the log too; versions differ only in the kinds of record
  * @param start the position of the first batch of the first segment
  */
-record SegmentIndex(int version, int blockBytes, long start, List<Slot> slots) {
+record SegmentIndex(int blockBytes, long start, List<Slot> slots) {
   static final String NAME = "log.index";
   static final String NEXT_NAME = "log.index.next";
 
-  static final int VERSION = 3;
-
-  /** The version that a log keeps for as long as its node may go back to the previous release. */
-  static final int PREVIOUS_VERSION = 2;
+  /** It covers the records in the log too. Versions differ only in those. */
+  static final int VERSION = 4;
 
   /** One use of one segment file, which was made with {@code size} bytes. */
   record Slot(long number, long size, long salt) {
@@ -46,7 +43,7 @@ record SegmentIndex(int version, int blockBytes, long start, List<Slot> slots) {
 
   byte[] encode() {
     return ChecksummedFile.wrap(
-        version, out -> out.varint(blockBytes).varint(start).list(slots, Slot::writeTo));
+        VERSION, out -> out.varint(blockBytes).varint(start).list(slots, Slot::writeTo));
   }
 
   static SegmentIndex decode(byte[] file) throws DamagedDisk, NewerFormat {
@@ -54,6 +51,6 @@ record SegmentIndex(int version, int blockBytes, long start, List<Slot> slots) {
         NAME,
         file,
         VERSION,
-        in -> new SegmentIndex(file[0], in.varint32(), in.varint(), in.list(Slot::readFrom)));
+        in -> new SegmentIndex(in.varint32(), in.varint(), in.list(Slot::readFrom)));
   }
 }

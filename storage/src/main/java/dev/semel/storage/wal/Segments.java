@@ -62,10 +62,6 @@ final class Segments {
   private long peakBytes;
   private long peakNanos;
   private boolean maintaining = true;
-  private int wantedVersion;
-
-  /** The version of the last index that this process has made durable, or that it found. */
-  private volatile int version;
 
   // Only the writer uses these.
   private final LogBatch seal = new LogBatch();
@@ -87,8 +83,6 @@ final class Segments {
     this.worker = worker;
     this.blank = found.index() == null;
     this.offset = found.offset();
-    version = found.index() == null ? 0 : found.index().version();
-    wantedVersion = Math.max(version, SegmentIndex.PREVIOUS_VERSION);
     List<Slot> slots = found.index() == null ? List.of() : found.index().slots();
     for (int i = 0; i < slots.size(); i++) {
       Segment segment = new Segment(slots.get(i), found.fileSizes().get(i));
@@ -113,10 +107,7 @@ final class Segments {
         };
     // An empty index goes first, so that segments without an index always mean damage.
     DiskWorker.Step found =
-        () ->
-            writeIndex(
-                new SegmentIndex(SegmentIndex.PREVIOUS_VERSION, sizes.blockBytes(), 0, List.of()),
-                tidy);
+        () -> writeIndex(new SegmentIndex(sizes.blockBytes(), 0, List.of()), tidy);
     worker.run(maintenance, () -> disk.syncFolder(worker.then(maintenance, blank ? found : tidy)));
   }
 
@@ -164,20 +155,6 @@ final class Segments {
     maintainIfDue();
   }
 
-  void raiseVersion() {
-    synchronized (this) {
-      if (wantedVersion == SegmentIndex.VERSION) {
-        return;
-      }
-      wantedVersion = SegmentIndex.VERSION;
-    }
-    maintainIfDue();
-  }
-
-  boolean hasLatestVersion() {
-    return version == SegmentIndex.VERSION;
-  }
-
   synchronized long bytesOnDisk() {
     return bytesOf(used) + bytesOf(spares);
   }
@@ -223,10 +200,7 @@ final class Segments {
       peakBytes = usedBytes;
       peakNanos = nowNanos;
     }
-    return version < wantedVersion
-        || isOldestReleased()
-        || spares.size() < MIN_SPARES
-        || hasSurplus();
+    return isOldestReleased() || spares.size() < MIN_SPARES || hasSurplus();
   }
 
   private boolean isOldestReleased() {
@@ -254,7 +228,6 @@ final class Segments {
     SegmentIndex index = plan(disk.freeBytes(), added, made, retired);
     DiskWorker.Step finish =
         () -> {
-          version = index.version();
           adopt(added);
           whenListed.run();
           for (Segment segment : retired) {
@@ -289,8 +262,7 @@ final class Segments {
     }
     List<Slot> slots =
         Stream.of(used, spares, added).flatMap(Collection::stream).map(each -> each.slot).toList();
-    return new SegmentIndex(
-        wantedVersion, sizes.blockBytes(), used.isEmpty() ? 0 : used.getFirst().start, slots);
+    return new SegmentIndex(sizes.blockBytes(), used.isEmpty() ? 0 : used.getFirst().start, slots);
   }
 
   private Segment withNewSalt(long number, long madeSize, long size) {

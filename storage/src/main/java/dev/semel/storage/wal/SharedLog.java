@@ -167,19 +167,6 @@ public final class SharedLog implements AutoCloseable {
     segments.release(position);
   }
 
-  /**
-   * Starts to raise the log to the latest version, for good. Earlier releases then refuse it, where
-   * they would take a record that they do not know for damage.
-   */
-  public void raiseVersion() {
-    segments.raiseVersion();
-  }
-
-  /** Whether the log durably has the latest version, and so may hold that version's records. */
-  public boolean hasLatestVersion() {
-    return segments.hasLatestVersion();
-  }
-
   /** How long the oldest chunk that is not durable has waited, or 0 if there is none. */
   public synchronized long oldestUnsyncedNanos() {
     LogBatch oldest = unsynced.peek();

@@ -99,7 +99,7 @@ final class ScriptedCluster {
 
   final World world = new World(1, null);
   final Cluster cluster;
-  private final History history = new History(world);
+  final History history = new History(world);
   private final Catalogues catalogues = new Catalogues();
   final FakeServices services = new FakeServices(world, history, catalogues);
 

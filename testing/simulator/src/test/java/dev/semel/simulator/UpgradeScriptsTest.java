@@ -2,85 +2,60 @@ package dev.semel.simulator;
 
 import static dev.semel.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.semel.format.FeatureLevel;
-import dev.semel.host.disk.Replay;
-import dev.semel.host.port.HostSettings;
+import dev.semel.format.GroupMetadata;
 import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.cluster.NodeProcess;
-import dev.semel.simulator.world.FakeProcess;
-import dev.semel.storage.Disk;
-import dev.semel.storage.wal.SharedLog;
+import dev.semel.simulator.history.Event;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** What an earlier release would find on a disk during and after a rolling upgrade. */
+/** A rolling upgrade to a next feature level, which brings nothing. */
 class UpgradeScriptsTest {
-  private final ScriptedCluster semel =
-      new ScriptedCluster(3, 1, HostSettings.DEFAULTS.withFeatureLevel(FeatureLevel.EFFECT_PAGES));
+  private final ScriptedCluster semel = new ScriptedCluster(3, 1, FullDiskScriptsTest.SETTINGS);
+  private final List<Machine> all = semel.cluster.machines();
+  private int storedLevel;
 
   @Test
-  void theLogsVersionRisesWithTheLastUpgradeAndBeforeAnyNewKindOfRecord() throws Exception {
-    Machine first = semel.cluster.machines().getFirst();
-    for (Machine machine : semel.cluster.machines()) {
-      semel.run(5 * SECOND);
+  void aGroupsLevelRisesWithTheLastUpgrade() {
+    semel.history.add(
+        event -> {
+          if (event instanceof Event.Stored stored) {
+            storedLevel = Math.max(storedLevel, GroupMetadata.read(stored.image()).featureLevel());
+          }
+        });
+    for (Machine machine : all) {
       semel.count(0);
-      assertThat(versionOf(syncedLogOf(first))).isEqualTo(2);
-      assertThat(holdsCheckedOffsets(syncedLogOf(first))).isFalse();
-      machine.kill();
-      machine.upgrade();
-      machine.start();
+      semel.run(20 * SECOND);
+      assertThat(storedLevel).isEqualTo(FeatureLevel.HIGHEST);
+      upgrade(machine);
     }
-    semel.await("checked offsets are stored", () -> holdsCheckedOffsets(syncedLogOf(first)));
-    assertThat(versionOf(syncedLogOf(first))).isEqualTo(3);
-
-    semel.cluster.machines().forEach(Machine::kill);
-    first.start();
-    semel.run(5 * SECOND);
-    assertThat(versionOf(syncedLogOf(first))).isEqualTo(3);
+    semel.await("the next level is stored", () -> storedLevel == FeatureLevel.HIGHEST + 1);
   }
 
   @Test
-  void anUpgradeRollsOnDisksThatHaveNoRoomForCommands() throws Exception {
-    ScriptedCluster full =
-        new ScriptedCluster(
-            3, 1, FullDiskScriptsTest.SETTINGS.withFeatureLevel(FeatureLevel.EFFECT_PAGES));
-    List<Machine> all = full.cluster.machines();
-    full.count(0, "once");
+  void anUpgradeRollsOnDisksThatHaveNoRoomForCommands() {
+    semel.count(0, "once");
     all.forEach(machine -> machine.drive().fill(FullDiskScriptsTest.RESERVE_BYTES / 100));
+
     List<NodeProcess> upgraded = new ArrayList<>();
     for (Machine machine : all) {
-      machine.kill();
-      machine.upgrade();
-      machine.start();
+      upgrade(machine);
       upgraded.add(machine.process());
-      full.run(3 * SECOND);
-      assertThat(full.count(0, "once")).isEqualTo(1);
+      semel.run(3 * SECOND);
+      assertThat(semel.count(0, "once")).isEqualTo(1);
     }
-    full.run(10 * SECOND);
+    semel.run(10 * SECOND);
 
     assertThat(all.stream().map(Machine::process)).containsExactlyElementsOf(upgraded);
-    assertThat(versionOf(syncedLogOf(all.getFirst()))).isEqualTo(3);
-    assertThat(full.count(0, "once")).isEqualTo(1);
+    assertThat(semel.count(0, "once")).isEqualTo(1);
   }
 
-  private Disk syncedLogOf(Machine machine) {
-    return machine.data().log().syncedCopy().open(new FakeProcess(semel.world, _ -> {}));
-  }
-
-  private static int versionOf(Disk log) throws Exception {
-    return log.read("log.index", 0, 1)[0];
-  }
-
-  private static boolean holdsCheckedOffsets(Disk log) {
-    Replay replay = new Replay(Map.of());
-    assertThatCode(
-            () ->
-                SharedLog.read(log, SharedLog.Sizes.DEFAULT, (chunk, _) -> replay.addChunk(chunk)))
-        .doesNotThrowAnyException();
-    return !replay.ownChecks().isEmpty();
+  private static void upgrade(Machine machine) {
+    machine.kill();
+    machine.upgrade();
+    machine.start();
   }
 }

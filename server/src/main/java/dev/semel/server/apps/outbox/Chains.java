@@ -33,7 +33,7 @@ final class Chains {
   void start(Transaction tx, String prefix, List<ChainedCall> calls) {
     for (ChainedCall call : ChainedCall.withFollowers(calls)) {
       if (call.idempotencyKey() != null) {
-        tx.check(call.effect()); // A node of an earlier release would emit it without its key.
+        tx.check(call.effect()); // A follower whose key is refused must fail the command.
       }
       if (call.name() != null) {
         if (tx.get(outcomeRecord(call.name()), byte[].class).isPresent()) {
