@@ -75,7 +75,9 @@ public final class ArchiveGate {
     boolean free = !attachment.holdsEffects() && log.isCommitted(freedOp);
     shut =
         !free
-            && (archivedOp < viewStartOp || progress.stalled() || attachment.mode() == Mode.FORKED);
+            && (archivedOp < Math.max(viewStartOp, attachment.op())
+                || progress.stalled()
+                || attachment.mode() == Mode.FORKED);
     log.letLeaveThrough(free ? Long.MAX_VALUE : shut ? -1 : archivedOp);
     while (!answers.isEmpty() && isDue(answers.element())) {
       answer(answers.remove());

@@ -1,5 +1,6 @@
 package dev.semel.simulator;
 
+import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.engine.Engine;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.report.Counters;
@@ -7,6 +8,8 @@ import dev.semel.primary.report.PrimaryReport;
 import dev.semel.server.admin.MapAuthority;
 import dev.semel.simulator.check.AcknowledgementsKept;
 import dev.semel.simulator.check.AnsweredOnce;
+import dev.semel.simulator.check.ArchiveRestores;
+import dev.semel.simulator.check.ArchivedFirst;
 import dev.semel.simulator.check.CommittedLogs;
 import dev.semel.simulator.check.Durability;
 import dev.semel.simulator.check.ExactlyOnce;
@@ -36,17 +39,21 @@ import dev.semel.simulator.fault.Nemesis;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.workload.ArchiveFaults;
 import dev.semel.simulator.workload.ChainApp;
 import dev.semel.simulator.workload.Clients;
 import dev.semel.simulator.workload.FakeClient;
 import dev.semel.simulator.workload.FakeOperator;
 import dev.semel.simulator.workload.JavaClient;
 import dev.semel.simulator.workload.StatusWatcher;
+import dev.semel.simulator.world.FakeArchive;
+import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Rare;
 import dev.semel.simulator.world.Violation;
 import dev.semel.simulator.world.World;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +78,7 @@ public final class Simulation {
   private final StatusWatcher watcher;
   private final Nemesis nemesis;
 
-  private Simulation(World world) {
+  private Simulation(World world, boolean archives) {
     this.world = world;
     ClusterShape shape = ClusterShape.draw(world.prng());
     world.trace(shape::toString);
@@ -118,6 +125,21 @@ public final class Simulation {
             new TrueVerdicts(world),
             new OneMap(cluster))
         .forEach(history::add);
+    if (archives) {
+      addArchive(logs, client);
+    }
+  }
+
+  private void addArchive(CommittedLogs logs, FakeClient client) {
+    Prng prng = world.prng();
+    FakeArchive archive =
+        new FakeArchive(world, prng.chance(0.85), Duration.ofSeconds(prng.oneOf(1, 4, 3600)));
+    ArchivedHistory archived = cluster.archiveTo(archive);
+    history.add(new ArchiveRestores(world, logs, archived));
+    if (archive.effectsWait()) {
+      history.add(new ArchivedFirst(logs, archived));
+    }
+    new ArchiveFaults(world, archive, client, nemesis::hasStopped).start();
   }
 
   /** Runs a seed. The trace, if there is one, gets a line for each thing that happens. */
@@ -125,7 +147,7 @@ public final class Simulation {
     World world = new World(seed, trace);
     Violation violation = null;
     try {
-      new Simulation(world).play();
+      new Simulation(world, seed % 3 == 0).play();
     } catch (Violation | RuntimeException thrown) {
       violation = Violation.of(thrown);
     }

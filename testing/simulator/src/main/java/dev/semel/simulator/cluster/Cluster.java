@@ -2,6 +2,7 @@ package dev.semel.simulator.cluster;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.engine.Engine;
 import dev.semel.host.Host;
 import dev.semel.host.port.Assignment;
@@ -14,6 +15,7 @@ import dev.semel.simulator.history.Event;
 import dev.semel.simulator.history.History;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.workload.FakeClient;
+import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.FakeNetwork;
 import dev.semel.simulator.world.World;
 import dev.semel.vsr.log.Member;
@@ -28,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machines, the network between them, and the latest cluster map. */
 public final class Cluster {
@@ -54,6 +57,7 @@ public final class Cluster {
   private final List<Tap> taps = new ArrayList<>();
   private final List<Members> founders;
   private Assignment assignment;
+  private @Nullable FakeArchive archive;
   private FakeClient.Recorder recorder = (_, handler) -> handler;
   private boolean mayDiverge;
 
@@ -97,6 +101,16 @@ public final class Cluster {
 
   public ClusterShape shape() {
     return shape;
+  }
+
+  /** Gives this archive to every process that starts from now on, and returns the history in it. */
+  public ArchivedHistory archiveTo(FakeArchive next) {
+    archive = next;
+    return next.direct().history(HexFormat.of().toHexDigits(IDENTITY, 12));
+  }
+
+  @Nullable FakeArchive archive() {
+    return archive;
   }
 
   public FakeNetwork network() {

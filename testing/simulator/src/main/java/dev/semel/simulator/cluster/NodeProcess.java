@@ -3,6 +3,7 @@ package dev.semel.simulator.cluster;
 import static dev.semel.simulator.world.World.MICRO;
 import static dev.semel.simulator.world.World.MILLI;
 
+import dev.semel.base.ByteReader;
 import dev.semel.engine.Engine;
 import dev.semel.host.Host;
 import dev.semel.host.disk.DurablePosition;
@@ -11,8 +12,8 @@ import dev.semel.host.port.Bootstrap;
 import dev.semel.host.port.HostListener;
 import dev.semel.host.port.HostPorts;
 import dev.semel.host.port.Loop;
-import dev.semel.host.port.Network;
 import dev.semel.host.port.WorkerLoop;
+import dev.semel.host.wire.Envelope;
 import dev.semel.host.wire.Heartbeat;
 import dev.semel.http.HttpRequest;
 import dev.semel.primary.port.Destination;
@@ -26,6 +27,7 @@ import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.simulator.history.Event;
 import dev.semel.simulator.world.Drive;
+import dev.semel.simulator.world.FakeArchive;
 import dev.semel.simulator.world.FakeProcess;
 import dev.semel.simulator.world.Prng;
 import dev.semel.simulator.world.Violation;
@@ -234,6 +236,7 @@ public final class NodeProcess {
   private HostPorts ports(HostListener listener) throws DamagedDisk, IOException {
     int node = machine.node();
     List<Sender> senders = loops.stream().map(loop -> cluster.services.sender(node, loop)).toList();
+    FakeArchive archive = cluster.archive();
     return new HostPorts(
         loops,
         senders,
@@ -256,14 +259,14 @@ public final class NodeProcess {
                         new Event.Stored(node, group, checkpoint, image, snapshot))),
         machine::wallMillis,
         fakeProcess::cpuNanos,
-        null,
+        archive == null ? null : archive.portsFor(node, newPool()),
         listener);
   }
 
   private void send(int node, int channel, byte[] bytes, int length) {
     if (fakeProcess.isAlive()) {
       byte[] frame = Arrays.copyOf(bytes, length);
-      if (channel == Network.HEARTBEAT_CHANNEL) {
+      if (Envelope.readFrom(new ByteReader(frame)).kind() == Envelope.Kind.HEARTBEAT) {
         lastHeartbeats.put(node, frame);
       }
       cluster.send(machine, node, channel, frame);

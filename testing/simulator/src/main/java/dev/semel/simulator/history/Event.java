@@ -1,5 +1,7 @@
 package dev.semel.simulator.history;
 
+import dev.semel.format.Range;
+import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
@@ -78,6 +80,19 @@ public sealed interface Event {
 
   /** A primary has handed an effect to its sender. */
   record Sent(ObservedCall call) implements Event {}
+
+  /** A primary has handed a report of closed effects to its sender. */
+  record ClosedReported(DestinationChannel channel, List<Range> ranges) implements Event {
+    @Override
+    public String toString() {
+      return "group "
+          + channel.group()
+          + " tells "
+          + channel.destination().name()
+          + " of the closed "
+          + ranges;
+    }
+  }
 
   /** A call has reached a fenced receiver, which decides in this step whether to take it. */
   record Arrived(ObservedCall call) implements Event {}

@@ -120,6 +120,7 @@ final class FakeSender implements Sender {
       long acceptedAbove,
       Consumer<Result.OfFence> then) {
     List<Range> sent = List.copyOf(ranges);
+    history.record(new Event.ClosedReported(channel, sent));
     Exchange<Result.OfFence> exchange = new Exchange<>(channel, Result.OfFence.class, then);
     exchange.write(receiver -> receiver.onClosed(channel, sent, acceptedAbove, exchange::reply));
   }

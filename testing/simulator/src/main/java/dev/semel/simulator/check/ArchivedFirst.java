@@ -1,0 +1,115 @@
+package dev.semel.simulator.check;
+
+import dev.semel.backup.layout.ArchivedHistory;
+import dev.semel.backup.read.GroupEnd;
+import dev.semel.backup.read.HistoryReader;
+import dev.semel.format.Attachment;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.GroupMetadata;
+import dev.semel.format.Range;
+import dev.semel.format.RecentEffects;
+import dev.semel.format.StoredEffect;
+import dev.semel.primary.port.DestinationChannel;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.simulator.check.CommittedLogs.Point;
+import dev.semel.simulator.history.Attempt;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.ObservedCall;
+import dev.semel.simulator.world.GroupImage;
+import dev.semel.simulator.world.Violation;
+import dev.semel.vsr.log.Entry;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Nothing leaves before it is archived: no effect, no report of closed ones, and no "done". */
+public final class ArchivedFirst implements Checker {
+  private final CommittedLogs logs;
+  private final ArchivedHistory history;
+
+  /** For each group, the last committed op at which it was detached, or 0. */
+  private final long[] detachedOps;
+
+  public ArchivedFirst(CommittedLogs logs, ArchivedHistory history) {
+    this.logs = logs;
+    this.history = history;
+    detachedOps = new long[logs.groups()];
+  }
+
+  @Override
+  public void observe(Event event) {
+    switch (event) {
+      case Event.Learnt(int _, int group, Entry entry) -> {
+        GroupImage image = logs.of(group).get((int) entry.op()).image();
+        if (Attachment.of(GroupMetadata.read(image).fields()).mode() == Attachment.Mode.DETACHED) {
+          detachedOps[group] = Math.max(detachedOps[group], entry.op());
+        }
+      }
+      case Event.Sent(ObservedCall call) ->
+          check(call.id().group(), event, "a call", end -> explains(end, call));
+      case Event.ClosedReported(DestinationChannel channel, List<Range> ranges) ->
+          check(
+              channel.group(),
+              event,
+              "a report of closed effects",
+              end ->
+                  openAt(end, channel.number())
+                      .noneMatch(
+                          open ->
+                              ranges.stream()
+                                      .anyMatch(
+                                          range ->
+                                              range.first() <= open.sequence()
+                                                  && open.sequence() <= range.last())
+                                  && !(open.row().progress() instanceof EffectProgress.Answered)));
+      case Event.Answered(Attempt attempt, GroupReply.Effects done, var _)
+          when attempt.request() instanceof GroupRequest.EffectChange change
+              && !(change instanceof GroupRequest.RetryEffect) ->
+          check(done.group(), event, "an operator's answer", end -> end.op() >= done.op());
+      default -> {}
+    }
+  }
+
+  /** An archive that has gone on to a later view has all that this one has committed. */
+  private static boolean explains(Point end, ObservedCall call) {
+    return end.entryView() > call.view()
+        || (end.entryView() == call.view()
+            && openAt(end, call.id().destination())
+                .anyMatch(
+                    open ->
+                        open.sequence() == call.id().sequence()
+                            && (call.provider().isFenced()
+                                || open.row().progress() instanceof EffectProgress.Marked)));
+  }
+
+  private static Stream<StoredEffect> openAt(Point point, int destination) {
+    return point.image().rows().stream()
+        .flatMap(row -> RecentEffects.pagesIn(row).stream())
+        .filter(page -> page.destination() == destination)
+        .flatMap(page -> page.effects().stream());
+  }
+
+  private void check(int group, Event event, String what, Predicate<Point> isCovered) {
+    String rule = what + " waits for the archive";
+    try {
+      GroupEnd end = new HistoryReader(history).end(group);
+      boolean excused =
+          detachedOps[group] > 0 && (!end.complete() || end.op() < detachedOps[group]);
+      if (!excused && !(end.complete() && isCovered.test(logs.of(group).get((int) end.op())))) {
+        throw new Violation(
+            rule,
+            event
+                + ", but the archive ends at op "
+                + end.op()
+                + (end.complete() ? "" : ", incomplete"));
+      }
+    } catch (IOException unrestorable) {
+      if (detachedOps[group] == 0) {
+        throw new Violation(rule, event + ", but " + unrestorable.getMessage());
+      }
+    }
+  }
+}

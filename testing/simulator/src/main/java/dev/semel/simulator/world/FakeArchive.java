@@ -1,0 +1,136 @@
+package dev.semel.simulator.world;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.HistoryManifest.Description;
+import dev.semel.backup.store.ArchiveKey;
+import dev.semel.backup.store.MemoryStore;
+import dev.semel.backup.store.ObjectStore;
+import dev.semel.backup.store.Vault;
+import dev.semel.host.port.ArchivePorts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The archive's store, which can be slow, down, full, or lose its answers. */
+public final class FakeArchive {
+  private static final ArchiveKey KEY = new ArchiveKey("the key of every simulated archive");
+
+  /** One way in which the store misbehaves. */
+  public enum Trouble {
+    DOWN,
+    FULL,
+    /** Some requests fail, before or after they have taken effect. */
+    FLAKY,
+    SLOW
+  }
+
+  private record Spell(Trouble trouble, IntPredicate nodes) {}
+
+  private final World world;
+  private final Prng prng;
+  private final MemoryStore store = new MemoryStore();
+  private final List<Spell> spells = new ArrayList<>();
+  private final long latencyNanos;
+  private final Duration retention;
+  private final long checkpointBytes;
+  private final boolean effectsWait;
+
+  public FakeArchive(World world, boolean effectsWait, Duration retention) {
+    this.world = world;
+    this.effectsWait = effectsWait;
+    this.retention = retention;
+    prng = world.prng();
+    latencyNanos = prng.millis(0.5, 60);
+    checkpointBytes = prng.scaled(2_000, 1_000_000);
+  }
+
+  /** The archive as it is, with no fault. */
+  public Archive direct() {
+    return new Archive(new Vault(store, KEY));
+  }
+
+  public boolean effectsWait() {
+    return effectsWait;
+  }
+
+  /** Troubles some nodes' requests, and returns what ends that. */
+  public Runnable suffer(Trouble trouble, IntPredicate nodes) {
+    Spell spell = new Spell(trouble, nodes);
+    spells.add(spell);
+    return () -> spells.remove(spell);
+  }
+
+  /** A task runs at one instant, after the store's latency. */
+  public ArchivePorts portsFor(int node, Executor pool) {
+    return new ArchivePorts(
+        new Archive(new Vault(new Connection(node), KEY)),
+        "simulated",
+        effectsWait,
+        retention,
+        checkpointBytes,
+        (_, groups) -> new Description("simulated", groups, Map.of(), Map.of()),
+        task ->
+            world.after(
+                suffers(node, Trouble.SLOW)
+                    ? prng.millis(100, 7_000)
+                    : prng.nextLong(2 * latencyNanos),
+                () -> pool.execute(task)));
+  }
+
+  private boolean suffers(int node, Trouble trouble) {
+    return spells.stream()
+        .anyMatch(spell -> spell.trouble() == trouble && spell.nodes().test(node));
+  }
+
+  private final class Connection implements ObjectStore {
+    private final int node;
+
+    Connection(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public boolean putIfAbsent(String name, byte[] contents) throws IOException {
+      if (suffers(node, Trouble.FULL)) {
+        throw new IOException("the store is full");
+      }
+      mayFail();
+      boolean stored = store.putIfAbsent(name, contents);
+      world.trace(() -> "node " + node + (stored ? " archives " : " cannot archive ") + name);
+      mayFail();
+      return stored;
+    }
+
+    @Override
+    public byte @Nullable [] get(String name) throws IOException {
+      mayFail();
+      return store.get(name);
+    }
+
+    @Override
+    public List<String> list(String folder) throws IOException {
+      mayFail();
+      return store.list(folder);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+      mayFail();
+      store.delete(name);
+      if (name.contains("/parts/")) {
+        world.reached(Rare.ARCHIVED_CHECKPOINT_PRUNED);
+      }
+    }
+
+    private void mayFail() throws IOException {
+      if (suffers(node, Trouble.DOWN) || (suffers(node, Trouble.FLAKY) && prng.chance(0.05))) {
+        throw new IOException("the store does not answer");
+      }
+    }
+  }
+}
