@@ -20,7 +20,7 @@ public enum Service {
           "/cancellation", Action.CANCELLATION));
 
   /** What a third party's table in the cluster file needs, besides its URL. */
-  public static final List<String> THIRD_PARTY_SETTINGS =
+  private static final List<String> THIRD_PARTY_SETTINGS =
       List.of(
           "kind = \"idempotency-key\"",
           "provider = \"http-status\"",
@@ -31,7 +31,7 @@ public enum Service {
           "concurrency = 65536");
 
   /** The same for a third party that is sent no key. Its own 503 says that it did nothing. */
-  public static final List<String> AT_MOST_ONCE_SETTINGS =
+  private static final List<String> AT_MOST_ONCE_SETTINGS =
       List.of(
           "kind = \"at-most-once\"",
           "replies.done = [200]",
@@ -66,6 +66,10 @@ public enum Service {
   /** Whether a run with {@code --third-party} makes it one. */
   public boolean mayBeThirdParty() {
     return actions.values().stream().allMatch(Action::mayGoToThirdParty);
+  }
+
+  public List<String> thirdPartySettings() {
+    return mayBeThirdParty() ? THIRD_PARTY_SETTINGS : AT_MOST_ONCE_SETTINGS;
   }
 
   Action actionAt(String path) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What a {@link Testbed} consists of. */
@@ -40,6 +41,8 @@ public final class Setup {
 
   @Option(names = "--third-party", description = THIRD_PARTY)
   public boolean thirdParty;
+
+  @Mixin public ArchiveOptions archive = new ArchiveOptions();
 
   @Option(names = "--instant-services", description = "Services have no delays and no faults.")
   public boolean instantServices;
@@ -78,6 +81,9 @@ public final class Setup {
 
   /** Semel's nodes, unless another system is measured in their place. */
   public Starter starter = LocalCluster::startAll;
+
+  /** Whether the notification service is a third party that takes no key. */
+  public boolean notifiesAtMostOnce;
 
   /** The zones that the nodes are dealt into, in turn; 0 for none. */
   public int zones;

@@ -65,6 +65,9 @@ public final class Testbed implements AutoCloseable {
     }
     cluster = new LocalCluster(folder, setup.nodeMain, nodeOptions);
     services = new ServiceProcesses(folder, setup.light, setup.thirdParty);
+    if (setup.notifiesAtMostOnce) {
+      services.makeThirdParty(Service.NOTIFICATION);
+    }
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
@@ -146,10 +149,6 @@ public final class Testbed implements AutoCloseable {
     return process;
   }
 
-  boolean hasThirdParties() {
-    return setup.thirdParty;
-  }
-
   @Nullable Path certificates() {
     return setup.tls ? folder.resolve(CERTS) : null;
   }
@@ -208,6 +207,7 @@ public final class Testbed implements AutoCloseable {
     if (setup.tls) {
       lines.add("\n[security]\ndirectory = \"" + CERTS + '"');
     }
+    lines.addAll(setup.archive.table());
     addresses.forEach(
         (service, address) -> {
           lines.add("\n[destinations." + service.destination() + "]");
@@ -225,7 +225,7 @@ public final class Testbed implements AutoCloseable {
   private Collection<String> destinationSettings(Service service) {
     List<String> usual =
         services.isThirdParty(service)
-            ? Service.THIRD_PARTY_SETTINGS
+            ? service.thirdPartySettings()
             : List.of("kind = \"fenced\"");
     Map<String, String> byName = new LinkedHashMap<>();
     Stream.concat(usual.stream(), setup.destinationSettings.stream())
