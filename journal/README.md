@@ -18,6 +18,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [Entries that a backup does not unpack](blocks-in-entries.md)
 - [Upgrades that roll](feature-levels.md)
 - [A layout and a vocabulary that a newcomer can read](layout-and-names.md)
+- [Five modules in place of the engine](modules-of-the-engine.md)
 - [Fewer mechanisms](fewer-mechanisms.md)
 - [No shared contexts, and what that cost](no-shared-contexts.md)
 
@@ -85,6 +86,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [Calls from prepared headers](prepared-calls.md)
 - [Calls as slots](calls-as-slots.md). *Replaced* by [two objects](a-call-as-two-objects.md).
 - [A call as two objects](a-call-as-two-objects.md)
+- [Answers go to a spool, and calls reserve nothing](spooled-answers.md)
 - [Turns among keys](turns-among-keys.md)
 - [What a primary spends on an order](a-primarys-work.md)
 - [One scheduler for retries and backlog](one-scheduler.md)
@@ -118,6 +120,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [What the code assumes of Netty, RocksDB, HTTP and files](assumptions.md)
 - [An audit that follows the run](audit.md)
 - [A load that is not what is measured](load.md)
+- [Measuring what users run, and counts that CI can judge](counts-in-ci.md)
 - [A cheaper lab](cheaper-lab.md)
 - [Third parties in the lab](third-parties-in-the-lab.md)
 - [The collector, and a cold start](collector-and-cold-start.md)

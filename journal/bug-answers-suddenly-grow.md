@@ -1,5 +1,7 @@
 # A third party's answers that suddenly grew passed the memory budget
 
+*The margin was replaced* by [a spool](spooled-answers.md).
+
 **Found by** a model, reading the code.
 
 **How it showed.** In a test with 4 MiB of memory, a provider gave 500 small answers and then large ones. The primary kept 876 answers of 60 KB.

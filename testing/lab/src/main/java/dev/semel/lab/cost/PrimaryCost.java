@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -49,15 +50,17 @@ import org.jspecify.annotations.Nullable;
  * The primaries of one event loop at the peak, in simulated time, with the real engine, guard and
  * Larkfield. It times {@link GroupEngine#flush}. The store is empty and free, so its reads are
  * counted instead. For each line of input it runs one slice, and prints an order's µs, allocated
- * bytes, logged bytes and reads of the store, and its µs in starting calls, their replies and
- * ticks. With {@code -DthirdParty=true}, payment and courier take idempotency keys.
+ * bytes, logged bytes and reads of the store; its µs in starting calls, their replies and ticks;
+ * and the reads that another thread made, which show hand-offs. With {@code -DthirdParty=true},
+ * payment and courier take idempotency keys.
  */
 final class PrimaryCost {
   private static final int GROUPS = 4;
   private static final int TURN_MILLIS = Integer.getInteger("turn-millis", 3);
   private static final double ORDERS_A_TURN = 1.25 * TURN_MILLIS;
   private static final int CUSTOMERS_A_GROUP = 50_000;
-  private static final int WARM_UP_TURNS = 36_000 / TURN_MILLIS;
+  private static final int WARM_UP_TURNS =
+      Integer.getInteger("warm-up-millis", 36_000) / TURN_MILLIS;
   private static final int SLICE_TURNS = 180 / TURN_MILLIS;
   private static final String BASE_64 =
       "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
@@ -70,6 +73,7 @@ final class PrimaryCost {
   private final byte[] otherWork = new byte[128 << 20];
   private final Map<Long, List<Runnable>> tasksByTurn = new HashMap<>();
   private final List<Group> groups = new ArrayList<>();
+  private final Thread loop = Thread.currentThread();
   private long turn;
   private long placed;
 
@@ -79,6 +83,7 @@ final class PrimaryCost {
   private long allocatedBytes;
   private long loggedBytes;
   private long storeReads;
+  private long readsOffTheLoop;
 
   public static void main(String[] arguments) throws IOException {
     List<Path> jars = Stream.of(arguments).map(Path::of).toList();
@@ -107,7 +112,7 @@ final class PrimaryCost {
   }
 
   private String slice(int turns, boolean spoilsCaches) {
-    nanos = otherNanos = allocatedBytes = loggedBytes = storeReads = 0;
+    nanos = otherNanos = allocatedBytes = loggedBytes = storeReads = readsOffTheLoop = 0;
     long placedBefore = placed;
     for (long end = turn + turns; turn < end; turn++) {
       otherNanos -= System.nanoTime();
@@ -121,20 +126,22 @@ final class PrimaryCost {
         otherWork[start + line]++;
       }
       groups.forEach(Group::submit);
-      allocatedBytes -= threads.getCurrentThreadAllocatedBytes();
+      allocatedBytes -= threads.getTotalThreadAllocatedBytes();
       nanos -= System.nanoTime();
       groups.forEach(group -> group.primary.flush());
       nanos += System.nanoTime();
-      allocatedBytes += threads.getCurrentThreadAllocatedBytes();
+      allocatedBytes += threads.getTotalThreadAllocatedBytes();
     }
     double orders = placed - placedBefore;
-    return "%f %f %f %f %f"
-        .formatted(
-            nanos / 1e3 / orders,
-            allocatedBytes / orders,
-            loggedBytes / orders,
-            storeReads / orders,
-            otherNanos / 1e3 / orders);
+    return String.format(
+        Locale.ROOT,
+        "%f %f %f %f %f %f",
+        nanos / 1e3 / orders,
+        allocatedBytes / orders,
+        loggedBytes / orders,
+        storeReads / orders,
+        otherNanos / 1e3 / orders,
+        readsOffTheLoop / orders);
   }
 
   private void later(double millis, Runnable task) {
@@ -374,6 +381,7 @@ final class PrimaryCost {
     @Override
     public @Nullable Row peek(byte[] key) {
       storeReads++;
+      readsOffTheLoop += loop.equals(Thread.currentThread()) ? 0 : 1;
       return null;
     }
 
