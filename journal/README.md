@@ -67,6 +67,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [What a third party's reply means](replies-of-third-parties.md). *Its defaults were replaced* by [true outcomes](true-outcomes.md).
 - [An outcome is the service's own verdict](true-outcomes.md)
 - [No default verdicts](no-default-verdicts.md)
+- [Faults at the edge of HTTP](faults-at-the-edge-of-http.md)
 - [A call at its socket](calls-at-the-socket.md)
 - [A fence with no gap, and a receiver that notices its restore](fence-lease.md)
 - [Sharing a service's database](sharing-a-services-database.md)

@@ -144,6 +144,47 @@ class Http1WireTest extends Loopback {
   }
 
   @Test
+  void theClientTakesAControlCharacterInAHeaderButNoNul() throws Exception {
+    String reply = "HTTP/1.1 200 OK\r\nSet-Cookie: a%sb\r\nContent-Length: 0\r\n\r\n";
+
+    assertThat(answeredWith(reply.formatted("\1")).get().status()).isEqualTo(200);
+    assertFails(answeredWith(reply.formatted("\0")), Kind.INVALID, true);
+  }
+
+  @Test
+  void theClientClosesAConnectionThatHasBytesLeftOver() throws Exception {
+    try (ServerSocket listener = listen()) {
+      HttpClient client = client(url(listener.getLocalPort()), new ClientOptions().http2(false));
+      var first = client.send(HttpRequest.get("/", new Headers()), WAIT);
+      try (Socket socket = listener.accept()) {
+        assertThat(socket.getInputStream().read(new byte[1000])).isPositive();
+        socket.getOutputStream().write("HTTP/1.1 204 OK\r\n\r\nnull".getBytes(ISO_8859_1));
+        assertThat(first.get().status()).isEqualTo(204);
+        client.send(HttpRequest.get("/next", new Headers()), WAIT);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
+  void theClientReadsARefusalThatEndsTheConnectionBeforeTheBodyIsWritten() throws Exception {
+    try (ServerSocket listener = listen()) {
+      HttpClient client = client(url(listener.getLocalPort()), new ClientOptions().http2(false));
+      CompletableFuture<Void> refused = new CompletableFuture<>();
+      // The deadline is asked about just before the write, so the reset is sure to come first.
+      var response = send(client, new byte[1_000_000], WAIT, () -> refused.join() != null);
+      try (Socket socket = listener.accept()) {
+        socket
+            .getOutputStream()
+            .write("HTTP/1.1 401 No\r\nContent-Length: 0\r\n\r\n".getBytes(ISO_8859_1));
+      } finally {
+        refused.complete(null);
+      }
+      assertThat(response.get().status()).isEqualTo(401);
+    }
+  }
+
+  @Test
   void theClientNeverTakesHalfAResponseForAWholeOne() throws Exception {
     assertFails(answeredWith("HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nab"), Kind.BROKEN, true);
     assertFails(answeredWith(""), Kind.BROKEN, true);

@@ -41,6 +41,31 @@ class TlsTest extends Loopback {
         "https");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void connectingAloneNeedsAHandshakeAndSendsNoRequest(boolean http2) throws Exception {
+    Tls own = issued(authority(), "127.0.0.1");
+    URI url = serveTls(Tls.serving(own.certificate(), own.key()), this::hold);
+    ClientOptions trusting = new ClientOptions().http2(http2).tls(Tls.trusting(own.authority()));
+
+    assertThat(client(url, trusting).connect(WAIT).get()).isEmpty();
+    assertThat(client(url, new ClientOptions().http2(http2)).connect(WAIT).get()).isPresent();
+    assertThat(held).isEmpty();
+  }
+
+  @Test
+  void theClientNamesAServerWhoseNameHasNoDot() throws Exception {
+    try (ServerSocket listener = listen()) {
+      client(URI.create("https://localhost:" + listener.getLocalPort()), new ClientOptions())
+          .connect(WAIT);
+      try (Socket socket = listener.accept()) {
+        DataInputStream hello = new DataInputStream(socket.getInputStream());
+        hello.skipNBytes(3);
+        assertThat(hello.readNBytes(hello.readUnsignedShort())).asString().contains("localhost");
+      }
+    }
+  }
+
   @Test
   void filesThatWereLoadedAreNotNeededAgain() throws Exception {
     Tls own = issued(authority(), "127.0.0.1");

@@ -2,7 +2,6 @@ package dev.semel.http.client;
 
 import dev.semel.http.Transport;
 import dev.semel.http.client.HttpFailure.Kind;
-import dev.semel.http.h1.Http1;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,12 +9,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpRequestEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one origin. */
@@ -81,6 +83,12 @@ final class Connector {
     if (tls != null) {
       SslHandler handler = tls.newHandler(channel.alloc(), origin.host(), origin.port());
       handler.setHandshakeTimeoutMillis(0); // The client decides how long connecting may take.
+      if (!origin.isLiteral()) {
+        // By itself, the JDK names no server whose name has no dot.
+        SSLParameters parameters = handler.engine().getSSLParameters();
+        parameters.setServerNames(List.of(new SNIHostName(origin.host().replaceFirst("\\.$", ""))));
+        handler.engine().setSSLParameters(parameters);
+      }
       pipeline.addFirst(handler);
       pipeline.addAfter(pipeline.firstContext().name(), null, new CertificateVerdict());
       // A server that has sent close_notify may keep its socket open until it gets one back.
@@ -92,10 +100,13 @@ final class Connector {
       pipeline.addLast(connection);
       return connection;
     }
+    // A write may fail because the server has answered and closed, and that answer must be read.
+    channel.config().setAutoClose(false);
     var connection = new Http1ClientConnection(channel, origin, options, pool, idleLimit);
     pipeline.addLast(
         new IdleStateHandler(0, 0, Http1ClientConnection.IDLE_SECONDS),
-        new HttpClientCodec(Http1.limits(), false, false),
+        new HttpRequestEncoder(),
+        connection.decoder,
         connection);
     return connection;
   }

@@ -11,13 +11,17 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -37,6 +41,36 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   /** An idle socket's buffer takes a request with a body of this size in one write. */
   private static final int SURE_TO_FIT_BYTES = 4096;
 
+  /** A response's values may hold any byte but these three (RFC 9110, 5.5). */
+  private static final HttpHeadersFactory RESPONSE_HEADERS =
+      DefaultHttpHeadersFactory.headersFactory()
+          .withValueValidator(
+              value -> {
+                for (int i = 0; i < value.length(); i++) {
+                  if ("\r\n\0".indexOf(value.charAt(i)) >= 0) {
+                    throw new IllegalArgumentException("a header has a forbidden character");
+                  }
+                }
+              });
+
+  /** Netty's decoder, which also tells whether it holds bytes that belong to no response. */
+  final class Decoder extends HttpResponseDecoder {
+    private Decoder() {
+      super(Http1.limits().setHeadersFactory(RESPONSE_HEADERS));
+    }
+
+    private boolean hasInputLeft() {
+      return actualReadableBytes() > 0;
+    }
+
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage head) {
+      return (current != null && current.method.equals("HEAD")) || super.isContentAlwaysEmpty(head);
+    }
+  }
+
+  final Decoder decoder = new Decoder();
+
   private final Channel channel;
   private final Origin origin;
   private final ClientOptions options;
@@ -49,7 +83,10 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
   private boolean retired;
   private boolean closed;
 
-  /** Some of the latest request has not gone to the socket. */
+  /**
+   * Some of the latest request has not gone to the socket. After a failed write, reading ends the
+   * request.
+   */
   private boolean writing;
 
   private @Nullable Exchange current;
@@ -158,9 +195,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
         .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes, 0, last)))
         .addListener(
             written -> {
-              if (!written.isSuccess()) {
-                close(Kind.BROKEN, HttpFailure.describe(written.cause()));
-              } else if (!closed && exchange.mayContinue()) {
+              if (written.isSuccess() && !closed && exchange.mayContinue()) {
                 finishWriting(bytes, last);
               }
             });
@@ -170,13 +205,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     ByteBuf rest = Unpooled.wrappedBuffer(bytes, from, bytes.length - from);
     channel
         .writeAndFlush(new DefaultLastHttpContent(rest))
-        .addListener(
-            written -> {
-              writing = false;
-              if (!written.isSuccess()) {
-                close(Kind.BROKEN, HttpFailure.describe(written.cause()));
-              }
-            });
+        .addListener(written -> writing = !written.isSuccess());
   }
 
   private DefaultHttpRequest encode(Exchange exchange) {
@@ -248,7 +277,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     if (exchange == null || !answered) {
       return;
     }
-    if (reusable && !retired && channel.isActive()) {
+    if (reusable && !decoder.hasInputLeft() && !retired && channel.isActive()) {
       current = null;
       answered = false;
       pool.onRoom(this);

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -135,6 +136,32 @@ public final class HttpClient implements AutoCloseable {
             handler.onFailure(failure);
           }
         });
+  }
+
+  /**
+   * Waits for a connection that could take a request, and writes none. Completes with the reason if
+   * there is no such connection in time.
+   */
+  public CompletableFuture<Optional<String>> connect(long timeoutMillis) {
+    CompletableFuture<Optional<String>> result = new CompletableFuture<>();
+    // A request whose deadline has passed is found to be late only once it has a connection.
+    send(
+        new Exchange("GET", "/", new byte[0], timeoutMillis, () -> true) {
+          @Override
+          protected void writeFields(FieldWriter out) {}
+
+          @Override
+          public void onResponse(HttpResponse response) {}
+
+          @Override
+          public void onFailure(HttpFailure failure) {
+            result.complete(
+                Optional.of(failure)
+                    .filter(it -> it.kind() != Kind.LATE)
+                    .map(Throwable::getMessage));
+          }
+        });
+    return result;
   }
 
   /** Sends a request. The future fails with an {@link HttpFailure}. */

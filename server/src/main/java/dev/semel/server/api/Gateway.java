@@ -58,6 +58,7 @@ final class Gateway {
   private static final List<CharSequence> RETURNED =
       List.of(
           HttpHeaderNames.CONTENT_TYPE,
+          HttpHeaderNames.CACHE_CONTROL,
           HttpHeaderNames.RETRY_AFTER,
           ApiNames.APPLIED,
           ApiNames.REPEATED);

@@ -25,8 +25,11 @@ final class ReplyJson {
           .registerModule(
               new SimpleModule().addSerializer(EffectId.class, ToStringSerializer.instance));
 
+  /** A proxy that cached an answer would serve stale reads. */
   private static final Headers ANSWER =
-      Headers.of(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON).shared();
+      Headers.of(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+          .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+          .shared();
 
   /**
    * The latest refusals, by their hashes. A node in trouble gives the same few to most of its
@@ -70,7 +73,8 @@ final class ReplyJson {
     HttpResponse response =
         done.status() == 200
             ? new HttpResponse(done.unsettled() ? 202 : 200, ANSWER, done.answer())
-            : HttpResponse.of(done.status(), Problem.CONTENT_TYPE, bytes(refusal(done)));
+            : HttpResponse.of(done.status(), Problem.CONTENT_TYPE, bytes(refusal(done)))
+                .with(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     return done.repeated() ? response.with(ApiNames.REPEATED, ApiNames.TRUE) : response;
   }
 

@@ -154,14 +154,16 @@ final class DestinationClient {
   }
 
   private Headers headers(AsciiString contentType) {
-    return new Headers().add(CONTENT_TYPE, contentType).addAll(endpoint.headers());
+    return settings.defaultHeaders().add(CONTENT_TYPE, contentType).addAll(endpoint.headers());
   }
 
   private String target(String path) {
     if (basePath.isEmpty()) {
       return path.isEmpty() ? "/" : path;
     }
-    return basePath + path;
+    // A third party's call has got its last slash from the engine, which knows its first attempt.
+    boolean lastSlash = path.isEmpty() && settings.fenced() && channel.address().endsWith("/");
+    return basePath + (lastSlash ? "/" : path);
   }
 
   private ResponseHandler fenceReply(Consumer<Result.OfFence> then) {

@@ -1,9 +1,11 @@
 package dev.semel.server.destinations;
 
 import dev.semel.format.DestinationKind;
+import dev.semel.http.Headers;
 import dev.semel.http.Tls;
 import dev.semel.primary.port.Destination;
 import dev.semel.server.settings.SettingsTable;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -25,6 +27,8 @@ public final class DestinationSettings {
 
   /** A service must take the keys that Semel draws. */
   private static final int DRAWN_KEY_LENGTH = 36;
+
+  static final AsciiString USER_AGENT = AsciiString.cached("Semel");
 
   final Destination destination;
 
@@ -114,6 +118,13 @@ public final class DestinationSettings {
 
   String name() {
     return destination.name();
+  }
+
+  /** Some firewalls answer 403 to a request that names no agent. */
+  Headers defaultHeaders() {
+    return headers.containsKey(HttpHeaderNames.USER_AGENT)
+        ? new Headers()
+        : Headers.of(HttpHeaderNames.USER_AGENT, USER_AGENT);
   }
 
   boolean fenced() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record HealthProbe(DestinationSettings settings, URI url, HttpClient client) {
   private static final int TIMEOUT_MILLIS = (int) Destination.PROBE_TIMEOUT.toMillis();
+  private static final int HANDSHAKE_MILLIS = 5000;
 
   /** Returns why the service seems to be down, or null. It blocks. */
   @Nullable String failure() throws InterruptedException {
@@ -28,6 +29,9 @@ record HealthProbe(DestinationSettings settings, URI url, HttpClient client) {
         askReceiver().get();
       } else if (settings.probePath == null) {
         connect();
+        return url.getScheme().equals("https")
+            ? client.connect(HANDSHAKE_MILLIS).get().orElse(null)
+            : null;
       } else {
         int status = get(settings.probePath).get().status();
         return status < 500 ? null : "HTTP " + status + " from its probe-path";
@@ -44,7 +48,9 @@ record HealthProbe(DestinationSettings settings, URI url, HttpClient client) {
   }
 
   private CompletableFuture<HttpResponse> get(String target) {
-    return client.send(HttpRequest.get(target, new Headers()), TIMEOUT_MILLIS);
+    return client.send(
+        HttpRequest.get(target, Headers.of("user-agent", DestinationSettings.USER_AGENT)),
+        TIMEOUT_MILLIS);
   }
 
   /**

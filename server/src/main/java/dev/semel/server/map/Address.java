@@ -25,9 +25,11 @@ public record Address(String host, int port) {
     return new Address(parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
-  /** The host as a certificate names it, without brackets. */
+  /** The host as a certificate names it, without brackets or a last dot. */
   public String bareHost() {
-    return host.startsWith("[") ? host.substring(1, host.length() - 1) : host;
+    return host.startsWith("[")
+        ? host.substring(1, host.length() - 1)
+        : host.replaceFirst("\\.$", "");
   }
 
   /** Looks the host up, which may block. The result is unresolved if there is no such host. */

@@ -73,6 +73,7 @@ class ProviderSenderTest {
     HttpRequest request = rig.requests.getFirst();
     assertThat(request.method() + " " + request.target()).isEqualTo("PUT /v1/charges?expand=x");
     assertThat(request.body()).asString().isEqualTo("amount=5");
+    assertThat(request.headers().getAll("user-agent")).isEqualTo("Semel");
     assertThat(List.of("content-type", "cko-idempotency-key", "authorization", "semel-view"))
         .extracting(name -> request.headers().get(name))
         .containsExactly(
