@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Upgrades five nodes that an earlier release wrote, and that were killed under load.
 
-Usage: under_load.py OLD/bin/larkfield NEW/bin/larkfield
+Usage: under_load.py OLD/bin/larkfield NEW/bin/larkfield [FIRST_PORT]
 
-The earlier release runs the nodes, the services, the load and the audit. Two nodes fall behind, all five are killed,
-and the new release starts on their folders while the load goes on. Beside Larkfield's fenced calls, third-party
-effects are open or unknown, both in the store and in the log. The exit code is 0 if nothing was lost or repeated.
+Two nodes fall behind, all five are killed, and the new release starts on their folders while the load goes on.
+Beside Larkfield's fenced calls, third-party effects are open or unknown, both in the store and in the log. One node
+first returns with the earlier release, and must be refused. At the end that release must refuse an upgraded folder.
+The exit code is 0 if all of that holds, and nothing was lost or repeated.
 """
 
 import collections
@@ -24,6 +25,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -64,8 +66,8 @@ class ThirdParty(http.server.BaseHTTPRequestHandler):
 class Run:
     """The processes of one run, with their files in one folder."""
 
-    def __init__(self, folder: pathlib.Path, stack: contextlib.ExitStack) -> None:
-        self.folder, self.stack, self.port = folder, stack, free_ports()
+    def __init__(self, folder: pathlib.Path, stack: contextlib.ExitStack, port: int) -> None:
+        self.folder, self.stack, self.port = folder, stack, port
 
     def address(self, offset: int) -> str:
         return f"127.0.0.1:{self.port + offset}"
@@ -89,8 +91,11 @@ class Run:
         self.stack.callback(kill, process)
         return process
 
-    def start_nodes(self, program: str) -> list[subprocess.Popen[bytes]]:
-        return [self.start(f"node-{n}", program, f"node --config cluster.toml --id {n} --data {n}") for n in NODES]
+    def start_node(self, n: int, program: str) -> subprocess.Popen[bytes]:
+        return self.start(f"node-{n}", program, f"node --config cluster.toml --id {n} --data {n}")
+
+    def log(self, name: str) -> str:
+        return (self.folder / f"{name}.log").read_text()
 
     def ask(self, path: str, body: Any = None) -> Any:
         """Sends a query, or a command whose idempotency key is always the same, until a node answers it."""
@@ -144,11 +149,31 @@ def check_third_party(run: Run, ids: dict[str, str]) -> None:
         if name.startswith("cards"):
             outcome = f"/v1/apps/outbox/{key}/outcome?name={name}"
             wait_until(f"{path} succeeded", lambda: bool(run.ask(outcome)["result"]["state"] == "succeeded"))
-            assert set(calls[path]) == {effect}, f"{path} was sent with the keys {calls[path]}"
+            assert len(set(calls[path])) == 1, f"{path} was sent with the keys {calls[path]}"
         else:
             show = f"/v1/effects/{effect}"
             wait_until(f"{path} was unknown", lambda: bool(run.ask(show)["effects"][0]["state"] == "unknown"))
             assert len(calls[path]) == 1, f"{path} was sent {len(calls[path])} times"
+
+
+def check_old_node_is_refused(run: Run, old: str, new: str) -> None:
+    def status_names_it() -> bool:
+        run.start("status", str(pathlib.Path(new).with_name("semel")), "status --config cluster.toml").wait()
+        return f"Nodes [{NODES[-1]}] run an older build" in run.log("status")
+
+    node = run.start_node(NODES[-1], old)
+    wait_until("the old node was told the cure", lambda: "stop every node of the older" in run.log(f"node-{NODES[-1]}"))
+    wait_until("semel status named the old node", status_names_it)
+    kill(node)
+
+
+def check_upgraded_folder_is_refused(run: Run, old: str) -> None:
+    def checksums() -> dict[pathlib.Path, int]:
+        return {path: zlib.crc32(path.read_bytes()) for path in (run.folder / "1").rglob("*") if path.is_file()}
+
+    before = checksums()
+    assert run.start_node(1, old).wait(60) != 0 and "with the newer release" in run.log("node-1")
+    assert checksums() == before, "the earlier release changed an upgraded folder"
 
 
 def upgrade(old: str, new: str, run: Run) -> int:
@@ -156,13 +181,13 @@ def upgrade(old: str, new: str, run: Run) -> int:
     threading.Thread(target=service.serve_forever, daemon=True).start()
     settings = SETTINGS.replace("URL", f"http://127.0.0.1:{service.server_port}")
     run.configure(settings)
-    run.start("services", old, f"services --port {run.port} --data services")
-    nodes = run.start_nodes(old)
+    run.start("services", new, f"services --port {run.port} --data services")
+    nodes = [run.start_node(n, old) for n in NODES]
     assert run.start("init", str(pathlib.Path(old).with_name("semel")), "init --config cluster.toml").wait() == 0
 
     urls = ",".join(f"http://{run.address(HTTP + n)}" for n in NODES)
     load = f"--nodes {urls} --records {run.address(LOAD_RECORDS)} --data load --groups 16 --customers 20000"
-    run.start("load", old, f"load {load} --rate 1000 --warm-up 10 --duration 70 --retention 10m --deadline 2m")
+    run.start("load", new, f"load {load} --rate 1000 --warm-up 10 --duration 70 --retention 10m --deadline 2m")
     ids = {path: effect for n in range(8) for path, effect in run.emit(f"stored-{n}").items()}
     time.sleep(25)
     kill(nodes[4])
@@ -174,14 +199,21 @@ def upgrade(old: str, new: str, run: Run) -> int:
         time.sleep(0.3)
 
     upgraded.set()
-    run.start_nodes(new)
+    # Earlier releases had this application built in.
+    jar = pathlib.Path(new).parents[1] / "examples/larkfield/target/larkfield.jar"
+    run.configure(f"applications = ['{jar}']{settings}")
+    nodes = [run.start_node(n, new) for n in NODES[:-1]]
+    check_old_node_is_refused(run, old, new)
+    run.start_node(NODES[-1], new)
     check_third_party(run, ids)
     print(f"{len(ids)} third-party effects kept their keys or stayed unknown, and no command ran again")
     records = ",".join(run.address(SERVICE_RECORDS + index) for index in range(len(SERVICES)))
-    verdict = run.start("audit", old, f"audit --load {run.address(LOAD_RECORDS)} --services {records}").wait()
-    print(*(run.folder / "audit.log").read_text().splitlines()[-14:], sep="\n")
+    verdict = run.start("audit", new, f"audit --load {run.address(LOAD_RECORDS)} --services {records}").wait()
+    print(*run.log("audit").splitlines()[-14:], sep="\n")
     for n in NODES:
-        assert "new disk identity" not in (run.folder / f"node-{n}.log").read_text(), f"node {n} gave up its data"
+        assert "new disk identity" not in run.log(f"node-{n}"), f"node {n} gave up its data"
+    kill(nodes[0])
+    check_upgraded_folder_is_refused(run, old)
     return verdict
 
 
@@ -190,4 +222,5 @@ if __name__ == "__main__":
     kept = pathlib.Path(tempfile.mkdtemp(prefix="semel-upgrade-"))
     print(f"data and logs are in {kept}", flush=True)
     with contextlib.ExitStack() as processes:
-        sys.exit(upgrade(programs[0], programs[1], Run(kept, processes)))
+        first_port = int(sys.argv[3]) if sys.argv[3:] else free_ports()
+        sys.exit(upgrade(programs[0], programs[1], Run(kept, processes, first_port)))

@@ -32,7 +32,7 @@ class FrozenDataTest {
   private static final Path CANDIDATE = Path.of("target/frozen.zip");
 
   private static final Pattern LEFT_OUT =
-      Pattern.compile("/(cluster\\.toml|node-[0-9]+\\.log|LOG|stamp)$");
+      Pattern.compile("/(cluster\\.toml|node-[0-9]+\\.log|LOG|stamp|ballast)$");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
@@ -115,9 +115,9 @@ class FrozenDataTest {
   }
 
   /**
-   * Leaves out the cluster file, the nodes' output and RocksDB's diary, which are no part of the
-   * format, and the stamp. That would show the files to be a copy, and this test is about nodes
-   * that are upgraded on their own files.
+   * Leaves out the cluster file, the nodes' output, the ballast and RocksDB's diary, which are no
+   * part of the format, and the stamp. That would show the files to be a copy, and this test is
+   * about nodes that are upgraded on their own files.
    */
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> tree = Files.walk(from)) {
