@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       NodesCommand.class,
       BackupCommand.class,
+      RestoreCommand.class,
       InspectCommand.class,
       EffectsCommand.class,
       DestinationsCommand.class,

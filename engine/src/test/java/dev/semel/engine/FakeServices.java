@@ -47,6 +47,7 @@ final class FakeServices implements Sender {
     final TreeMap<Long, ServiceAnswer> taken = new TreeMap<>();
     final Set<Long> inProgress = new HashSet<>();
     final Set<Long> closed = new HashSet<>();
+    final Map<String, Long> historyOfKey = new TreeMap<>();
 
     /** Takes the lease that each fence shows, if it shows one. */
     Consumer<ReceiverTime> onLease = _ -> {};
@@ -108,6 +109,15 @@ final class FakeServices implements Sender {
     due.clear();
   }
 
+  /**
+   * What a service keeps under the IDs of one history. The first history's is in the service
+   * itself.
+   */
+  private Service memoryOf(DestinationChannel channel) {
+    String name = channel.destination().name();
+    return get(channel.cluster() == TestGroup.FIRST_HISTORY ? name : name + channel.cluster());
+  }
+
   Service get(String name) {
     return services.computeIfAbsent(name, _ -> new Service());
   }
@@ -154,11 +164,12 @@ final class FakeServices implements Sender {
   private Result.OfSend act(
       Service service, DestinationChannel channel, EffectCall call, String body) {
     long sequence = call.sequence();
-    if (service.closed.contains(sequence)) {
+    Service memory = memoryOf(channel);
+    if (memory.closed.contains(sequence)) {
       return new Result.Closed();
     }
     if (call instanceof EffectCall.Fenced fenced && !service.outdated) {
-      if (fenced.acknowledged() > service.highest
+      if (fenced.acknowledged() > memory.highest
           || (service.reserves && fenced.reservations() > service.reservations)) {
         return RESTORED;
       } else if (fenced.lease().millis() <= millis.getAsLong()) {
@@ -172,10 +183,14 @@ final class FakeServices implements Sender {
     }
     boolean duplicate =
         channel.destination().kind() != DestinationKind.AT_MOST_ONCE
-            && service.taken.putIfAbsent(sequence, service.answer) != null;
+            && (memory.taken.putIfAbsent(sequence, service.answer) != null
+                || (call instanceof EffectCall.ThirdParty keyed
+                    && service.historyOfKey.computeIfAbsent(
+                            keyed.idempotencyKey(), _ -> channel.cluster())
+                        != channel.cluster()));
     if (!duplicate) {
       service.actions.add(body);
-      service.highest = Math.max(service.highest, sequence);
+      memory.highest = Math.max(memory.highest, sequence);
     }
     if (service.losesReply.apply(body)) {
       return TIMED_OUT;
@@ -276,22 +291,21 @@ final class FakeServices implements Sender {
           Result.Failure failure = admit(service, channel, namesStore);
           after(
               service.controlDelayMillis,
-              failure == null ? serve.apply(service) : () -> failed.accept(failure));
+              failure == null ? serve.apply(memoryOf(channel)) : () -> failed.accept(failure));
         });
   }
 
-  private static Result.Failure admit(
-      Service service, DestinationChannel channel, boolean namesStore) {
+  private Result.Failure admit(Service service, DestinationChannel channel, boolean namesStore) {
     if (service.down) {
       return service.whileDown;
     } else if (channel.destination().kind() != DestinationKind.FENCED) {
       return null;
-    } else if (namesStore && !channel.store().equals(service.store)) {
+    } else if (namesStore && !channel.store().equals(memoryOf(channel).store)) {
       return new Result.Alarm("wrong store");
-    } else if (channel.view() < service.fence) {
-      return new Result.StaleView(service.fence);
+    } else if (channel.view() < memoryOf(channel).fence) {
+      return new Result.StaleView(memoryOf(channel).fence);
     }
-    service.fence = channel.view();
+    memoryOf(channel).fence = channel.view();
     return null;
   }
 

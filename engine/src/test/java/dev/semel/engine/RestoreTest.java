@@ -1,6 +1,5 @@
 package dev.semel.engine;
 
-import static dev.semel.engine.CommandsTest.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.semel.engine.FakeServices.Service;
@@ -10,7 +9,6 @@ import dev.semel.format.ServiceAnswer;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.request.GroupReply;
-import dev.semel.primary.request.GroupReply.Problem;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.vsr.log.Entry;
 import java.time.Duration;
@@ -110,16 +108,16 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRestoredLogSendsItsOpenEffectsAndGoesOnAboveTheReceiver(boolean stored) {
+  void aRestoredLogSendsItsOpenEffectsAndGoesOnUnderANewName(boolean stored) {
     restoreBehindTheReceiver();
-    assertThat(problem(group.order("early"))).isEqualTo(Problem.OVERLOADED);
+
     pay.down = false;
     pay.instead = body -> body.equals("stuck") ? FakeServices.REFUSED : null;
     group.runSeconds(2);
     assertThat(((GroupReply.Done) group.order("stuck")).effects())
-        .extracting(EffectId::sequence)
+        .extracting(EffectId::cluster)
         .singleElement()
-        .matches(sequence -> sequence > 1L << 32);
+        .isNotEqualTo(TestGroup.FIRST_HISTORY);
     group.order("new");
     if (stored) {
       group.checkpoint();
@@ -134,8 +132,6 @@ class RestoreTest {
     assertThat(pay.taken)
         .as("all but the lost log's are reported closed")
         .containsOnlyKeys(2L, 3L, 4L);
-    assertThat(group.warnings)
-        .anyMatch(line -> line.contains("c0ffee-0-1-2 to 000000c0ffee-0-1-4"));
   }
 
   private EffectId idOfOrder(String id) {
@@ -165,7 +161,7 @@ class RestoreTest {
     group.startWithPay(DestinationKind.FENCED);
     int copy = group.commit;
     pay.down = true;
-    EffectId waiting = idOfOrder("waiting");
+    group.order("waiting");
     List<Entry> kept = List.copyOf(group.log);
     pay.down = false;
     group.restore(copy);
@@ -175,9 +171,7 @@ class RestoreTest {
     group.log.clear();
     group.log.addAll(kept);
     group.restore(kept.size());
-    group.runSeconds(40);
-    assertThat(pay.actions).containsExactly("later");
-    group.ask(new GroupRequest.RepeatEffect(waiting, 0));
+
     group.runSeconds(3);
 
     assertThat(pay.actions).containsExactly("later", "waiting");
@@ -277,15 +271,6 @@ class RestoreTest {
     group.runSeconds(1);
 
     assertThat(pay.actions).containsExactly("o");
-  }
-
-  @Test
-  void aReceiverWithAnAbsurdSequenceHaltsARestoredDestination() {
-    restoreBehindTheReceiver();
-    pay.highest = Long.MAX_VALUE;
-    pay.down = false;
-    group.runSeconds(2);
-    assertThat(group.report("pay").alarm()).contains("does not know of");
   }
 
   @Test

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.api.Application;
 import dev.semel.base.ThreadAbandoned;
-import dev.semel.format.Applier;
 import dev.semel.format.DestinationKind;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DiskRoom;
 import dev.semel.primary.port.GroupId;
@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,6 +32,8 @@ import java.util.random.RandomGenerator;
 
 /** One group with replication replaced by a list: a test decides what commits, and when. */
 final class TestGroup {
+  static final long FIRST_HISTORY = 0xC0FFEE;
+
   final Random random;
   final MemoryRows rows = new MemoryRows();
   private final List<Runnable> tasks = new ArrayList<>();
@@ -62,6 +65,10 @@ final class TestGroup {
 
   boolean inContact = true;
   boolean shortOfRoom;
+
+  /** Whether the node archives, with no effect waiting for that. */
+  boolean isArchived;
+
   DiskRoom diskRoom = DiskRoom.AMPLE;
 
   /** The share of each tick for which the loop counts as working. */
@@ -81,6 +88,7 @@ final class TestGroup {
   private long round;
   private long confirmedRound;
   private int keys;
+  private final TreeMap<Long, Long> historiesByView = new TreeMap<>(Map.of(0L, FIRST_HISTORY));
 
   TestGroup(long seed) {
     random = new Random(seed);
@@ -100,19 +108,49 @@ final class TestGroup {
     return newView();
   }
 
-  /** Starts a view on a copy of the log, as an operator's command would. */
+  /** Restores the log up to an op from an incomplete archive, and releases the destinations. */
   void restore(int throughOp) {
     restore(throughOp, throughOp);
   }
 
-  /** Does the same with a copy whose entries after {@code commonOp} may not have committed. */
-  void restore(int commonOp, int throughOp) {
-    commit = throughOp;
-    List<Entry> unstored = log.subList(Math.min(checkpoint, commonOp), commonOp);
-    byte[] common =
-        commonOp == throughOp ? new byte[0] : Applier.summarize(rows, commonOp, unstored);
-    newView(0, Entry.viewStartAfterRestore(1, view, 0, common).body());
+  /** Does the same with a log whose entries after {@code provedOp} may not have committed. */
+  void restore(int provedOp, int throughOp) {
+    new TestRestore(this, log.subList(0, throughOp)).provedThrough(provedOp).incomplete().run();
+    release();
+  }
+
+  void release() {
+    ask(new GroupRequest.Release(null));
     run(Duration.ofMillis(150));
+  }
+
+  /** Starts a view on a copy of the log, as the restore of a release below level 5 left it. */
+  void restoreInPlace(int throughOp) {
+    commit = throughOp;
+    newView(0, new byte[] {1});
+    run(Duration.ofMillis(150));
+  }
+
+  /** The history that wrote an entry. */
+  long historyOf(Entry entry) {
+    return historiesByView.floorEntry(entry.view()).getValue();
+  }
+
+  /** Starts a new history with this log, and waits until its view is open. */
+  void found(List<Entry> first) {
+    commit = Math.min(commit, log.size());
+    primary.close();
+    log.clear();
+    log.addAll(first);
+    commit = log.size();
+    checkpoint = commit;
+    rows.rows.clear();
+    rows.apply(first);
+    historiesByView.put(view + 1, FIRST_HISTORY + historiesByView.size());
+    newView();
+    for (int i = 0; i < 100 && !primary.report().opened(); i++) {
+      run(Duration.ofMillis(100));
+    }
   }
 
   void newView(int uncommittedEntriesKept) {
@@ -135,7 +173,7 @@ final class TestGroup {
     Seat seat = new Seat();
     primary =
         engine.lead(
-            new GroupId(0xC0FFEE, 0, 1),
+            new GroupId(historiesByView.lastEntry().getValue(), 0, 1),
             seat,
             engine.newRecoveredState(rows, seat).add(log.subList(checkpoint, commit)),
             heldRequests == null ? engine.newRequestQueue() : heldRequests,
@@ -376,6 +414,13 @@ final class TestGroup {
     @Override
     public long loggedBytes() {
       return 0;
+    }
+
+    @Override
+    public ArchiveProgress archive() {
+      return isArchived
+          ? new ArchiveProgress(ArchiveProgress.Use.EFFECTS_GO_ON, 1, true, commit, false, false)
+          : ArchiveProgress.NONE;
     }
 
     @Override

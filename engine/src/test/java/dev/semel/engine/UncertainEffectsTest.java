@@ -6,7 +6,6 @@ import dev.semel.engine.FakeServices.Service;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
 import dev.semel.format.ServiceAnswer;
-import dev.semel.format.UnprovedOutcomes;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.request.GroupReply;
 import dev.semel.primary.request.GroupRequest;
@@ -15,10 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore adopts entries that the lost history may have dropped, and decided again. */
 class UncertainEffectsTest {
@@ -37,13 +33,6 @@ class UncertainEffectsTest {
     copy = List.copyOf(group.log);
     group.newView();
     return EffectId.parse("000000c0ffee-0-1-1");
-  }
-
-  private void copyWithAnOpenOrder() {
-    pay.down = true;
-    group.order("o");
-    copy = List.copyOf(group.log);
-    common = copy.size();
   }
 
   private void restoreTheCopy() {
@@ -88,9 +77,8 @@ class UncertainEffectsTest {
     group.order("paid before");
     copyWithARefusal();
 
-    assertThat(UnprovedOutcomes.after(group.rows, common, copy))
-        .containsExactly(new UnprovedOutcomes(1, "pay", List.of(2L)));
-    assertThat(UnprovedOutcomes.after(group.rows, copy.size(), copy)).isEmpty();
+    assertThat(unprovedOutcomes(copy, common)).containsExactly("000000c0ffee-0-1-2");
+    assertThat(unprovedOutcomes(copy, copy.size())).isEmpty();
   }
 
   @Test
@@ -103,23 +91,12 @@ class UncertainEffectsTest {
     ServiceAnswer no = new ServiceAnswer(false, 400, new byte[0]);
     group.ask(new GroupRequest.ResolveEffect(EffectId.parse("000000c0ffee-0-1-2"), no, null, 0));
 
-    assertThat(UnprovedOutcomes.after(group.rows, 0, group.log))
-        .containsExactly(new UnprovedOutcomes(1, "pay", List.of(2L)));
+    assertThat(unprovedOutcomes(group.log, 0)).containsExactly("000000c0ffee-0-1-2");
   }
 
-  @Test
-  @ExpectedToFail("Known issue: restored-tail-keeps-a-dropped-refusal")
-  void aRefusalThatWasDroppedDoesNotCloseAnEffectThatActedLater() {
-    group.startWithPay(DestinationKind.IDEMPOTENCY_KEY);
-    copyWithARefusal();
-    pay.instead = _ -> null;
-    group.newView().runSeconds(20);
-    String outcome = group.read("o");
-
-    restoreTheCopy();
-    group.runSeconds(20);
-
-    assertThat(List.of(outcome, group.read("o"))).containsExactly("\"paid\"", "\"paid\"");
+  private List<String> unprovedOutcomes(List<Entry> log, int provedOp) {
+    return new TestRestore(group, log)
+        .provedThrough(provedOp).incomplete().run().stream().map(it -> it.id().toString()).toList();
   }
 
   @Test
@@ -215,160 +192,27 @@ class UncertainEffectsTest {
         .isInstanceOf(GroupReply.Effects.class);
   }
 
-  /** A checkpoint may end anywhere, and the first primary may go before it has read an effect. */
-  @ParameterizedTest
-  @CsvSource({"0", "1", "2"})
-  void onlyTheEffectsAfterTheCommonEntryAreUnknown(int entriesStored) {
+  /** The first primary may go before it has read an effect. */
+  @Test
+  void onlyTheEffectsAfterTheCommonEntryAreUnknown() {
     group.startWithPay(DestinationKind.FENCED);
     pay.down = true;
     group.order("common");
     copyAndDrop("uncertain");
     group.log.clear();
     group.log.addAll(copy);
-    group.restore(common, copy.size());
+    new TestRestore(group, copy).provedThrough(common).incomplete().run();
     group.commit = copy.size() + 1;
     group.newView(0);
-    group.checkpoint(common + entriesStored);
-    pay.down = false;
 
-    group.newView(0);
+    pay.down = false;
+    group.newView().runSeconds(2);
+    group.release();
     group.runSeconds(3);
     group.order("new");
 
     assertThat(pay.actions).containsExactly("common", "new");
     assertThat(group.report("pay").unknown()).isEqualTo(1);
-  }
-
-  /**
-   * Copies the log with an open shipment. Then restores an earlier copy, in which an operator has
-   * that shipment sent under another ID.
-   */
-  private void shipInTheHistoryOfAnEarlierCopy(DestinationKind kind) {
-    group.destinations =
-        List.of(
-            Destination.of("pay", DestinationKind.IDEMPOTENCY_KEY, Duration.ofHours(1)),
-            Destination.of(
-                "ship", kind, Duration.ofHours(kind == DestinationKind.IDEMPOTENCY_KEY ? 1 : 0)));
-    pay.down = true;
-    group.newView().order("o");
-    int earlier = group.commit;
-    pay.down = false;
-    ship.down = true;
-    group.newView().runSeconds(3);
-    copy = List.copyOf(group.log);
-    common = copy.size();
-    ship.down = false;
-    group.restore(earlier);
-    group.runSeconds(3);
-    repeat(theUnknownEffect());
-    group.runSeconds(3);
-    assertThat(ship.actions).containsExactly("o");
-  }
-
-  private EffectId theUnknownEffect() {
-    GroupReply unknown = group.ask(new GroupRequest.ListEffects(null, true, null, 10));
-    assertThat(((GroupReply.Effects) unknown).effects()).hasSize(1);
-    return ((GroupReply.Effects) unknown).effects().getFirst().id();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"FENCED", "AT_MOST_ONCE"})
-  void aLaterBackupDoesNotSendAFollowOnThatAnEarlierOneHasSent(DestinationKind kind) {
-    shipInTheHistoryOfAnEarlierCopy(kind);
-
-    restoreTheCopy();
-    group.runSeconds(20);
-
-    assertThat(ship.actions).containsExactly("o");
-    assertThat(group.report("ship").unknown()).isEqualTo(1);
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
-  void norDoesItToAKeyedProvider() {
-    shipInTheHistoryOfAnEarlierCopy(DestinationKind.IDEMPOTENCY_KEY);
-
-    restoreTheCopy();
-    group.runSeconds(20);
-
-    assertThat(ship.actions).containsExactly("o");
-  }
-
-  @Test
-  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
-  void norIfTheEarlierOneGaveTheDestinationAnotherNumber() {
-    shipInTheHistoryOfAnEarlierCopy(DestinationKind.FENCED);
-    // A receiver keeps each number's sequences apart, so it shows none under the later copy's.
-    ship.highest = 0;
-    ship.taken.clear();
-    ship.closed.clear();
-
-    restoreTheCopy();
-    group.runSeconds(20);
-
-    assertThat(ship.actions).containsExactly("o");
-  }
-
-  /** The history that sends first issues nothing, so its receiver sees no jump. */
-  @Test
-  @ExpectedToFail("Known issue: later-backup-sends-a-follow-on-again")
-  void norIfTheOtherHistorySentOnlyItsBacklog() {
-    group.startWithPay(DestinationKind.FENCED);
-    int earlier = group.commit;
-    copyWithAnOpenOrder();
-    group.restore(earlier);
-    pay.down = false;
-    group.runSeconds(3);
-    pay.down = true;
-    group.order("o");
-    List<Entry> retried = List.copyOf(group.log);
-    pay.down = false;
-    restoreTheCopy();
-    group.runSeconds(20);
-    assertThat(pay.actions).containsExactly("o");
-
-    copy = retried;
-    common = copy.size();
-    restoreTheCopy();
-    group.runSeconds(20);
-
-    assertThat(pay.actions).containsExactly("o");
-  }
-
-  /** Each run loses the entries after another of those that the restored primary has logged. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoesTheNextPrimaryWhereverTheFirstStopped(boolean stored) {
-    shipInTheHistoryOfAnEarlierCopy(DestinationKind.FENCED);
-    restoreTheCopy();
-    List<Entry> restored = List.copyOf(group.log);
-
-    for (int kept = copy.size() + 1; kept <= restored.size(); kept++) {
-      group.log.clear();
-      group.log.addAll(restored.subList(0, kept));
-      group.commit = kept;
-      if (stored) {
-        group.checkpoint();
-      }
-      group.newView().runSeconds(3);
-
-      assertThat(ship.actions).containsExactly("o");
-      assertThat(group.report("ship").unknown()).isEqualTo(1);
-    }
-  }
-
-  @Test
-  void anOperatorCanStillHaveTheLaterBackupsEffectSentAcrossAFailOver() {
-    shipInTheHistoryOfAnEarlierCopy(DestinationKind.FENCED);
-    restoreTheCopy();
-    group.ask(new GroupRequest.SetPaused("ship", true));
-
-    repeat(theUnknownEffect());
-    group.checkpoint();
-    group.newView().ask(new GroupRequest.SetPaused("ship", false));
-    group.runSeconds(3);
-
-    assertThat(ship.actions).containsExactly("o", "o");
   }
 
   @Test

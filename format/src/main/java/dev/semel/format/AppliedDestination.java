@@ -107,7 +107,7 @@ public final class AppliedDestination {
     return open.toLongArray();
   }
 
-  void set(DestinationRecord next) {
+  public void set(DestinationRecord next) {
     record = next;
   }
 
@@ -176,12 +176,6 @@ public final class AppliedDestination {
     long[] touched = amended.keySet().toLongArray();
     Arrays.sort(touched);
     return touched;
-  }
-
-  /** Whether the entries have closed this effect, which they have touched, or logged its answer. */
-  boolean hasEnded(long sequence) {
-    EffectRow row = unpacked.get(sequence);
-    return row == null || row.progress() instanceof EffectProgress.Answered;
   }
 
   ByteReader.Malformed notOpen(long sequence) {

@@ -1,7 +1,6 @@
 package dev.semel.format;
 
 import dev.semel.base.ByteReader;
-import dev.semel.base.ByteWriter;
 import dev.semel.base.Invariant;
 import dev.semel.format.AppliedDestination.Wanted;
 import dev.semel.format.EntryFormat.Step;
@@ -236,30 +235,6 @@ public final class Applier {
       metadata.destinations.forEach(AppliedDestination::onRestore);
       noteUncertain(entry.commonState());
     }
-  }
-
-  /**
-   * Lists the last sequence that each destination had issued as of {@code op}, for a restore's
-   * entry. The list is empty if the rows are past that op, so that every open effect is uncertain.
-   */
-  public static byte[] summarize(Rows rows, long op, List<Entry> entries) {
-    GroupMetadata metadata = metadataAt(rows, op, entries);
-    List<AppliedDestination> known = metadata.op == op ? metadata.destinations : List.of();
-    ByteWriter out = new ByteWriter();
-    out.list(known, (each, item) -> item.varint(each.sequences().issued()));
-    return out.toArray();
-  }
-
-  /** The metadata as of {@code op}, or the rows' own if they are past it. */
-  static GroupMetadata metadataAt(Rows rows, long op, List<Entry> entries) {
-    GroupMetadata metadata = GroupMetadata.read(rows);
-    for (Entry entry : entries) {
-      if (entry.op() <= op) {
-        // Each entry gets a new applier, so that only one is unpacked at a time.
-        new Applier(rows, metadata).follow(List.of(entry), new PackedEffects(), _ -> true);
-      }
-    }
-    return metadata;
   }
 
   private void noteUncertain(byte[] summary) {

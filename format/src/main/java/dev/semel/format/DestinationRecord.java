@@ -122,12 +122,35 @@ public record DestinationRecord(
         name, kind, keyLifetimeMillis, holds, receiver, calls, restore, stuck, next);
   }
 
-  /** The record once a copy of the log that had issued these sequences has been restored. */
+  /** The record once a log that had issued these sequences has been restored. */
   public DestinationRecord afterRestore(long issued) {
-    // If an earlier restore has not yet been checked against a fenced receiver, nothing has been
-    // sent to it since, so the earlier restore's sequence still applies.
-    boolean unchecked = kind == DestinationKind.FENCED && restore.isPending();
-    return withRestore(restore.begun(unchecked ? restore.through() : issued, calls.address()));
+    return withRestore(restore.begun(issued, calls.address()));
+  }
+
+  /** The history whose name begins the IDs of this destination's effects. */
+  public long history(long presentCluster) {
+    long stored = fields.number(DestinationField.HISTORY);
+    return stored == 0 ? presentCluster : stored - 1;
+  }
+
+  public DestinationRecord withHistory(long history) {
+    return withFields(fields.with(DestinationField.HISTORY, history + 1));
+  }
+
+  /** Whether it only finishes its open effects. New ones go to the name's next number. */
+  public boolean isRetired() {
+    return fields.number(DestinationField.RETIRED) != 0;
+  }
+
+  /** Whether another history may have issued sequences beyond this log's. */
+  public boolean mayLackSequences() {
+    return fields.number(DestinationField.RETIRED) == 2;
+  }
+
+  /** Ends its sequences, in a log that was this cluster's until now. */
+  public DestinationRecord retired(long cluster, boolean hasAllSequences) {
+    long how = hasAllSequences && !mayLackSequences() ? 1 : 2;
+    return withFields(fields.with(DestinationField.RETIRED, how)).withHistory(history(cluster));
   }
 
   void writeTo(ByteWriter out) {

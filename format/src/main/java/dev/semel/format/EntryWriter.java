@@ -129,12 +129,6 @@ public final class EntryWriter {
     steps.bool(excused);
   }
 
-  /** Makes the destination's next sequence the one after {@code sequence}. */
-  public void skipThrough(int destination, long sequence) {
-    begin(Step.SKIP, destination).varint(sequence);
-    issued.set(destination - 1, sequence);
-  }
-
   /** Sets what the entries after this one are compressed with. */
   public void compressWith(BlockCompressor next) {
     if (!Arrays.equals(next.dictionary(), nextCompressor.dictionary())) {

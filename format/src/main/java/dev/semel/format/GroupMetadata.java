@@ -22,7 +22,10 @@ public final class GroupMetadata {
   long clockMillis;
   long watermarkSeconds;
   long lastCommandId;
+
+  /** The last command ID in the copy that a release below feature level 5 last restored. */
   long restoredCommandId;
+
   byte[] dictionary = new byte[0];
   RowHash rowHash = RowHash.UNKEYED;
   int featureLevel = FeatureLevel.BLOCKS;
@@ -35,11 +38,6 @@ public final class GroupMetadata {
   public static GroupMetadata read(Rows rows) {
     Row row = rows.get(RowKey.ofMetadata());
     return decode(row == null ? null : row.value());
-  }
-
-  /** What would be read back after a checkpoint, which forgets what the entries did to effects. */
-  GroupMetadata asStored() {
-    return decode(toChange().value());
   }
 
   static GroupMetadata decode(byte @Nullable [] value) {
@@ -119,14 +117,6 @@ public final class GroupMetadata {
 
   public long lastCommandId() {
     return lastCommandId;
-  }
-
-  /**
-   * The last command ID in the copy that the log was last restored from. It is {@link
-   * CommandId#NONE} only if the log was never restored.
-   */
-  public long restoredCommandId() {
-    return restoredCommandId;
   }
 
   /** Whether a release below feature level 5 has restored the log under the same cluster's name. */

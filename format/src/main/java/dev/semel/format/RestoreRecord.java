@@ -1,21 +1,23 @@
 package dev.semel.format;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * What restores of the log mean for one destination. All but {@code through} needs the fourth
- * feature level.
+ * What restores of the log mean for one destination.
  *
- * @param through the last sequence that the copy had issued, until the effects of the latest
- *     restore have been dealt with; then {@link #NOT_RESTORED}
- * @param address where the copy would have sent those effects; empty if it did not say
- * @param jumped whether the sequences have left behind all that a lost log may have issued
- * @param gaps the sequences that they have jumped over. Another log may own some, so a receiver is
- *     never told that they are closed.
+ * @param through the last sequence that the restored log had issued, until a third party's effects
+ *     are all marked or a receiver is fenced; then {@link #NOT_RESTORED}
+ * @param address where the old history would have sent those effects; empty if its log did not say
+ * @param jumped whether a restore below feature level 5 went on to leave the lost log's sequences
+ *     behind
+ * @param gaps the sequences that such restores jumped over. Another log may own some, so a receiver
+ *     is never told that they are closed.
  */
 public record RestoreRecord(long through, String address, boolean jumped, List<Range> gaps) {
   public static final long NOT_RESTORED = -1;
+
+  /** Every gap is at least this long, and no run of effects that are open together is. */
+  public static final long LEAST_GAP = 1L << 32;
 
   static final RestoreRecord NONE = new RestoreRecord(NOT_RESTORED, "", false, List.of());
 
@@ -38,10 +40,5 @@ public record RestoreRecord(long through, String address, boolean jumped, List<R
 
   public RestoreRecord ended() {
     return new RestoreRecord(NOT_RESTORED, "", jumped, gaps);
-  }
-
-  public RestoreRecord jumpedOver(Range gap) {
-    return new RestoreRecord(
-        through, address, true, Stream.concat(gaps.stream(), Stream.of(gap)).toList());
   }
 }

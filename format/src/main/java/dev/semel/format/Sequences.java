@@ -42,10 +42,11 @@ public final class Sequences {
   }
 
   /**
-   * Passes over the sequences up to this one, which no effect will have, after a restore. If the
-   * receiver has served another restored history, that may have parted from this one anywhere.
+   * Passes over the sequences up to this one, which no effect will have, after a restore below
+   * feature level 5. If the receiver has served another restored history, that may have parted from
+   * this one anywhere.
    */
-  public void skipThrough(long sequence, ReceiverRecord receiver) {
+  void skipThrough(long sequence, ReceiverRecord receiver) {
     if (showsAnotherRestore(receiver)) {
       markUncertainAbove(0);
     }
@@ -57,7 +58,7 @@ public final class Sequences {
     return receiver.highest() - issued >= SIGN_OF_A_JUMP;
   }
 
-  void markUncertainAbove(long sequence) {
+  public void markUncertainAbove(long sequence) {
     if (open == 0) {
       uncertain.clear();
     } else if (sequence < issued) {

@@ -1,39 +1,66 @@
 package dev.semel.outbox;
 
 import dev.semel.format.AppliedDestination;
-import dev.semel.format.CommandId;
+import dev.semel.format.DestinationKind;
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.GroupMetadata;
 import dev.semel.format.Hold;
 import dev.semel.format.Holds;
 import dev.semel.primary.port.Destination;
+import dev.semel.primary.state.DecisionLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /** Compares the destinations that a node declares with those in a group's log. */
 final class DestinationMatching {
   private DestinationMatching() {}
 
-  /** The number that the log gives to a destination of this name and kind, or 0 if none. */
+  /** The number under which the log takes new effects for this name and kind, or 0 if none. */
   static int numberOf(Destination declared, List<AppliedDestination> logged) {
     for (int number = logged.size(); number > 0; number--) {
       DestinationRecord record = logged.get(number - 1).record();
-      if (record.name().equals(declared.name()) && record.kind() == declared.kind()) {
+      if (matches(record, declared) && !record.isRetired()) {
         return number;
       }
     }
     return 0;
   }
 
+  static boolean matches(DestinationRecord record, Destination declared) {
+    return record.name().equals(declared.name()) && record.kind() == declared.kind();
+  }
+
   /**
-   * The first record of a destination. If the log was ever restored, its lost part may have had one
-   * with the same number, so a receiver may know that number's sequences.
+   * The first record of a destination. If the log was restored under its cluster's old name, the
+   * lost part may have used the same number, so the destination's IDs get a name of their own.
    */
-  static DestinationRecord newRecord(Destination declared, GroupMetadata metadata) {
+  static DestinationRecord newRecord(
+      Destination declared, GroupMetadata metadata, RandomGenerator random) {
     DestinationRecord record =
         DestinationRecord.of(declared.name(), declared.kind(), declared.keyLifetime());
-    return metadata.restoredCommandId() == CommandId.NONE ? record : record.afterRestore(0);
+    return metadata.wasRestoredInPlace() ? record.withHistory(random.nextLong(1L << 48)) : record;
+  }
+
+  /**
+   * Retires the destinations whose sequences had yet to jump after such a restore, since the lost
+   * part may have used the next ones. A receiver that was not yet asked may have served any
+   * history, so its open effects become uncertain.
+   */
+  static void retireUnjumped(GroupMetadata metadata, long cluster, DecisionLog log) {
+    for (int number = 1; number <= metadata.destinations().size(); number++) {
+      AppliedDestination logged = metadata.destinations().get(number - 1);
+      DestinationRecord record = logged.record();
+      if (!record.restore().jumped() && !record.isRetired() && record.history(cluster) == cluster) {
+        if (record.kind() == DestinationKind.FENCED && record.restore().isPending()) {
+          logged.sequences().markUncertainAbove(0);
+          log.entry().uncertainAbove(number, 0);
+        }
+        logged.set(record.retired(cluster, /* hasAllSequences= */ false));
+        log.entry().destination(number, logged.record());
+      }
+    }
   }
 
   /**

@@ -16,7 +16,6 @@ import dev.semel.outbox.effect.RetryPolicy;
 import dev.semel.outbox.limit.RateLimiter;
 import dev.semel.primary.report.DestinationReport;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One group's effects for one destination. It moves each effect from stage to stage. A backlog or
@@ -71,26 +70,19 @@ public final class DestinationQueue extends QueueParts {
     return sequences.open() - refusals.size() >= declared.backlogQuota();
   }
 
-  /** Why an effect cannot be emitted for the time being, or null. */
-  public @Nullable String whyNotReady(boolean choosesKey) {
-    return fence != null && fence.mayReuseIds()
-        ? "the cluster was restored, and this group has yet to learn which effects "
-            + name()
-            + " has seen"
-        : null;
-  }
-
-  /** Decides an effect. It is sent once the open entry has committed. */
+  /**
+   * Decides an effect. It is sent once the open entry has committed. A row that comes with
+   * progress, as after a restore, goes on from that.
+   */
   public OpenEffect emit(EffectRow decided) {
     long nowNanos = ports.nanos();
-    jump.beforeIssue();
-    boolean restored = decided.commandId() <= restoredCommandId;
-    EffectRow row = decided;
+    boolean begun = !(decided.progress() instanceof EffectProgress.Plain);
+    EffectRow row = begun ? decided.with(EffectProgress.PLAIN) : decided;
     EffectProgress.Marked mark = null;
     if (fence == null) {
       // A mark in the row itself saves a third party's effect a second entry, and its commit.
-      mark = !restored && driver.maySend(nowNanos) ? dispatcher.markAtOnce(nowNanos) : null;
-      row = decided.withNonce(Nonce.draw(ports.wallMillis(), ports.random()));
+      mark = !begun && driver.maySend(nowNanos) ? dispatcher.markAtOnce(nowNanos) : null;
+      row = row.withNonce(Nonce.draw(ports.wallMillis(), ports.random()));
       row = mark == null ? row : row.with(mark);
     }
     log.entry().emit(number, row);
@@ -99,15 +91,19 @@ public final class DestinationQueue extends QueueParts {
     effect.onEmitted(nowNanos);
     table.add(effect);
     table.counts().emitted++;
-    if (restored) {
-      // The command ran before a restore. The lost part of the log may have run this handler
-      // already, and sent this effect under another ID and key.
-      String why =
-          "it follows an effect that was open in a restored copy, and may have been sent before";
-      progress.amendWithinDecision(effect, row.with(new EffectProgress.Unknown(why)));
+    if (begun) {
+      progress.amendWithinDecision(effect, row.with(decided.progress()));
+      table.recount(effect);
       effect.addDoubt(Doubt.UNANSWERED);
       effect.recent = false;
-      scheduler.park(effect);
+      if (decided.progress() instanceof EffectProgress.Unknown) {
+        scheduler.park(effect);
+      } else {
+        scheduler.backOff(effect, 0);
+        if (fence != null) {
+          fence.onGivenUp(sequence); // It has its answer, so the receiver will never take it.
+        }
+      }
     } else if (mark != null) {
       dispatcher.awaitMark(effect);
     } else {

@@ -13,7 +13,6 @@ import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.ProgressLog;
-import dev.semel.outbox.effect.SequenceJump;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.BacklogTrials;
 import dev.semel.outbox.schedule.EffectReader;
@@ -55,7 +54,7 @@ final class EffectLoader {
   private final Limits limits;
   private final DecisionLog log;
   private final Sequences sequences;
-  private final SequenceJump jump;
+
   private final DestinationState destinationState;
   private final EffectTable table;
   private final EffectReader reader;
@@ -87,7 +86,7 @@ final class EffectLoader {
     limits = parts.limits;
     log = parts.log;
     sequences = parts.sequences;
-    jump = parts.jump;
+
     destinationState = parts.destinationState;
     table = parts.table;
     reader = parts.reader;

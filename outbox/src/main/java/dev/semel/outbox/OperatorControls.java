@@ -4,6 +4,7 @@ import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
 import dev.semel.format.Hold;
 import dev.semel.format.Holds;
+import dev.semel.format.RestoreDoubts;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.effect.DestinationState;
@@ -36,6 +37,7 @@ public final class OperatorControls {
   private final @Nullable FencedProtocol fence;
   private final Dispatcher dispatcher;
   private final TakeOver takeOver;
+  private final RestoreDoubts doubts;
   private final LongToIntFunction timesUncertain;
 
   OperatorControls(QueueParts parts) {
@@ -47,6 +49,7 @@ public final class OperatorControls {
     fence = parts.fence;
     dispatcher = parts.dispatcher;
     takeOver = parts.takeOver;
+    doubts = parts.doubts;
     timesUncertain = parts.timesUncertain;
   }
 
@@ -84,7 +87,7 @@ public final class OperatorControls {
   public void repeat(OpenEffect effect) {
     scheduler.release(effect);
     int restores = fence == null ? 0 : timesUncertain.applyAsInt(effect.sequence);
-    EffectRow repeated = effect.row.repeated();
+    EffectRow repeated = doubts.cleared(effect.row.repeated());
     progress.amend(effect, restores > 0 ? repeated.withNonce(restores) : repeated);
     effect.doubt = Doubt.NONE;
     effect.firstRefusalMillis = 0;

@@ -9,6 +9,7 @@ import dev.semel.format.EffectId;
 import dev.semel.format.GroupMetadata;
 import dev.semel.format.Hold;
 import dev.semel.format.Holds;
+import dev.semel.format.RestoreDoubts;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
@@ -70,6 +71,7 @@ public final class Outbox {
   private @Nullable String[] names = {};
 
   private final ExpiryWatermark watermark;
+  private RestoreDoubts doubts = new RestoreDoubts(List.of());
 
   /** By number, the records that have no queue. */
   private final Map<Integer, DestinationRecord> unusedRecords = new TreeMap<>();
@@ -120,6 +122,10 @@ public final class Outbox {
 
   /** Creates the destination queues, and starts to fence their receivers. */
   public void start(Collection<RateLimiter> declared, GroupMetadata metadata) {
+    if (metadata.wasRestoredInPlace()) {
+      DestinationMatching.retireUnjumped(metadata, group.cluster(), log);
+    }
+    doubts = RestoreDoubts.of(metadata);
     List<AppliedDestination> logged = metadata.destinations();
 
     QueueParts.Common common =
@@ -136,7 +142,7 @@ public final class Outbox {
             clock,
             commands,
             ended,
-            metadata.restoredCommandId(),
+            doubts,
             Math.max(1, declared.size()));
     int lastNumber = logged.size();
     queuesByNumber = new DestinationQueue[1 + logged.size() + declared.size()];
@@ -145,7 +151,8 @@ public final class Outbox {
       int number = DestinationMatching.numberOf(destination, logged);
       AppliedDestination inherited =
           number == 0
-              ? new AppliedDestination(DestinationMatching.newRecord(destination, metadata))
+              ? new AppliedDestination(
+                  DestinationMatching.newRecord(destination, metadata, ports.random()))
               : logged.get(number - 1);
       DestinationQueue queue =
           new DestinationQueue(
@@ -162,7 +169,16 @@ public final class Outbox {
     }
     for (int number = 1; number <= logged.size(); number++) {
       AppliedDestination inherited = logged.get(number - 1);
-      if (needsQueue(inherited) && queuesByNumber[number] == null) {
+      RateLimiter finisher = finisherOf(inherited, declared);
+      if (finisher != null) {
+        DestinationQueue queue =
+            new DestinationQueue(common, gate, finisher, number, inherited, false);
+        long lifetimeMillis =
+            DestinationMatching.keyLifetimeMillis(finisher.destination(), inherited);
+        queue.destinationState.update(
+            queue.destinationState.record().withKeyLifetime(lifetimeMillis));
+        queuesByNumber[number] = queue;
+      } else if (needsQueue(inherited) && queuesByNumber[number] == null) {
         RateLimiter standIn = new RateLimiter(DestinationMatching.standIn(inherited.record()));
 
         queuesByNumber[number] =
@@ -175,9 +191,34 @@ public final class Outbox {
     drivers = Stream.of(queues).map(queue -> queue.driver).toArray(QueueDriver[]::new);
     names =
         Stream.of(queues)
-            .map(queue -> queue.undeclared ? null : queue.name().intern())
+            .map(
+                queue ->
+                    queue.undeclared || queue.destinationState.record().isRetired()
+                        ? null
+                        : queue.name().intern())
             .toArray(String[]::new);
     tick();
+  }
+
+  /**
+   * The settings by which a retired destination is called, while it has effects or owes a fence.
+   */
+  private static @Nullable RateLimiter finisherOf(
+      AppliedDestination logged, Collection<RateLimiter> declared) {
+    DestinationRecord record = logged.record();
+    boolean hasWork = logged.sequences().open() > 0 || record.restore().isPending();
+    return declared.stream()
+        .filter(
+            it ->
+                record.isRetired()
+                    && hasWork
+                    && DestinationMatching.matches(record, it.destination()))
+        .findAny()
+        .orElse(null);
+  }
+
+  public RestoreDoubts doubts() {
+    return doubts;
   }
 
   /**
@@ -211,7 +252,10 @@ public final class Outbox {
     return List.of(queues);
   }
 
-  /** A destination has a second queue if its kind was changed while effects were open. */
+  /**
+   * A destination has a second queue if its kind was changed, or the log restored, while effects
+   * were open.
+   */
   public List<DestinationQueue> queuesNamed(String destination) {
     return Stream.of(queues).filter(queue -> queue.name().equals(destination)).toList();
   }
@@ -240,6 +284,16 @@ public final class Outbox {
         log.entry().destination(unused.getKey(), unused.getValue());
       }
     }
+  }
+
+  /** The ID of an effect, which may be closed, and of an earlier history. */
+  public EffectId effectId(int destination, long sequence) {
+    DestinationQueue queue = queuesByNumber[destination];
+    DestinationRecord record =
+        queue != null
+            ? queue.destinationState.record()
+            : requireNonNull(unusedRecords.get(destination));
+    return new EffectId(record.history(group.cluster()), group.group(), destination, sequence);
   }
 
   public DestinationQueue queueOf(OpenEffect effect) {

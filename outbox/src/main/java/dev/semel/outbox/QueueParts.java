@@ -3,7 +3,9 @@ package dev.semel.outbox;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.AppliedDestination;
+import dev.semel.format.DestinationField;
 import dev.semel.format.DestinationKind;
+import dev.semel.format.RestoreDoubts;
 import dev.semel.format.Sequences;
 import dev.semel.outbox.close.Acknowledgements;
 import dev.semel.outbox.close.KeptRefusals;
@@ -12,7 +14,6 @@ import dev.semel.outbox.effect.EffectTable;
 import dev.semel.outbox.effect.OpenCommands;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.ProgressLog;
-import dev.semel.outbox.effect.SequenceJump;
 import dev.semel.outbox.limit.AddressState;
 import dev.semel.outbox.limit.CallPermits;
 import dev.semel.outbox.limit.MemoryShare;
@@ -30,6 +31,7 @@ import dev.semel.outbox.send.FencedProtocol;
 import dev.semel.outbox.send.TakeOver;
 import dev.semel.outbox.send.ThirdPartyProtocol;
 import dev.semel.outbox.send.UnansweredCalls;
+import dev.semel.primary.port.ArchiveProgress;
 import dev.semel.primary.port.Destination;
 import dev.semel.primary.port.DestinationChannel;
 import dev.semel.primary.port.GroupId;
@@ -65,7 +67,7 @@ public abstract class QueueParts {
       GroupClock clock,
       OpenCommands commands,
       EndedCalls ended,
-      long restoredCommandId,
+      RestoreDoubts doubts,
       int queueCount) {}
 
   final PrimaryPorts ports;
@@ -83,8 +85,7 @@ public abstract class QueueParts {
   final Sequences sequences;
   final long inheritedThrough;
 
-  /** The commands up to this one ran before the log was last restored. */
-  final long restoredCommandId;
+  final RestoreDoubts doubts;
 
   public final DestinationState destinationState;
   public final EffectTable table;
@@ -100,7 +101,7 @@ public abstract class QueueParts {
   final CallPermits permits;
   public final UnansweredCalls unanswered;
   final @Nullable FencedProtocol fence;
-  final SequenceJump jump;
+
   final LongToIntFunction timesUncertain;
   final TakeOver takeOver;
   final CallProtocol protocol;
@@ -118,7 +119,7 @@ public abstract class QueueParts {
     this.memory = common.memory;
     this.log = common.log;
     this.clock = common.clock;
-    this.restoredCommandId = common.restoredCommandId;
+    this.doubts = common.doubts;
     this.undeclared = undeclared;
     this.number = number;
     this.declared = limiter.destination();
@@ -133,10 +134,10 @@ public abstract class QueueParts {
     DestinationChannel channel =
         new DestinationChannel(
             declared,
-            group.cluster(),
+            applied.record().history(group.cluster()),
             group.group(),
             number,
-            primaryLog.view(),
+            primaryLog.view() + applied.record().fields().number(DestinationField.VIEW_LIFT),
             applied.record().receiver().store());
     destinationState = new DestinationState(ports, log, channel, address, applied.record());
 
@@ -151,7 +152,15 @@ public abstract class QueueParts {
     progress = new ProgressLog(log, clock, destinationState);
     refusals = new KeptRefusals(ports, counters, log, destinationState, sequences, share);
     acknowledgements =
-        new Acknowledgements(limits, log, number, sequences, table, progress, refusals);
+        new Acknowledgements(
+            limits,
+            log,
+            number,
+            sequences,
+            table,
+            progress,
+            refusals,
+            ports.archive().use() != ArchiveProgress.Use.NONE);
     scheduler =
         new Scheduler(
             ports,
@@ -165,8 +174,11 @@ public abstract class QueueParts {
             progress,
             acknowledgements,
             this::askAbout);
-    jump = new SequenceJump(ports, log, destinationState, sequences, restoredCommandId);
+
     permits = new CallPermits(limiter, group.group(), group.groupCount(), ports.nanos());
+    if (applied.record().isRetired()) {
+      permits.close(); // The queue for new effects brings the group's part.
+    }
     unanswered = new UnansweredCalls(declared.timeout());
     fence =
         declared.kind() == DestinationKind.FENCED
@@ -174,11 +186,10 @@ public abstract class QueueParts {
                 primaryLog,
                 ports,
                 log,
-                restoredCommandId,
+                doubts,
                 isUncertain,
                 destinationState,
                 sequences,
-                jump,
                 unanswered,
                 () -> scheduler.closedRanges(sequences.issued()))
             : null;

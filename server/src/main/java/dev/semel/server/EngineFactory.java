@@ -12,14 +12,16 @@ import dev.semel.server.destinations.Destinations;
 import dev.semel.server.destinations.Spool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The engine with the node's applications, and the senders that call outside services. None of them
  * depends on the disk, so they are kept when the node takes a new disk identity.
  *
  * @param senders one for each worker loop
+ * @param startProbes begins to probe the destinations. It may be run again.
  */
-record EngineFactory(Engine engine, List<Sender> senders) {
+record EngineFactory(Engine engine, List<Sender> senders, Runnable startProbes) {
   static EngineFactory open(
       NodeOptions options, Budget budget, Threads threads, Ports ports, Bars bars) {
     ClusterFile file = options.file();
@@ -38,10 +40,16 @@ record EngineFactory(Engine engine, List<Sender> senders) {
         threads.loops().stream()
             .map(loop -> ports.sender(destinations.sender(loop, spool), loop))
             .toList();
-    destinations.watch(
-        threads.bulk(),
-        (name, address, served) ->
-            engine.onProbe(name, address, ports.reaches(name, served), System.nanoTime()));
-    return new EngineFactory(engine, senders);
+    AtomicBoolean probing = new AtomicBoolean();
+    Runnable startProbes =
+        () -> {
+          if (!probing.getAndSet(true)) {
+            destinations.watch(
+                threads.bulk(),
+                (name, address, served) ->
+                    engine.onProbe(name, address, ports.reaches(name, served), System.nanoTime()));
+          }
+        };
+    return new EngineFactory(engine, senders, startProbes);
   }
 }

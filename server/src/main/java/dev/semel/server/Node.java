@@ -34,6 +34,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -79,6 +80,7 @@ public final class Node {
   private final BarKeeper barKeeper;
   private final StatusReporter reporter;
   private final Monitor monitor;
+  private final Runnable startProbes;
   private final HostAccess hostAccess = new HostAccess();
   private volatile boolean stopping;
 
@@ -96,6 +98,11 @@ public final class Node {
     ArchivePorts archive =
         ArchiveSetup.portsFor(options.file(), engineFactory.engine().destinations());
     folder = DataFolder.open(options.data());
+    if (Files.exists(folder.unfinishedRestore())) {
+      throw new BadSetting(
+          "the restore into " + folder + " has not finished; run the same `semel restore` again");
+    }
+    startProbes = engineFactory.startProbes();
     startedBlank = folder.isBlank();
     network = new PeerNetwork(self, listed, threads.channels(), tls, hostAccess);
     SecureRandom random = new SecureRandom();
@@ -321,6 +328,9 @@ public final class Node {
       ClusterMap local = map.seenFrom(self, listed);
       localMap = local;
       barKeeper.follow(local);
+      if (!map.drill()) {
+        startProbes.run();
+      }
       network.follow(map);
       supervisor.follow(map);
     }

@@ -8,7 +8,6 @@ import dev.semel.format.CommandId;
 import dev.semel.format.EffectId;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
-import dev.semel.primary.port.GroupId;
 import dev.semel.primary.port.Limits;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.report.Counters;
@@ -38,7 +37,6 @@ final class Commands {
   /** A client that waits for effects waits far longer than one that waits for a commit. */
   private static final int SETTLEMENTS_PER_WAITING_REQUEST = 8;
 
-  private final GroupId group;
   private final PrimaryLog primaryLog;
   private final PrimaryPorts ports;
   private final Limits limits;
@@ -54,7 +52,6 @@ final class Commands {
   private long count;
 
   Commands(
-      GroupId group,
       PrimaryLog primaryLog,
       PrimaryPorts ports,
       Limits limits,
@@ -67,7 +64,7 @@ final class Commands {
       SettlementWaits settlements,
       Answers answers,
       HandlerFailures failures) {
-    this.group = group;
+
     this.primaryLog = primaryLog;
     this.ports = ports;
     this.limits = limits;
@@ -141,7 +138,7 @@ final class Commands {
         }
       }
       if (idempotencyRecord != null) {
-        repeat(IdempotencyRecord.decode(idempotencyRecord, group));
+        repeat(IdempotencyRecord.decode(idempotencyRecord, outbox::effectId));
         return;
       }
       // Only now, since the command may have run under a jar that this node does not have.
@@ -194,7 +191,7 @@ final class Commands {
         case HandlerRun.Returned(byte[] reply) -> {
           long commandId = run.hasEffects() ? clock.nextCommandId() : CommandId.NONE;
           List<EffectId> ids = new ArrayList<>();
-          run.commit(commandId).forEach(effect -> ids.add(effect.id()));
+          run.commit(commandId, null).forEach(effect -> ids.add(effect.id()));
           decide(recordRef, commandId, OK, ids, reply);
         }
       }

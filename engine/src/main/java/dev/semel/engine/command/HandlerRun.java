@@ -11,6 +11,7 @@ import dev.semel.format.AppKey;
 import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
+import dev.semel.format.LedgerCall;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
 import dev.semel.outbox.effect.OpenEffect;
@@ -51,6 +52,14 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** What a primary's runs read from and decide into. */
   record Factory(
       DecisionLog log, GroupClock clock, PendingState pending, Outbox outbox, Turn turn) {
+    /** Null unless a history that a restore left behind may have handled this effect too. */
+    @Nullable FollowOns followOnsOf(EffectRow effect) {
+      return outbox.doubts().covers(effect.commandId())
+          ? new FollowOns(
+              outbox.doubts(), clock, pending, effect, pending.find(LedgerCall.rowKey(effect)))
+          : null;
+    }
+
     /** A null {@code allowedDestinations} allows all. */
     HandlerRun begin(
         AppKey appKey,
@@ -86,7 +95,6 @@ final class HandlerRun extends WriteSet<RowRef> {
   private int rowsReadInPlace;
   private boolean wasAbandoned;
   private @Nullable RuntimeException storeFailure;
-  private @Nullable String whyNotReady;
 
   /** The size of the stored values of the records that it has used. */
   private long loadedBytes;
@@ -131,9 +139,7 @@ final class HandlerRun extends WriteSet<RowRef> {
     for (Touched<RowRef> record : records()) {
       primary.outbox.watermark().onRead(appKey, record.name(), record.row().bucket());
     }
-    return end instanceof Returned && whyNotReady != null
-        ? new Threw(new NotReady(whyNotReady))
-        : end;
+    return end;
   }
 
   /** The rows that this run has touched, after some others. */
@@ -169,7 +175,7 @@ final class HandlerRun extends WriteSet<RowRef> {
    * Adds the writes and effects to the open entry, and returns the effects. It may seal that entry
    * first, so nothing that must commit with them may have been added yet.
    */
-  List<OpenEffect> commit(long commandId) {
+  List<OpenEffect> commit(long commandId, @Nullable FollowOns followOns) {
     boolean continues = false;
     for (Emitted effect : emitted()) {
       continues |= effect.intent().hasHandler();
@@ -197,8 +203,8 @@ final class HandlerRun extends WriteSet<RowRef> {
     List<OpenEffect> effects = new ArrayList<>(emitted().size());
     for (Emitted effect : emitted()) {
       DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(effect.destination()));
-      effects.add(
-          queue.emit(new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)));
+      EffectRow row = new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN);
+      effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
       effects.getLast().rowHashes = rowHashes;
       primary.outbox.watermark().onEmitted(effects.getLast().row);
     }
@@ -287,9 +293,6 @@ final class HandlerRun extends WriteSet<RowRef> {
       throw new MalformedInput(
           "an effect's idempotency key has %s characters, and the key-length of %s is %s"
               .formatted(chosenKey.length(), destination, keyLength));
-    }
-    if (whyNotReady == null) {
-      whyNotReady = queue.whyNotReady(choosesKey);
     }
   }
 

@@ -68,7 +68,6 @@ public final class HandlerRunner {
         new Answers(group.group(), primaryLog.view(), limits, counters, memory, log, settlements);
     commands =
         new Commands(
-            group,
             primaryLog,
             ports,
             limits,

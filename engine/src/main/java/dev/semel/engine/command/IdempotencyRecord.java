@@ -1,24 +1,31 @@
 package dev.semel.engine.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import dev.semel.format.CommandId;
 import dev.semel.format.EffectId;
-import dev.semel.primary.port.GroupId;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 
 /**
  * A command's answer, kept under its idempotency key.
  *
  * @param fingerprint of the command's name and body
  */
-record IdempotencyRecord(
+public record IdempotencyRecord(
     Fingerprint fingerprint,
     long op,
     long commandId,
     int status,
     List<EffectId> effects,
     byte[] body) {
+  private static final byte[] DROPPED =
+      "{\"detail\":\"a restore to an earlier time dropped this command, whose effects may have acted\"}"
+          .getBytes(UTF_8);
+
   byte[] encode() {
     ByteWriter out = new ByteWriter(56 + 8 * effects.size() + body.length);
     out.int64(fingerprint.first()).varint(op).varint(commandId);
@@ -29,14 +36,20 @@ record IdempotencyRecord(
     return out.toArray();
   }
 
-  static IdempotencyRecord decode(byte[] value, GroupId group) {
+  /** The record that refuses the retry of a command which a restore has dropped. */
+  public static byte[] asDropped(byte[] value) {
+    Fingerprint fingerprint =
+        decode(value, (number, sequence) -> new EffectId(0, 0, number, sequence)).fingerprint;
+    return new IdempotencyRecord(fingerprint, 0, CommandId.NONE, 409, List.of(), DROPPED).encode();
+  }
+
+  /** {@code ids} makes an effect's ID from its destination and sequence. */
+  static IdempotencyRecord decode(byte[] value, BiFunction<Integer, Long, EffectId> ids) {
     ByteReader in = new ByteReader(value);
     long first = in.int64();
     long op = in.varint();
     long commandId = in.varint();
-    List<EffectId> effects =
-        in.list(
-            item -> new EffectId(group.cluster(), group.group(), item.varint32(), item.varint()));
+    List<EffectId> effects = in.list(item -> ids.apply(item.varint32(), item.varint()));
     int status = in.varint32();
     byte[] body = in.bytes();
     OptionalLong second = in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty();

@@ -116,15 +116,21 @@ final class Outcomes {
       fail(effect, new IllegalStateException("this node has no such outcome handler"));
       return;
     }
+    FollowOns followOns = runs.followOnsOf(row);
+    List<RowRef> ledger = followOns == null ? List.of() : List.of(followOns.ledger());
+    if (followOns != null && !followOns.ledger().isLoaded()) {
+      pending.whenLoaded(followOns.ledger(), ledger, () -> resume(effect, restarts), null);
+      return;
+    }
     HandlerRun run =
         runs.begin(row.appKey(), WriteSet.NO_INPUT, Handlers.OUTCOME_DESTINATIONS, restarts);
     switch (run.run(handler, cause -> fail(effect, cause))) {
       case HandlerRun.NeedsRow(RowRef ref) ->
-          pending.whenLoaded(ref, run.rowsWith(List.of()), () -> resume(effect, restarts), null);
+          pending.whenLoaded(ref, run.rowsWith(ledger), () -> resume(effect, restarts), null);
       case HandlerRun.Threw(Throwable cause) -> fail(effect, cause);
       case HandlerRun.Refused(var refusal, _) -> fail(effect, refusal);
       case HandlerRun.Returned _ -> {
-        List<OpenEffect> next = run.commit(row.commandId());
+        List<OpenEffect> next = run.commit(row.commandId(), followOns);
         DestinationQueue queue = outbox.queueOf(effect);
         if (queue.isDraining()) {
           next.forEach(each -> queue.feeds(outbox.queueOf(each)));

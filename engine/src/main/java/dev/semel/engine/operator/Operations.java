@@ -303,21 +303,31 @@ public final class Operations {
   }
 
   private void clearAlarm(GroupRequest.ClearAlarm request, Consumer<GroupReply> then) {
-    DestinationQueue queue = outbox.queue(request.destination());
-    if (queue == null) {
+    List<DestinationQueue> queues = outbox.queuesNamed(request.destination());
+    List<DestinationQueue> halted =
+        queues.stream().filter(it -> !it.undeclared && !alarmOf(it).isEmpty()).toList();
+    List<DestinationQueue> named =
+        halted.stream()
+            .filter(it -> !request.alarm().isBlank() && alarmOf(it).startsWith(request.alarm()))
+            .toList();
+    if (queues.isEmpty()) {
       then.accept(noDestination(request.destination()));
-      return;
-    }
-    String alarm = queue.destinationState.record().alarm();
-    if (alarm.isEmpty()) {
+    } else if (halted.isEmpty()) {
       log.await(Waiter.ofRead(effects(List.of()), then));
-    } else if (request.alarm().isBlank() || !alarm.startsWith(request.alarm())) {
-      GroupReply other = new GroupReply.Failure(Problem.CONFLICT, "the alarm is another: " + alarm);
+    } else if (named.isEmpty()) {
+      GroupReply other =
+          new GroupReply.Failure(
+              Problem.CONFLICT, "the alarm is another: " + alarmOf(halted.getFirst()));
       log.await(Waiter.ofRead(other, then));
     } else {
-      queue.controls.clearAlarm();
-      decided("cleared the alarm of " + queue.name() + ": " + alarm, List.of(), then);
+      String alarm = alarmOf(named.getFirst());
+      named.forEach(queue -> queue.controls.clearAlarm());
+      decided("cleared the alarm of " + request.destination() + ": " + alarm, List.of(), then);
     }
+  }
+
+  private static String alarmOf(DestinationQueue queue) {
+    return queue.destinationState.record().alarm();
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.semel.engine.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.semel.primary.port.GroupId;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.zip.CRC32;
@@ -39,7 +38,7 @@ class FingerprintTest {
 
   private static Fingerprint stored(Fingerprint fingerprint) {
     byte[] row = new IdempotencyRecord(fingerprint, 1, 0, 200, List.of(), BODY).encode();
-    return IdempotencyRecord.decode(row, new GroupId(1, 0, 1)).fingerprint();
+    return IdempotencyRecord.decode(row, (_, _) -> null).fingerprint();
   }
 
   private static long crcs(byte[] body) {

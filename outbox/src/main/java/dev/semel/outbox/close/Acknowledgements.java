@@ -42,6 +42,9 @@ public final class Acknowledgements {
   private final int number;
   private final int mostHandling;
 
+  /** Whether the log is archived, so that a restore to an earlier time may need each answer. */
+  private final boolean logsAnswers;
+
   /** The effects that the primary has not taken yet. */
   private final ArrayDeque<OpenEffect> answered = new ArrayDeque<>();
 
@@ -66,7 +69,9 @@ public final class Acknowledgements {
       Sequences sequences,
       EffectTable table,
       ProgressLog progress,
-      KeptRefusals refusals) {
+      KeptRefusals refusals,
+      boolean logsAnswers) {
+    this.logsAnswers = logsAnswers;
     this.log = log;
 
     this.number = number;
@@ -157,7 +162,11 @@ public final class Acknowledgements {
     effect.moveTo(Stage.CLOSED);
     table.counts().closed++;
     if (answer.succeeded() || effect.hasHandler) {
-      log.entry().close(number, effect.sequence);
+      if (effect.hasHandler && logsAnswers && !effect.isAnswered()) {
+        log.entry().close(number, effect.sequence, answer);
+      } else {
+        log.entry().close(number, effect.sequence);
+      }
       sequences.close(effect.sequence);
     } else {
       refusals.keep(effect, answer.status());

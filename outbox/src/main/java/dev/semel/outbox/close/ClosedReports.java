@@ -1,9 +1,9 @@
 package dev.semel.outbox.close;
 
 import dev.semel.format.Range;
+import dev.semel.format.RestoreRecord;
 import dev.semel.format.SequenceSet;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.SequenceJump;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
@@ -91,7 +91,7 @@ public final class ClosedReports {
     // At the third feature level, only its length tells that an excused range is a restore's gap.
     List<Range> givenUp =
         excused.within(closed).stream()
-            .filter(range -> range.size() < SequenceJump.LEAST_GAP)
+            .filter(range -> range.size() < RestoreRecord.LEAST_GAP)
             .toList();
     send(givenUp, /* accepted= */ false, replies);
     closed = List.of();

@@ -1,5 +1,6 @@
 package dev.semel.outbox.effect;
 
+import dev.semel.format.DestinationField;
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.DestinationRecord.Stuck;
 import dev.semel.format.Hold;
@@ -23,11 +24,17 @@ public final class DestinationState {
     CLOSED
   }
 
+  private static final long VIEWS_AN_EPOCH = 1L << Integer.SIZE;
+
   private final PrimaryPorts ports;
   private final DecisionLog log;
   private final AddressState address;
   private DestinationRecord record;
   private long recordOp;
+
+  /** No call shows a lifted view until this op has committed, so later views are lifted too. */
+  private long liftOp;
+
   private DestinationChannel channel;
 
   private String lastError = "";
@@ -70,14 +77,7 @@ public final class DestinationState {
     recordOp = log.tipOp();
     record = next;
     if (!next.receiver().store().equals(channel.store())) {
-      channel =
-          new DestinationChannel(
-              channel.destination(),
-              channel.cluster(),
-              channel.group(),
-              channel.number(),
-              channel.view(),
-              next.receiver().store());
+      channel = channel.with(channel.view(), next.receiver().store());
     }
   }
 
@@ -145,15 +145,33 @@ public final class DestinationState {
         lastError = failed.why();
         address.onFailure(ports.nanos());
       }
-      case Result.StaleView stale -> {
-        lastError = "the receiver knows the later view " + stale.knownView();
-      }
+      case Result.StaleView stale -> onStaleView(stale.knownView());
       case Result.Alarm alarm -> {
         lastError = alarm.why();
         halt(lastError);
       }
     }
     return lastError;
+  }
+
+  /**
+   * Usually a later view of this log has fenced the receiver, and then nothing that this view logs
+   * can commit. So a lift commits only if the fence is another history's.
+   */
+  private void onStaleView(long knownView) {
+    lastError = "the receiver knows the later view " + knownView;
+    long behind = knownView - channel.view();
+    if (behind <= 0) {
+      return; // The call was made before the views were lifted.
+    }
+    if (record.restore().isPending() && knownView < Long.MAX_VALUE / 2) {
+      // Whole epochs give the same lift to all destinations that share a receiver.
+      long rise = Math.ceilDiv(behind, VIEWS_AN_EPOCH) * VIEWS_AN_EPOCH;
+      long lift = record.fields().number(DestinationField.VIEW_LIFT) + rise;
+      update(record.withFields(record.fields().with(DestinationField.VIEW_LIFT, lift)));
+      liftOp = recordOp;
+      channel = channel.with(channel.view() + rise, channel.store());
+    }
   }
 
   /** Records a failed control call. None of its kind is made for as long as its reply asks. */
@@ -167,7 +185,7 @@ public final class DestinationState {
 
   public boolean allows(ControlCall call, long nowNanos) {
     Long dueNanos = controlDueNanos.get(call);
-    return dueNanos == null || nowNanos - dueNanos >= 0;
+    return (dueNanos == null || nowNanos - dueNanos >= 0) && log.isCommitted(liftOp);
   }
 
   /** Ends those waits, because an operator wants calls made now. */

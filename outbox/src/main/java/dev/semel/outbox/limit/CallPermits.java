@@ -29,6 +29,7 @@ public final class CallPermits {
 
   private int grantedCalls;
   private long grantNanos;
+  private boolean closed;
 
   public CallPermits(RateLimiter limiter, int group, int groupCount, long nowNanos) {
     this.limiter = limiter;
@@ -113,8 +114,10 @@ public final class CallPermits {
     }
   }
 
+  /** Takes the group's part of the rate limit out of the node's pool. Permits can still be had. */
   public void close() {
-    limiter.addGroups(-1);
+    limiter.addGroups(closed ? 0 : -1);
+    closed = true;
   }
 
   private boolean withinRateLimit(int queued, long nowNanos) {

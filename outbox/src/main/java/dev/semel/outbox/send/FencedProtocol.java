@@ -3,6 +3,7 @@ package dev.semel.outbox.send;
 import dev.semel.format.DestinationRecord;
 import dev.semel.format.EffectProgress;
 import dev.semel.format.Range;
+import dev.semel.format.RestoreDoubts;
 import dev.semel.format.Sequences;
 import dev.semel.outbox.close.ClosedReports;
 import dev.semel.outbox.effect.DestinationState;
@@ -10,7 +11,6 @@ import dev.semel.outbox.effect.DestinationState.ControlCall;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Doubt;
 import dev.semel.outbox.effect.RetryPolicy;
-import dev.semel.outbox.effect.SequenceJump;
 import dev.semel.primary.port.EffectCall;
 import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
@@ -43,7 +43,7 @@ public final class FencedProtocol implements CallProtocol {
   private final DestinationState destinationState;
   private final RestoreCheck restoreCheck;
   private final UnansweredCalls unanswered;
-  private final long restoredCommandId;
+  private final RestoreDoubts doubts;
   private final LongPredicate isUncertain;
 
   /** The longest that the receiver may work on a call that it took from an earlier view. */
@@ -73,19 +73,18 @@ public final class FencedProtocol implements CallProtocol {
       PrimaryLog primaryLog,
       PrimaryPorts ports,
       DecisionLog log,
-      long restoredCommandId,
+      RestoreDoubts doubts,
       LongPredicate isUncertain,
       DestinationState destinationState,
       Sequences sequences,
-      SequenceJump jump,
       UnansweredCalls unanswered,
       Supplier<List<Range>> closedRanges) {
     this.ports = ports;
     this.log = log;
     this.destinationState = destinationState;
-    this.restoreCheck = new RestoreCheck(ports, log, destinationState, sequences, jump);
+    this.restoreCheck = new RestoreCheck(log, destinationState, sequences);
     this.unanswered = unanswered;
-    this.restoredCommandId = restoredCommandId;
+    this.doubts = doubts;
     this.isUncertain = isUncertain;
     DestinationRecord record = destinationState.record();
     this.earlierTimeoutNanos =
@@ -116,11 +115,6 @@ public final class FencedProtocol implements CallProtocol {
   /** Whether no call of an earlier view can be taken any more. */
   public boolean rejectsEarlierViews(long nowNanos) {
     return earlierViewsFenced || lease.haveAllEnded(nowNanos);
-  }
-
-  /** Whether a new effect could get an ID that the receiver has seen, because of a restore. */
-  public boolean mayReuseIds() {
-    return restoreCheck.isLogRestored();
   }
 
   /** An operator closes this effect, which the receiver may never have taken. */
@@ -262,7 +256,7 @@ public final class FencedProtocol implements CallProtocol {
       case Result.Closed _ -> {
         saidClosed.removeLong(effect.sequence);
         // After a restore it is no surprise: the lost part of the log has closed the effect.
-        if (effect.row.commandId() > restoredCommandId) {
+        if (!doubts.covers(effect.row.commandId())) {
           destinationState.halt("the receiver says that an open effect is closed: " + effect);
         }
         return new Unknown(

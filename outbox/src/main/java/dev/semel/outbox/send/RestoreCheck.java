@@ -4,8 +4,6 @@ import dev.semel.format.Range;
 import dev.semel.format.ReceiverRecord;
 import dev.semel.format.Sequences;
 import dev.semel.outbox.effect.DestinationState;
-import dev.semel.outbox.effect.SequenceJump;
-import dev.semel.primary.port.PrimaryPorts;
 import dev.semel.primary.port.Result;
 import dev.semel.primary.state.DecisionLog;
 import java.util.Map;
@@ -14,12 +12,10 @@ import java.util.TreeMap;
 
 /**
  * Checks that a fenced receiver's store and this log still belong together. A receiver that shows
- * less than it has shown before was restored, which halts the destination. A log that was restored
- * goes on above the sequences that the receiver has seen.
+ * less than it has shown before was restored, which halts the destination. One that shows more than
+ * the log has issued proves that the log went back.
  */
 final class RestoreCheck {
-  /** A receiver that shows more is broken, and the IDs above it would soon be too long. */
-  private static final long HIGHEST_TO_SKIP = 1L << 52;
 
   /**
    * What was known when a control call began. What is learnt while the call is under way may be
@@ -27,11 +23,9 @@ final class RestoreCheck {
    */
   record Known(long highest, long reservations, long inProgressAnswers) {}
 
-  private final PrimaryPorts ports;
   private final DecisionLog log;
   private final DestinationState destinationState;
   private final Sequences sequences;
-  private final SequenceJump jump;
 
   // The most that the receiver's present store has shown.
   private long highest;
@@ -47,17 +41,12 @@ final class RestoreCheck {
   private long inProgressAnswers;
   private long inProgressLogged;
 
-  RestoreCheck(
-      PrimaryPorts ports,
-      DecisionLog log,
-      DestinationState destinationState,
-      Sequences sequences,
-      SequenceJump jump) {
-    this.ports = ports;
+  RestoreCheck(DecisionLog log, DestinationState destinationState, Sequences sequences) {
+
     this.log = log;
     this.destinationState = destinationState;
     this.sequences = sequences;
-    this.jump = jump;
+
     this.highest = receiver().highest();
     this.reservations = receiver().reservations();
     this.reservationsAtControl = reservations;
@@ -132,8 +121,8 @@ final class RestoreCheck {
     return inProgressAnswers > inProgressLogged || isLogRestored();
   }
 
-  /** Whether the log is a restored copy whose next sequences the receiver may have seen already. */
-  boolean isLogRestored() {
+  /** Whether the log was restored, and the receiver has yet to confirm the new history's fence. */
+  private boolean isLogRestored() {
     return destinationState.record().restore().isPending();
   }
 
@@ -180,7 +169,7 @@ final class RestoreCheck {
       logIfRisen();
     }
     if (isLogRestored()) {
-      goOnAbove(reply.highestSequence());
+      destinationState.endRestore();
     }
     return isLatest;
   }
@@ -193,10 +182,12 @@ final class RestoreCheck {
     // meanwhile.
     if (!store.isEmpty() && !store.equals(reply.store())) {
       return Result.Alarm.OTHER_STORE.why();
-    } else if (shown > highestExplained()) {
+    } else if (shown > sequences.issued() && !destinationState.record().mayLackSequences()) {
       return "the receiver has taken effects that this group does not know of, up to sequence "
           + shown
-          + "; declare the destination under a new name, which gives its effects new IDs";
+          + (destinationState.record().isRetired()
+              ? "; the archive was incomplete, so restore this cluster again with --incomplete"
+              : "; restore this cluster with --incomplete, or declare the destination under a new name");
     } else if (shown < Math.min(known.highest(), acknowledged())) {
       return "the receiver has lost effects that it took: its highest sequence is "
           + shown
@@ -209,32 +200,6 @@ final class RestoreCheck {
           + known.reservations();
     }
     return "";
-  }
-
-  /** The highest sequence that the receiver can have taken with no ID standing for two effects. */
-  private long highestExplained() {
-    long restoredThrough = destinationState.record().restore().through();
-    if (!isLogRestored()) {
-      return sequences.issued();
-    }
-    // A release at the second feature level issues sequences before it has asked the receiver.
-    return sequences.issued() > restoredThrough ? restoredThrough : HIGHEST_TO_SKIP;
-  }
-
-  /** Ends a restore, and skips the sequences that the lost log may have issued. */
-  private void goOnAbove(long shown) {
-    Range lost = new Range(sequences.issued() + 1, shown);
-    jump.jumpAbove(shown);
-    if (lost.size() > 0) {
-      ports.warn(
-          "the restored log lacks the effects from %s to %s, which %s may have taken"
-              .formatted(
-                  destinationState.channel().effectId(lost.first()),
-                  destinationState.channel().effectId(lost.last()),
-                  destinationState.record().name()),
-          null);
-    }
-    destinationState.endRestore();
   }
 
   private void logReceiver(String store, long forgivenThrough) {

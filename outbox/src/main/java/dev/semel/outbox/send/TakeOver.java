@@ -2,13 +2,13 @@ package dev.semel.outbox.send;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.format.RestoreRecord;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.DestinationState.ControlCall;
 import dev.semel.outbox.effect.OpenEffect;
 import dev.semel.outbox.effect.OpenEffect.Stage;
 import dev.semel.outbox.effect.RetryPolicy;
-import dev.semel.outbox.effect.SequenceJump;
 import dev.semel.outbox.limit.MemoryShare;
 import dev.semel.outbox.schedule.Scheduler;
 import dev.semel.primary.port.PrimaryPorts;
@@ -116,7 +116,7 @@ public final class TakeOver {
       // No question spans a jump, since a receiver may look at each sequence that it is asked for.
       if (to == effects.size()
           || to - from == PAGE
-          || effects.get(to).sequence - effects.get(from).sequence >= SequenceJump.LEAST_GAP) {
+          || effects.get(to).sequence - effects.get(from).sequence >= RestoreRecord.LEAST_GAP) {
         // Later pages are asked about first. The newest effects are the most likely to be unsent,
         // and a receiver may take seconds to answer each question.
         questions.add(place, new Question(effects.subList(from, to), again, 0, ports.nanos()));
@@ -226,9 +226,7 @@ public final class TakeOver {
       int doubts = timesUncertain.applyAsInt(effect.sequence);
       if (effect.stage() != Stage.CHECKING) {
         count(question.again(), -1); // An operator has given it up.
-      } else if (!effect.row.isRepeatedSince(doubts)) {
-        count(question.again(), -1); // It was loaded before the fence's reply made it uncertain.
-        scheduler.makeUnknown(effect, UNCERTAIN);
+
       } else if (!isTaken) {
         count(question.again(), -1);
         scheduler.queueInherited(effect);

@@ -18,6 +18,10 @@ public record DestinationChannel(
     return destination.addresses().get(group % destination.addresses().size());
   }
 
+  public DestinationChannel with(long nextView, String nextStore) {
+    return new DestinationChannel(destination, cluster, group, number, nextView, nextStore);
+  }
+
   public EffectId effectId(long sequence) {
     return new EffectId(cluster, group, number, sequence);
   }

@@ -172,10 +172,26 @@ public final class DataFolder implements Closeable {
       return OptionalLong.empty();
     }
     long disk = random.nextLong();
+    offerDisk(node, disk);
+    return OptionalLong.of(disk);
+  }
+
+  public void offerDisk(int node, long disk) throws IOException {
     Folders.replace(
         root.resolve(OFFER),
         ChecksummedFile.wrap(OFFER_FORMAT, out -> out.varint(node).int64(disk)));
-    return OptionalLong.of(disk);
+  }
+
+  /** A file that exists from the start of {@code semel restore} until the folder is whole. */
+  public Path unfinishedRestore() {
+    return root.resolve("restoring");
+  }
+
+  /** Deletes what an interrupted restore has built. */
+  public void deleteCurrent() throws IOException {
+    if (Files.exists(root.resolve(CURRENT))) {
+      Folders.delete(root.resolve(CURRENT));
+    }
   }
 
   /** Once a log has had the offered identity, no blank log may get it again. */

@@ -76,19 +76,6 @@ public record Entry(long op, long view, long previousView, long hash, Kind kind,
   }
 
   /**
-   * The first entry of a view that an operator has let go on from copies.
-   *
-   * @param commonState see {@link #commonState}
-   */
-  public static Entry viewStartAfterRestore(
-      long op, long view, long previousView, byte[] commonState) {
-    byte[] body = new byte[1 + commonState.length];
-    body[0] = FOLLOWS_RESTORE;
-    System.arraycopy(commonState, 0, body, 1, commonState.length);
-    return new Entry(op, view, previousView, Kind.VIEW_START, body);
-  }
-
-  /**
    * For an entry that follows a restore, the host's summary of the last state that the lost history
    * is sure to have had too. It is empty if that is the state just before this entry.
    */

@@ -1,0 +1,171 @@
+package dev.semel.cli;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.store.FolderStore;
+import dev.semel.backup.store.Vault;
+import dev.semel.cli.terminal.Output;
+import dev.semel.server.config.BackupSettings;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.restore.FolderRestore;
+import dev.semel.server.restore.Planner;
+import dev.semel.server.restore.RestoreRequest;
+import dev.semel.server.restore.RestoreRequest.Trust;
+import dev.semel.server.settings.BadSetting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restore",
+    description = {
+      "Builds one node's data folder from the archive, for a new cluster.",
+      "Run it with the same options for every node of the cluster file, and then start them.",
+      "Without --take-over it is a drill: the new cluster calls nobody and archives nothing.",
+      "If it is interrupted, run it again."
+    })
+final class RestoreCommand implements Callable<Integer> {
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .appendPattern("['T'][ ]")
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .appendPattern("[ ][XXX][X][VV]")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  @Mixin private ConfigOption config;
+  @Mixin private Output output;
+
+  @Option(
+      names = "--id",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "The node's number in the cluster file.")
+  private int id;
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "An empty folder.")
+  private Path data;
+
+  @Option(
+      names = "--take-over",
+      description = "Shut the old cluster out for good, so that the new one can take its place.")
+  private boolean takeOver;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "Go back to this time, such as 2027-01-08T14:30:00Z, and drop later commands.")
+  private @Nullable String at;
+
+  @Option(
+      names = "--history",
+      paramLabel = "NAME",
+      description = "Restore the cluster of this name, and not the one that ran last or at TIME.")
+  private @Nullable String history;
+
+  @Option(
+      names = "--incomplete",
+      description = "The old cluster was detached from the archive, and may have acted since.")
+  private boolean incomplete;
+
+  @Option(
+      names = "--moved",
+      description = "The archive is no copy, although it is not where it was written.")
+  private boolean moved;
+
+  @Option(
+      names = "--afresh",
+      description =
+          "Give up a restore that still awaits this node. Use it for the first node only.")
+  private boolean afresh;
+
+  @Option(
+      names = "--plans",
+      paramLabel = "DIR",
+      description = "For a drill from a read-only archive: a folder that all its machines share.")
+  private @Nullable Path plans;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile file = config.read();
+    BackupSettings backup = file.backup();
+    if (backup == null) {
+      throw new BadSetting("the cluster file has no [backup] table to name the archive");
+    } else if (takeOver && plans != null) {
+      throw new BadSetting("--plans is for a drill; a take-over must write to the archive");
+    }
+    RestoreRequest request =
+        new RestoreRequest(
+            file.nodes().stream().sorted(Comparator.comparingInt(NodeEntry::id)).toList(),
+            takeOver,
+            history == null ? null : history.strip().toLowerCase(Locale.ROOT),
+            at == null ? null : millisOf(at),
+            incomplete ? Trust.INCOMPLETE : moved ? Trust.MOVED : Trust.AS_FOUND,
+            backup.effectsWait(),
+            file.limits().idempotencyRetention().toSeconds());
+    Archive archive = backup.open();
+    Vault vault = plans == null ? archive.vault() : archive.vault().on(new FolderStore(plans));
+    Planner planner = new Planner(archive, backup.url(), vault, request);
+    FolderRestore.Result result =
+        new FolderRestore(archive, planner, file.node(id).id(), output::progress).run(data, afresh);
+    output.result(result, describe(result));
+    return 0;
+  }
+
+  /** A time needs its zone, since the machines of one restore may have different ones. */
+  static long millisOf(String text) {
+    try {
+      return ZonedDateTime.parse(text.strip(), TIME).toInstant().toEpochMilli();
+    } catch (DateTimeParseException e) {
+      throw new BadSetting(
+          "--at needs a date, a time and a zone, such as 2027-01-08T14:30:00Z or \"2027-01-08 15:30 +01:00\"");
+    }
+  }
+
+  private String describe(FolderRestore.Result result) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "Node %d of cluster %s is restored from %s: %d groups, %d open effects.\n"
+            .formatted(
+                id, result.history(), result.source(), result.groups(), result.openEffects()));
+    if (result.lastEntryMillis() > 0) {
+      text.append("Its last entry is of " + Instant.ofEpochMilli(result.lastEntryMillis()) + ".\n");
+    }
+    if (result.whyIncomplete() != null) {
+      text.append(
+          """
+          The archive counts as incomplete, because %s.
+          Effects that the old cluster may have sent will be unknown, and a lost command's retry runs again.
+          """
+              .formatted(result.whyIncomplete()));
+    }
+    if (result.droppedCommands() > 0) {
+      text.append(
+          result.droppedCommands() + " later commands are dropped, and their retries get 409.\n");
+    }
+    if (result.findings() > 0) {
+      text.append(
+          "Check the %d effects in %s.\n".formatted(result.findings(), result.findingsFile()));
+    }
+    return text.append(
+            result.drill()
+                ? "This is a drill, so the cluster will call nobody. Restore the other nodes, and start them all."
+                : "The old cluster is shut out. Restore the other nodes, start them all, and run `semel destinations release --all`.")
+        .toString();
+  }
+}

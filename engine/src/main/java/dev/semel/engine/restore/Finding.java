@@ -1,0 +1,22 @@
+package dev.semel.engine.restore;
+
+import dev.semel.format.EffectId;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An effect that the restored state does not account for, and that an operator must look at.
+ *
+ * @param fate the last that the log says of it; null if it was closed and no answer was logged
+ */
+public record Finding(
+    Kind kind, EffectId id, String destination, EffectRow row, @Nullable EffectProgress fate) {
+  /** Why the effect is listed. */
+  public enum Kind {
+    /** Its command came after the time that was restored. */
+    DROPPED,
+    /** Its outcome is in an entry that may never have committed, and another may have followed. */
+    UNPROVED_OUTCOME
+  }
+}

@@ -1,0 +1,186 @@
+package dev.semel.engine.restore;
+
+import dev.semel.engine.command.IdempotencyRecord;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.DestinationRecord;
+import dev.semel.format.EffectId;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EffectRow;
+import dev.semel.format.EffectStep;
+import dev.semel.format.EntryScanner;
+import dev.semel.format.EntryTime;
+import dev.semel.format.GroupMetadata;
+import dev.semel.format.PageCursor;
+import dev.semel.format.Range;
+import dev.semel.rows.Change;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores one group whose checkpoint has been installed. It stores the entries up to the cut,
+ * reads the later ones into a {@link Ledger}, and then has {@link HistoryStart} begin the new
+ * history. Use it from one thread at a time.
+ */
+public final class GroupRestore {
+  /**
+   * Where a group is restored to, and how.
+   *
+   * @param history the one that the state is taken from
+   * @param lastHybrid entries with a later {@link EntryTime#hybrid} are dropped
+   * @param provedOp later entries may never have committed
+   * @param complete whether no history has acted on anything that the archive lacks
+   * @param idempotencyRetention for how long the retry of a dropped command is refused
+   * @param obsoleteRows the keys of rows that describe the old cluster
+   */
+  public record Cut(
+      int group,
+      long history,
+      long lastHybrid,
+      long provedOp,
+      boolean complete,
+      boolean drill,
+      Duration idempotencyRetention,
+      List<byte[]> obsoleteRows) {}
+
+  /**
+   * What a group was restored to.
+   *
+   * @param wallMillis the time of the last entry that was kept, or 0 if it has none
+   * @param highestView among all the entries that were read
+   */
+  public record Result(long wallMillis, long openEffects, long droppedCommands, long highestView) {}
+
+  /** The state once the last entry to be kept has been stored. */
+  private record AfterCut(HistoryStart start, Ledger ledger) {}
+
+  private final Cut cut;
+  private final Rows rows;
+  private final Consumer<List<Entry>> store;
+  private final Consumer<Finding> findings;
+  private @Nullable GroupMetadata proved;
+  private @Nullable AfterCut afterCut;
+  private @Nullable EntryScanner scanner;
+  private boolean droppedAny;
+  private long droppedCommands;
+  private long highestView;
+
+  /** {@code store} applies entries to the rows. */
+  public GroupRestore(Cut cut, Rows rows, Consumer<List<Entry>> store, Consumer<Finding> findings) {
+    this.cut = cut;
+    this.rows = rows;
+    this.store = store;
+    this.findings = findings;
+  }
+
+  /** Takes the next entries of the restored history, or of the later one that was begun last. */
+  public void add(List<Entry> entries) {
+    entries.forEach(entry -> highestView = Math.max(highestView, entry.view()));
+    int kept = afterCut != null ? 0 : (int) entries.stream().takeWhile(this::isKept).count();
+    int certain =
+        (int) entries.stream().limit(kept).takeWhile(it -> it.op() <= cut.provedOp).count();
+    store.accept(entries.subList(0, certain));
+    entries.subList(certain, kept).forEach(this::keepUnproved);
+    entries.subList(kept, entries.size()).forEach(this::drop);
+  }
+
+  /**
+   * The entries that follow are those of a later history, which began with this metadata row.
+   * Returns the op of that row.
+   */
+  public long beginLaterHistory(long history, byte[] metadataRow) {
+    EntryScanner later = new EntryScanner(rows, metadataRow);
+    afterCut().ledger.beginLaterHistory(history, later.metadata());
+    scanner = later;
+    droppedAny = true;
+    return later.metadata().op();
+  }
+
+  /** Whether every entry that is to be kept has been added. */
+  public boolean hasPassedCut() {
+    return afterCut != null;
+  }
+
+  /** Stores the entries that begin the new history. */
+  public Result finish() {
+    AfterCut after = afterCut();
+    after.ledger.finish();
+    GroupMetadata restored = after.start.restored();
+    after.start.write(after.ledger, cut.complete && !droppedAny && proved == null, proved);
+    long open = restored.destinations().stream().mapToLong(it -> it.sequences().open()).sum();
+    return new Result(restored.time().wallMillis(), open, droppedCommands, highestView);
+  }
+
+  private boolean isKept(Entry entry) {
+    EntryTime time = EntryTime.of(entry);
+    return time == null || time.hybrid() <= cut.lastHybrid;
+  }
+
+  private AfterCut afterCut() {
+    if (afterCut == null) {
+      GroupMetadata metadata = GroupMetadata.read(rows);
+      afterCut =
+          new AfterCut(
+              new HistoryStart(cut, rows, metadata, store),
+              new Ledger(cut.group, cut.history, metadata, findings));
+    }
+    return afterCut;
+  }
+
+  /**
+   * Stores an entry that may not have committed, since a client may have been told that it has. If
+   * it had not, the lost history may have ended an effect otherwise than this entry does.
+   */
+  private void keepUnproved(Entry entry) {
+    GroupMetadata before = GroupMetadata.read(rows);
+    proved = proved == null ? before : proved;
+    Set<EffectId> listed = new HashSet<>();
+    EntryScanner one = new EntryScanner(rows, before.encode());
+    for (EffectStep step : one.scan(entry, (_, _) -> {})) {
+      EffectProgress fate =
+          step.row() != null
+              ? step.row().progress()
+              : step.answer() == null ? null : new EffectProgress.Answered(step.answer());
+      var destination = one.metadata().destinations().get(step.destination() - 1);
+      DestinationRecord record = destination.record();
+      // A fenced receiver always gives the same outcome, so only an operator's can differ.
+      List<Range> only = List.of(new Range(step.sequence(), step.sequence()));
+      if ((fate == null || fate instanceof EffectProgress.Answered)
+          && (record.kind() != DestinationKind.FENCED
+              || !destination.sequences().excused().within(only).isEmpty())) {
+        EffectRow row = new PageCursor(rows, step.destination()).find(step.sequence());
+        long history = record.history(cut.history);
+        EffectId id = new EffectId(history, cut.group, step.destination(), step.sequence());
+        if (row != null && !(row.progress() instanceof EffectProgress.Answered) && listed.add(id)) {
+          findings.accept(new Finding(Finding.Kind.UNPROVED_OUTCOME, id, record.name(), row, fate));
+        }
+      }
+    }
+    store.accept(List.of(entry));
+  }
+
+  private void drop(Entry entry) {
+    AfterCut after = afterCut();
+    if (scanner == null) {
+      scanner = new EntryScanner(rows, after.start.restored().encode());
+    }
+    droppedAny = true;
+    List<Change> commands = new ArrayList<>();
+    List<EffectStep> steps =
+        scanner.scan(entry, (key, value) -> commands.add(new Change(key, value, 0)));
+    after.ledger.add(steps, scanner.metadata());
+    for (Change command : commands) {
+      // A later history may have run a command that the restored state has too.
+      if (command.value() != null && rows.get(command.key()) == null) {
+        after.start.refuseRetry(command.key(), IdempotencyRecord.asDropped(command.value()));
+        droppedCommands++;
+      }
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.semel.engine.restore;
+
+import dev.semel.format.AppliedDestination;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.DestinationRecord;
+import dev.semel.format.EffectId;
+import dev.semel.format.EffectPage;
+import dev.semel.format.EffectProgress;
+import dev.semel.format.EntryWriter;
+import dev.semel.format.FeatureLevel;
+import dev.semel.format.GroupField;
+import dev.semel.format.GroupMetadata;
+import dev.semel.format.Hold;
+import dev.semel.format.PageCursor;
+import dev.semel.format.Range;
+import dev.semel.format.ReceiverRecord;
+import dev.semel.format.RestoreDoubts;
+import dev.semel.format.StoredEffect;
+import dev.semel.primary.state.GroupClock;
+import dev.semel.rows.Change;
+import dev.semel.rows.Row;
+import dev.semel.rows.Rows;
+import dev.semel.vsr.log.Entry;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and stores the entries that turn a group's restored state into a new history's first. */
+final class HistoryStart {
+  private static final int FULL_ENTRY_BYTES = 1 << 20;
+
+  /** A surviving cluster may go on calling for this long after its history was sealed. */
+  private static final long SEAL_UNNOTICED_MILLIS = 5_000;
+
+  private final GroupRestore.Cut cut;
+  private final Rows rows;
+  private final GroupMetadata restored;
+  private final Consumer<List<Entry>> store;
+  private final EntryWriter writer;
+  private long op;
+
+  HistoryStart(
+      GroupRestore.Cut cut, Rows rows, GroupMetadata restored, Consumer<List<Entry>> store) {
+    this.cut = cut;
+    this.rows = rows;
+    this.restored = restored;
+    this.store = store;
+    op = restored.op();
+    writer = new EntryWriter(restored, restored.rowHash());
+    writer.featureLevel(Math.max(restored.featureLevel(), FeatureLevel.LOWEST_WRITTEN));
+  }
+
+  /** The metadata before these entries. */
+  GroupMetadata restored() {
+    return restored;
+  }
+
+  /** Stores the idempotency record that answers the retry of a dropped command. */
+  void refuseRetry(byte[] key, byte[] record) {
+    long bucket = GroupClock.bucketFor(restored.clockMillis() / 1000, cut.idempotencyRetention());
+    entry().put(key, record, bucket, Change.NOTHING);
+  }
+
+  /**
+   * Retires and holds every destination, and stores what the ledger knows.
+   *
+   * @param exact whether no history has acted on anything beyond the restored state
+   * @param proved the metadata after the last entry that is sure to have committed, if others
+   *     follow
+   */
+  void write(Ledger ledger, boolean exact, @Nullable GroupMetadata proved) {
+    Map<String, String> addresses = ledger.addresses();
+    for (int number = 1; number <= restored.destinations().size(); number++) {
+      AppliedDestination destination = restored.destinations().get(number - 1);
+      DestinationRecord record = destination.record();
+      if (!exact) {
+        record = settle(number, record, ledger);
+        record =
+            record.withAddress(addresses.getOrDefault(record.name(), record.calls().address()));
+      }
+      if (proved != null) {
+        boolean known = number <= proved.destinations().size();
+        entry()
+            .uncertainAbove(
+                number, known ? proved.destinations().get(number - 1).sequences().issued() : 0);
+      }
+      if (record.kind() != DestinationKind.FENCED) {
+        record = record.withLease(record.leaseMillis() + SEAL_UNNOTICED_MILLIS);
+      }
+      // A restore by an earlier release may not have reached its receiver yet.
+      boolean unasked =
+          record.kind() == DestinationKind.FENCED
+              && record.restore().isPending()
+              && !record.isRetired();
+      if (unasked) {
+        entry().uncertainAbove(number, 0);
+      }
+      record =
+          record
+              .afterRestore(destination.sequences().issued())
+              .retired(cut.history(), exact && !unasked);
+      entry().destination(number, held(record));
+    }
+    if (!exact) {
+      RestoreDoubts.Doubt doubt =
+          new RestoreDoubts.Doubt(
+              restored.lastCommandId(),
+              (proved == null ? restored : proved).time().wallMillis(),
+              addresses);
+      entry().groupField(GroupField.RESTORE_DOUBTS, RestoreDoubts.of(restored).encodeWith(doubt));
+    }
+    ledger
+        .rows()
+        .forEach(
+            (key, row) -> entry().put(key.bytes(), row.toArray(), Row.PERMANENT, Row.PERMANENT));
+    cut.obsoleteRows().forEach(key -> entry().delete(key, Row.PERMANENT));
+    seal();
+  }
+
+  private DestinationRecord held(DestinationRecord record) {
+    if (cut.drill()) {
+      return record.withHold(Hold.DRILL, "this cluster is a drill, and calls nobody");
+    }
+    String address = record.calls().address();
+    return record.withHold(
+        Hold.RESTORE,
+        cut.complete() || record.kind() == DestinationKind.FENCED
+            ? "the cluster was restored"
+            : "the cluster was restored from an incomplete archive; check that the lost one called"
+                + " no other address"
+                + (address.isEmpty() ? "" : " than " + address));
+  }
+
+  /** Gives each open effect the progress that the ledger has for it. */
+  private DestinationRecord settle(int number, DestinationRecord record, Ledger ledger) {
+    ReceiverRecord receiver = record.receiver();
+    long forgiven = receiver.forgivenThrough();
+    // Storing an entry rewrites pages, so each page gets a new cursor.
+    long from = 1;
+    for (EffectPage page; (page = new PageCursor(rows, number).seek(from)) != null; ) {
+      for (StoredEffect effect : page.effects()) {
+        long sequence = effect.sequence();
+        EffectId id = new EffectId(record.history(cut.history()), cut.group(), number, sequence);
+        EffectProgress fate = ledger.fateOf(id, record.name(), effect.row());
+        if (sequence >= from && !fate.equals(effect.row().progress())) {
+          entry().amend(number, sequence, effect.row().with(fate));
+          if (record.kind() == DestinationKind.FENCED && fate instanceof EffectProgress.Answered) {
+            // The answer may be an operator's, for an effect that the receiver never took.
+            entry().setExcused(number, new Range(sequence, sequence), true);
+            forgiven = Math.max(forgiven, sequence);
+          }
+        }
+      }
+      from = page.through() + 1;
+    }
+    return record.withReceiver(
+        new ReceiverRecord(
+            receiver.store(), forgiven, receiver.highest(), receiver.reservations()));
+  }
+
+  private EntryWriter entry() {
+    if (writer.size() >= FULL_ENTRY_BYTES) {
+      seal();
+    }
+    writer.endDecision();
+    return writer;
+  }
+
+  /** The entries keep the restored state's clocks, so that every node writes the same. */
+  private void seal() {
+    byte[] body =
+        writer.seal(
+            restored.time().wallMillis(), restored.clockMillis(), restored.watermarkSeconds());
+    store.accept(List.of(new Entry(++op, 0, 0, Entry.Kind.DECISIONS, body)));
+  }
+}

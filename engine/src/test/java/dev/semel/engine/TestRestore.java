@@ -1,0 +1,82 @@
+package dev.semel.engine;
+
+import dev.semel.engine.restore.Finding;
+import dev.semel.engine.restore.GroupRestore;
+import dev.semel.format.EntryTime;
+import dev.semel.format.GroupMetadata;
+import dev.semel.vsr.log.Entry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Restores a {@link TestGroup} from a list of entries, which stands for its archive. */
+final class TestRestore {
+  private final TestGroup group;
+  private final List<Entry> source;
+  private final List<List<Entry>> later = new ArrayList<>();
+  private long lastHybrid = Long.MAX_VALUE;
+  private long provedOp = Long.MAX_VALUE;
+  private boolean complete = true;
+  private boolean drill;
+
+  TestRestore(TestGroup group, List<Entry> source) {
+    this.group = group;
+    this.source = List.copyOf(source);
+  }
+
+  TestRestore at(long wallMillis) {
+    lastHybrid = EntryTime.lastHybridAt(wallMillis);
+    return this;
+  }
+
+  TestRestore provedThrough(long op) {
+    provedOp = op;
+    return this;
+  }
+
+  TestRestore incomplete() {
+    complete = false;
+    return this;
+  }
+
+  TestRestore drill() {
+    drill = true;
+    return this;
+  }
+
+  /** Adds the log of a history that an earlier restore began. */
+  TestRestore followedBy(List<Entry> log) {
+    later.add(List.copyOf(log));
+    return this;
+  }
+
+  /** Starts the group in the new history, with its destinations held. */
+  List<Finding> run() {
+    MemoryRows rows = new MemoryRows();
+    List<Entry> first = new ArrayList<>();
+    List<Finding> findings = new ArrayList<>();
+    long history = group.historyOf(source.getLast());
+    GroupRestore restore =
+        new GroupRestore(
+            new GroupRestore.Cut(
+                0, history, lastHybrid, provedOp, complete, drill, Duration.ofDays(1), List.of()),
+            rows,
+            entries -> {
+              rows.apply(entries);
+              first.addAll(entries);
+            },
+            findings::add);
+    restore.add(source);
+    for (List<Entry> log : later) {
+      // Only a restore's entries have the view 0.
+      int start = log.stream().map(Entry::view).toList().lastIndexOf(0L) + 1;
+      MemoryRows began = new MemoryRows();
+      began.apply(log.subList(0, start));
+      restore.beginLaterHistory(group.historyOf(log.getLast()), GroupMetadata.read(began).encode());
+      restore.add(log.subList(start, log.size()));
+    }
+    restore.finish();
+    group.found(first);
+    return findings;
+  }
+}

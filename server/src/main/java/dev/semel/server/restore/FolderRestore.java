@@ -1,0 +1,131 @@
+package dev.semel.server.restore;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.engine.restore.GroupRestore;
+import dev.semel.server.data.DataFolder;
+import dev.semel.server.map.StatusJson;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Folders;
+import dev.semel.storage.blocks.BlockStore;
+import dev.semel.storage.rocks.StoreFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one node's data folder from an archive. A node starts on it only once it is whole. */
+public final class FolderRestore {
+  private static final String FINDINGS = "restore-findings.jsonl";
+
+  /**
+   * What the folder holds. The counts are of this node's groups.
+   *
+   * @param source the history that the state was taken from
+   * @param lastEntryMillis the wall time of the latest entry that was kept, or 0 if none has one
+   * @param findings how many effects {@code findingsFile} lists
+   */
+  public record Result(
+      String history,
+      String source,
+      boolean drill,
+      @Nullable String whyIncomplete,
+      long plannedMillis,
+      long lastEntryMillis,
+      int groups,
+      long openEffects,
+      long droppedCommands,
+      long findings,
+      String findingsFile) {}
+
+  /**
+   * What an unfinished folder remembers. Once it has claimed its place in the plan, only this tells
+   * it from a folder that needs a new plan.
+   */
+  private record Claimant(RestorePlan plan, int node, byte[] nonce, Result result) {}
+
+  private final Archive archive;
+  private final Planner planner;
+  private final int node;
+  private final Consumer<String> progress;
+  private final SecureRandom random = new SecureRandom();
+
+  public FolderRestore(Archive archive, Planner planner, int node, Consumer<String> progress) {
+    this.archive = archive;
+    this.planner = planner;
+    this.node = node;
+    this.progress = progress;
+  }
+
+  /** Restores into an empty folder, or one whose restore was interrupted. */
+  public Result run(Path root, boolean afresh) throws IOException {
+    try (DataFolder folder = DataFolder.open(root)) {
+      Path marker = folder.unfinishedRestore();
+      if (!Files.exists(marker) && !folder.isBlank()) {
+        throw new IllegalArgumentException(
+            root + " holds a node's data already; start the node on it, or name an empty folder");
+      }
+      byte[] noted = Files.exists(marker) && !afresh ? Files.readAllBytes(marker) : new byte[0];
+      Claimant claimant = noted.length == 0 ? null : StatusJson.read(noted, Claimant.class);
+      if (claimant == null || claimant.node != node || !planner.isFor(claimant.plan)) {
+        RestorePlan plan = planner.planFor(node, afresh, System.currentTimeMillis(), random);
+        Folders.replace(marker, new byte[0]);
+        folder.deleteCurrent();
+        claimant =
+            new Claimant(
+                plan, node, random.generateSeed(16), build(plan, folder, root.resolve(FINDINGS)));
+        Folders.replace(marker, StatusJson.write(claimant));
+      }
+      planner.claim(claimant.plan, node, claimant.nonce);
+      String disk = Objects.requireNonNull(claimant.plan.map().founders().get(node));
+      folder.offerDisk(node, HexFormat.fromHexDigitsToLong(disk));
+      folder.writeMap(node, claimant.plan.map());
+      Files.delete(marker);
+      Folders.sync(root);
+      return claimant.result;
+    } catch (DamagedDisk damage) {
+      throw new IOException(
+          "the disk under " + root + " is faulty: " + damage.getMessage(), damage);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing the timer ends the reports.
+  private Result build(RestorePlan plan, DataFolder folder, Path findingsFile)
+      throws IOException, DamagedDisk {
+    String source = plan.groups().getFirst().source().history();
+    progress.accept("Restoring history %s as %s".formatted(source, plan.map().cluster()));
+    folder.bindTo(plan.map().cluster());
+    try (FindingsFile findings = new FindingsFile(findingsFile);
+        StoreFolder store = StoreFolder.open(folder.store(), BlockStore.Settings.DEFAULT, false);
+        ExecutorService workers =
+            Executors.newFixedThreadPool(
+                Math.min(16, 2 * Runtime.getRuntime().availableProcessors()));
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      StoreBuilder builder =
+          new StoreBuilder(archive, plan, node, store.store(), workers, findings::add);
+      timer.scheduleAtFixedRate(() -> progress.accept(builder.progress()), 2, 2, SECONDS);
+      List<GroupRestore.Result> groups = builder.build();
+      return new Result(
+          plan.map().cluster(),
+          source,
+          plan.map().drill(),
+          plan.whyIncomplete(),
+          plan.wallMillis(),
+          groups.stream().mapToLong(GroupRestore.Result::wallMillis).max().orElse(0),
+          groups.size(),
+          groups.stream().mapToLong(GroupRestore.Result::openEffects).sum(),
+          groups.stream().mapToLong(GroupRestore.Result::droppedCommands).sum(),
+          findings.count(),
+          findingsFile.toString());
+    }
+  }
+}

@@ -1,0 +1,305 @@
+package dev.semel.server.restore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.read.GroupEnd;
+import dev.semel.backup.read.HistoryReader;
+import dev.semel.backup.store.BadArchive;
+import dev.semel.backup.store.Vault;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.StatusJson;
+import dev.semel.server.restore.RestorePlan.Group;
+import dev.semel.server.restore.RestorePlan.Log;
+import dev.semel.server.restore.RestoreRequest.Trust;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the plan that another node of the same restore has stored, or makes it.
+ *
+ * <p>A take-over's plan is stored as its parent's one successor, so a cluster's histories form a
+ * line, even if one goes back to an earlier time. A drill's plan is no part of that line.
+ */
+public final class Planner {
+  /** One history of a line. The first has no plan. */
+  private record Step(String history, @Nullable RestorePlan plan) {}
+
+  private final Archive archive;
+  private final String url;
+  private final Vault plans;
+  private final RestoreRequest request;
+  private final Map<String, HistoryReader> readers = new HashMap<>();
+  private @Nullable String whyIncomplete;
+
+  /**
+   * Touches nothing yet.
+   *
+   * @param url where the archive was found
+   * @param plans where this restore's plan is kept. For a take-over that is the archive itself.
+   */
+  public Planner(Archive archive, String url, Vault plans, RestoreRequest request) {
+    this.archive = archive;
+    this.url = url;
+    this.plans = plans;
+    this.request = request;
+  }
+
+  /**
+   * Returns the latest plan if this node has yet to be restored by it, and otherwise a new one. A
+   * take-over has sealed the old history by then.
+   *
+   * @param afresh to make a new plan in any case
+   */
+  public RestorePlan planFor(int node, boolean afresh, long nowMillis, RandomGenerator random)
+      throws IOException {
+    while (true) {
+      List<Step> line = line();
+      String parent = line.getLast().history;
+      RestorePlan latest = line.getLast().plan;
+      String next = successorOf(parent);
+      if (!request.takeOver()) {
+        String machines = plans.digest(request.nodes().toString().getBytes(UTF_8));
+        String drills = RestorePlan.folderOf(parent) + "/drills/" + machines;
+        int count = 0;
+        latest = null;
+        for (RestorePlan each; (each = find(plans, drills + "/" + count)) != null; count++) {
+          latest = each;
+        }
+        next = drills + "/" + count;
+      }
+      if (!afresh && latest != null && awaits(latest, node)) {
+        return latest;
+      }
+      // The first draft finds most faults while the old cluster is still unharmed.
+      RestorePlan plan = draft(line, nowMillis, random);
+      if (request.takeOver()) {
+        archive.history(parent).seal();
+        plan = draft(line, nowMillis, random);
+      }
+      if (plans.put(next, StatusJson.write(plan))) {
+        return plan;
+      }
+      afresh = false; // Another node has just made the new plan.
+    }
+  }
+
+  /**
+   * Takes the node's place in the plan for a folder that is complete, or throws if another folder
+   * has. Two folders with one disk identity could each vote as if the other had not.
+   */
+  public void claim(RestorePlan plan, int node, byte[] folder) throws IOException {
+    if (!plans.put(plan.claimOf(node), folder)) {
+      throw new IOException(
+          "another folder has just been restored as node " + node + "; check each machine's --id");
+    }
+  }
+
+  /** Whether a plan was made for the same request. */
+  boolean isFor(RestorePlan plan) {
+    return plan.request().equals(request);
+  }
+
+  private boolean awaits(RestorePlan plan, int node) throws IOException {
+    if (plan.map().node(node).isEmpty() || plans.find(plan.claimOf(node)) != null) {
+      return false;
+    } else if (isFor(plan)) {
+      return true;
+    }
+    throw new IllegalArgumentException(
+        ("the restore that began at %s has other options or nodes, and still awaits node %d. Run the"
+                + " same command with the same cluster file on every machine, or give that restore up"
+                + " by adding --afresh on one of them")
+            .formatted(Instant.ofEpochMilli(plan.wallMillis()), node));
+  }
+
+  /** The histories of the cluster that is asked for, oldest first. */
+  private List<Step> line() throws IOException {
+    List<String> histories = archive.id() == 0 ? List.of() : archive.histories();
+    List<List<Step>> lines = new ArrayList<>();
+    List<String> successors = new ArrayList<>();
+    for (String first : histories) {
+      List<Step> line = new ArrayList<>(List.of(new Step(first, null)));
+      for (RestorePlan plan;
+          (plan = find(archive.vault(), successorOf(line.getLast().history))) != null; ) {
+        line.add(new Step(plan.map().cluster(), plan));
+        successors.add(plan.map().cluster());
+      }
+      lines.add(line);
+    }
+    String wanted = request.history();
+    lines.removeIf(
+        line ->
+            successors.contains(line.getFirst().history)
+                || (wanted != null && line.stream().noneMatch(it -> it.history.equals(wanted))));
+    if (histories.isEmpty()) {
+      throw new BadArchive("there is no archive at " + url + "; check [backup] url");
+    } else if (lines.size() != 1) {
+      throw new IllegalArgumentException(
+          (lines.isEmpty()
+                  ? "the archive has no history " + wanted
+                  : "the archive holds several clusters")
+              + "; name one of "
+              + histories
+              + " with --history");
+    }
+    return lines.getFirst();
+  }
+
+  private RestorePlan draft(List<Step> line, long nowMillis, RandomGenerator random)
+      throws IOException {
+    Long atMillis = request.atMillis();
+    if (atMillis != null && atMillis > nowMillis) {
+      throw new IllegalArgumentException(
+          Instant.ofEpochMilli(atMillis)
+              + " has not come yet; leave --at out for the archive's end");
+    }
+    readers.clear();
+    whyIncomplete = null;
+    int source = line.size() - 1;
+    while (source > 0 && !isWanted(line.get(source))) {
+      source--;
+    }
+    RestorePlan known = line.getLast().plan;
+    int count =
+        known != null
+            ? known.map().groups()
+            : reader(line.getFirst().history).manifest().description().groups();
+    List<Group> groups = new ArrayList<>();
+    for (int group = 0; group < count; group++) {
+      Group planned = sourceOf(group, line.get(source));
+      for (Step later : line.subList(source + 1, line.size())) {
+        planned = withLater(planned, group, later);
+      }
+      groups.add(planned);
+    }
+    Map<Integer, String> disks = new TreeMap<>();
+    request
+        .nodes()
+        .forEach(it -> disks.put(it.id(), HexFormat.of().toHexDigits(random.nextLong())));
+    ClusterMap map = ClusterMap.found(request.nodes(), count, disks);
+    return new RestorePlan(
+        request,
+        map.withOrigin(request.takeOver() ? ClusterMap.Origin.TAKE_OVER : ClusterMap.Origin.DRILL),
+        line.getLast().history,
+        nowMillis,
+        whyIncomplete,
+        groups);
+  }
+
+  /** A history whose nodes never started holds nothing of its own, so it is chosen only by name. */
+  private boolean isWanted(Step step) throws IOException {
+    Long atMillis = request.atMillis();
+    if (request.history() != null) {
+      return step.history.equals(request.history());
+    }
+    return !archive.history(step.history).streamEnds().isEmpty()
+        && (atMillis == null || step.plan == null || step.plan.wallMillis() <= atMillis);
+  }
+
+  private Group sourceOf(int group, Step step) throws IOException {
+    if (step.plan != null && !hasCheckpoint(step, group)) {
+      Group again = step.plan.groups().get(group);
+      boolean complete = isComplete(step, null) && trusts(again.complete(), "its source was");
+      return new Group(
+          again.source(),
+          again.checkpoint(),
+          again.provedOp(),
+          again.atMillis(),
+          again.later(),
+          complete);
+    }
+    GroupEnd end = reader(step.history).end(group);
+    Long atMillis = request.atMillis();
+    ArchivedCheckpoint start = atMillis == null ? end.latest() : before(atMillis, step, group);
+    return new Group(
+        new Log(step.history, end.op()),
+        start.number(),
+        end.committedOp(),
+        atMillis,
+        List.of(),
+        isComplete(step, end));
+  }
+
+  private ArchivedCheckpoint before(long atMillis, Step step, int group) throws IOException {
+    List<ArchivedCheckpoint> all = reader(step.history).checkpoints(group);
+    return all.reversed().stream()
+        .filter(checkpoint -> checkpoint.wallMillis() <= atMillis)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "history %s holds group %d only from %s on; name a later time"
+                        .formatted(
+                            step.history,
+                            group,
+                            Instant.ofEpochMilli(all.getFirst().wallMillis()))));
+  }
+
+  private Group withLater(Group planned, int group, Step step) throws IOException {
+    GroupEnd end = hasCheckpoint(step, group) ? reader(step.history).end(group) : null;
+    List<Log> later = new ArrayList<>(planned.later());
+    if (end != null) {
+      later.add(new Log(step.history, end.op()));
+    }
+    return new Group(
+        planned.source(),
+        planned.checkpoint(),
+        planned.provedOp(),
+        planned.atMillis(),
+        later,
+        planned.complete() && isComplete(step, end));
+  }
+
+  /** {@code end} is null for a group of which the history has archived no checkpoint. */
+  private boolean isComplete(Step step, @Nullable GroupEnd end) throws IOException {
+    String written = end == null ? url : reader(step.history).manifest().description().url();
+    boolean waited =
+        end != null ? end.complete() : step.plan != null && step.plan.request().effectsWait();
+    return trusts(request.trust() != Trust.INCOMPLETE, "--incomplete says so")
+        && trusts(waited, "it was imported or detached, or effects did not wait for it")
+        && trusts(
+            written.equals(url) || request.trust() == Trust.MOVED,
+            "it was written to " + written + ", so this may be a stale copy");
+  }
+
+  private boolean trusts(boolean condition, String otherwise) {
+    if (!condition) {
+      whyIncomplete = otherwise;
+    }
+    return condition;
+  }
+
+  private boolean hasCheckpoint(Step step, int group) throws IOException {
+    var manifest = archive.history(step.history).manifests().latest();
+    return archive.history(step.history).checkpoints(group).series().last() > 0
+        || (manifest != null && manifest.checkpoints().get(group).last() > 0);
+  }
+
+  private HistoryReader reader(String history) throws IOException {
+    HistoryReader reader = readers.get(history);
+    if (reader == null) {
+      reader = new HistoryReader(archive.history(history));
+      readers.put(history, reader);
+    }
+    return reader;
+  }
+
+  private static String successorOf(String history) {
+    return RestorePlan.folderOf(history) + "/successor";
+  }
+
+  private static @Nullable RestorePlan find(Vault vault, String name) throws IOException {
+    byte[] json = vault.find(name);
+    return json == null ? null : StatusJson.read(json, RestorePlan.class);
+  }
+}

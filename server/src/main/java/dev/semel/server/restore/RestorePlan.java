@@ -1,0 +1,55 @@
+package dev.semel.server.restore;
+
+import dev.semel.server.map.ClusterMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that decides a new history's first state. It is stored in the archive, so that every node
+ * builds the same, whatever the old cluster has written since.
+ *
+ * @param map the new cluster's first. Its name is the history's.
+ * @param parent the history that was the latest when this one was planned
+ * @param whyIncomplete why the archive may lack something that has acted, or null
+ */
+public record RestorePlan(
+    RestoreRequest request,
+    ClusterMap map,
+    String parent,
+    long wallMillis,
+    @Nullable String whyIncomplete,
+    List<Group> groups) {
+  /**
+   * Where one group's state comes from.
+   *
+   * @param source its entries are kept up to {@code atMillis}, and the rest are the ledger's
+   * @param checkpoint the number of the checkpoint of the source to start from
+   * @param provedOp the source's last op that is known to have committed
+   * @param later the histories after the source, whose entries are the ledger's too
+   */
+  public record Group(
+      Log source,
+      long checkpoint,
+      long provedOp,
+      @Nullable Long atMillis,
+      List<Log> later,
+      boolean complete) {}
+
+  /** A group's entries in one history. */
+  public record Log(String history, long endOp) {}
+
+  /** The folder of the archive that holds what restores have noted about a history. */
+  static String folderOf(String history) {
+    return "restores/" + history;
+  }
+
+  /** The object with a group's metadata at the start of a restored history. */
+  static String startOf(String history, int group) {
+    return folderOf(history) + "/start/" + group;
+  }
+
+  /** The object by which one folder takes a node's disk identity, which no second one may get. */
+  String claimOf(int node) {
+    return folderOf(map.cluster()) + "/nodes/" + node;
+  }
+}

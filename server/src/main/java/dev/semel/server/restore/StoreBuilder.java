@@ -1,0 +1,298 @@
+package dev.semel.server.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.backup.layout.Archive;
+import dev.semel.backup.layout.ArchivedCheckpoint;
+import dev.semel.backup.layout.CheckpointShelf;
+import dev.semel.backup.layout.StreamSegment;
+import dev.semel.backup.read.HistoryReader;
+import dev.semel.backup.store.BadArchive;
+import dev.semel.engine.Engine;
+import dev.semel.engine.restore.Finding;
+import dev.semel.engine.restore.GroupRestore;
+import dev.semel.format.EntryTime;
+import dev.semel.format.GroupMetadata;
+import dev.semel.rows.GroupChanges;
+import dev.semel.server.admin.MapAuthority;
+import dev.semel.server.restore.RestorePlan.Log;
+import dev.semel.storage.StateStore;
+import dev.semel.vsr.log.Checkpoint;
+import dev.semel.vsr.log.Entry;
+import dev.semel.vsr.log.Members;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one node's empty store with its groups' first state in a new history. */
+public final class StoreBuilder {
+  /** Entries are applied in batches of this size, one while the next is read. */
+  private static final long BATCH_BYTES = 64 << 20;
+
+  /** One write to the store unpacks about this much. */
+  private static final long WRITE_BYTES = 16 << 20;
+
+  /**
+   * The first epoch is at least this far above the archive's, since a surviving cluster may have
+   * changed members since. It is a multiple of every size of group, so slots lead in their order.
+   */
+  private static final int EPOCH_STEP = 60_000;
+
+  private final Archive archive;
+  private final RestorePlan plan;
+  private final StateStore store;
+  private final Executor workers;
+  private final Consumer<Finding> findings;
+  private final Map<Integer, Group> groups = new TreeMap<>();
+  private final LongAdder bytesRead = new LongAdder();
+  private volatile String stage = "checkpoints";
+  private CompletableFuture<?> running = CompletableFuture.completedFuture(0);
+  private Map<Integer, List<Entry>> batch = new TreeMap<>();
+  private long batchBytes;
+
+  /** The workers restore groups in parallel, and report the findings. */
+  public StoreBuilder(
+      Archive archive,
+      RestorePlan plan,
+      int node,
+      StateStore store,
+      Executor workers,
+      Consumer<Finding> findings) {
+    this.archive = archive;
+    this.plan = plan;
+    this.store = store;
+    this.workers = workers;
+    this.findings = findings;
+    for (int group = 0; group < plan.map().groups(); group++) {
+      if (plan.map().placement().get(group).contains(node)) {
+        groups.put(group, new Group(group));
+      }
+    }
+  }
+
+  /** How far {@link #build} has come. Any thread may ask. */
+  public String progress() {
+    return "%d MiB read, now the %s".formatted(bytesRead.sum() >> 20, stage);
+  }
+
+  /** Returns once the store is durable, with the result of each of the node's groups. */
+  public List<GroupRestore.Result> build() throws IOException {
+    try {
+      start(groups.keySet(), Group::install);
+      await();
+      for (int round = 0; replayRound(round); ) {
+        round++;
+      }
+      stage = "start of the new history";
+      start(groups.keySet(), Group::finish);
+    } finally {
+      await();
+    }
+    store.flush();
+    return groups.values().stream().map(group -> requireNonNull(group.result)).toList();
+  }
+
+  /**
+   * Gives each group the entries of its next history, and returns whether any had one. A history's
+   * objects mix all groups, so they are read once for all that need them.
+   */
+  private boolean replayRound(int round) throws IOException {
+    Map<String, List<Group>> byHistory = new TreeMap<>();
+    for (Group group : groups.values()) {
+      if (round < group.logs.size()) {
+        byHistory
+            .computeIfAbsent(group.logs.get(round).history(), _ -> new ArrayList<>())
+            .add(group);
+      }
+    }
+    for (Map.Entry<String, List<Group>> history : byHistory.entrySet()) {
+      stage = "entries of history " + history.getKey();
+      long[] after = new long[plan.map().groups()];
+      long[] through = new long[after.length];
+      for (Group group : history.getValue()) {
+        after[group.number] = round == 0 ? group.metadata().op() : group.begin(history.getKey());
+        through[group.number] = group.logs.get(round).endOp();
+      }
+      long[] reached =
+          new HistoryReader(archive.history(history.getKey()))
+              .replayAvailable(after, through, this::add);
+      applyBatch();
+      await();
+      for (Group group : history.getValue()) {
+        if (reached[group.number] < through[group.number]) {
+          group.onGap(history.getKey(), reached[group.number] + 1);
+        }
+      }
+    }
+    return !byHistory.isEmpty();
+  }
+
+  private void add(StreamSegment.Run run) throws IOException {
+    batch.computeIfAbsent(run.group(), _ -> new ArrayList<>()).addAll(run.entries());
+    long bytes = run.entries().stream().mapToLong(entry -> entry.body().length).sum();
+    bytesRead.add(bytes);
+    batchBytes += bytes + 64L * run.entries().size();
+    if (batchBytes >= BATCH_BYTES) {
+      applyBatch();
+    }
+  }
+
+  private void applyBatch() throws IOException {
+    Map<Integer, List<Entry>> full = batch;
+    batch = new TreeMap<>();
+    batchBytes = 0;
+    await();
+    start(full.keySet(), group -> group.restore.add(requireNonNull(full.get(group.number))));
+  }
+
+  private interface Work {
+    void on(Group group) throws IOException;
+  }
+
+  private void start(Collection<Integer> numbers, Work work) {
+    List<CompletableFuture<?>> tasks = new ArrayList<>();
+    for (int number : numbers) {
+      Runnable task =
+          () -> {
+            try {
+              work.on(requireNonNull(groups.get(number)));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          };
+      tasks.add(CompletableFuture.runAsync(task, workers));
+    }
+    running = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void await() throws IOException {
+    try {
+      running.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+      throw e;
+    }
+  }
+
+  /** One of the node's groups. One worker at a time has it. */
+  private final class Group {
+    final int number;
+    final RestorePlan.Group planned;
+    final List<Log> logs = new ArrayList<>();
+    final long lastHybrid;
+    final Members founders;
+    final GroupRestore restore;
+    long highestView;
+    GroupRestore.@Nullable Result result;
+
+    Group(int number) {
+      this.number = number;
+      planned = plan.groups().get(number);
+      logs.add(planned.source());
+      logs.addAll(planned.later());
+      Long atMillis = planned.atMillis();
+      lastHybrid = atMillis == null ? Long.MAX_VALUE : EntryTime.lastHybridAt(atMillis);
+      founders = plan.map().firstMembers().get(number);
+      GroupRestore.Cut cut =
+          new GroupRestore.Cut(
+              number,
+              HexFormat.fromHexDigitsToLong(planned.source().history()),
+              lastHybrid,
+              planned.provedOp(),
+              planned.complete(),
+              plan.map().drill(),
+              Duration.ofSeconds(plan.request().idempotencyRetentionSeconds()),
+              MapAuthority.rowKeys());
+      restore = new GroupRestore(cut, store.rows(number), this::apply, findings);
+    }
+
+    GroupMetadata metadata() {
+      return GroupMetadata.read(store.rows(number));
+    }
+
+    /** A checkpoint's time is its uploader's, so its entries may turn out to be too late. */
+    void install() throws IOException {
+      CheckpointShelf shelf = archive.history(planned.source().history()).checkpoints(number);
+      long next = planned.checkpoint();
+      do {
+        if (next == 0) {
+          throw new BadArchive(
+              "group %d has no checkpoint that is old enough; name a later time".formatted(number));
+        }
+        ArchivedCheckpoint checkpoint = shelf.series().get(next--);
+        StateStore.Install install = store.beginInstall(number);
+        try {
+          for (ArchivedCheckpoint.Part part : checkpoint.parts()) {
+            install.add(shelf.read(part));
+            bytesRead.add(part.bytes());
+          }
+        } catch (IOException | RuntimeException failure) {
+          install.abort();
+          throw failure;
+        }
+        install.commit(checkpoint.checkpoint());
+      } while (metadata().time().hybrid() > lastHybrid);
+      highestView = requireNonNull(store.checkpoints().get(number)).view();
+    }
+
+    /** Returns the op after which a later history's own entries start. */
+    long begin(String history) throws IOException {
+      byte[] start = archive.vault().get(RestorePlan.startOf(history, number));
+      return restore.beginLaterHistory(HexFormat.fromHexDigitsToLong(history), start);
+    }
+
+    /** An operator may do without a part of the ledger, and never without a part of the state. */
+    void onGap(String history, long op) throws BadArchive {
+      boolean inLedger = restore.hasPassedCut();
+      if (!inLedger || planned.complete()) {
+        throw new BadArchive(
+            "history %s lacks entry %d of group %d, because the archive was out of reach then or has lost an object; %s"
+                .formatted(
+                    history,
+                    op,
+                    number,
+                    inLedger
+                        ? "it comes after the time asked for, so --incomplete --afresh can do without it"
+                        : "--at and --afresh can restore another time"));
+      }
+    }
+
+    void finish() throws IOException {
+      result = restore.finish();
+      GroupMetadata metadata = metadata();
+      int last = Members.epochOf(Math.max(highestView, result.highestView()));
+      Members members =
+          new Members((Math.ceilDiv(last, EPOCH_STEP) + 1) * EPOCH_STEP, founders.slots());
+      store.write(
+          number,
+          new Checkpoint(metadata.op(), members.foundingView(), members),
+          new GroupChanges(List.of(), List.of(), metadata.watermarkSeconds()));
+      if (!plan.map().drill()) {
+        archive.vault().put(RestorePlan.startOf(plan.map().cluster(), number), metadata.encode());
+      }
+    }
+
+    private void apply(List<Entry> entries) {
+      for (List<Entry> left = entries; !left.isEmpty(); ) {
+        Engine.Applied applied = Engine.apply(store.rows(number), left, WRITE_BYTES);
+        long op = left.getFirst().op() - 1 + applied.count();
+        store.write(number, new Checkpoint(op, highestView, founders), applied.changes());
+        left = left.subList(applied.count(), left.size());
+      }
+    }
+  }
+}
