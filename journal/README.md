@@ -30,6 +30,7 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [Moved folders, and what a copy proves](moved-folders.md). *Its rule for a majority of copies was replaced* by the next page's.
 - [Deleting `semel recover`, and copies that never go on by themselves](deleting-recover.md)
 - [Chaining entries by hash](hash-chain.md)
+- [Importing data folders](importing-folders.md)
 - [Catching up](catching-up.md)
 - [The cluster map, and founding](cluster-map.md)
 - [Placing groups on nodes](placement.md)

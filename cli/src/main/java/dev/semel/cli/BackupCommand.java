@@ -28,12 +28,13 @@ import picocli.CommandLine.Parameters;
 /** The commands that look after the archive. */
 @Command(
     name = "backup",
+    subcommands = ImportCommand.class,
     description = "Looks after the archive that [backup] names in the cluster file.")
 public final class BackupCommand {
   private static final int KEY_BYTES = 32;
 
-  @Mixin private ConfigOption config;
-  @Mixin private Output output;
+  @Mixin ConfigOption config;
+  @Mixin Output output;
 
   @Command(
       name = "status",

@@ -5,7 +5,9 @@ import dev.semel.backup.layout.HistoryManifest.Span;
 import dev.semel.backup.store.Vault;
 import dev.semel.base.ByteWriter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,21 @@ public final class ArchivedHistory {
         }
       }
     }
+  }
+
+  /**
+   * Claims this history for an import. Returns false if it holds anything but an import with the
+   * same digest, since entries of two sources need not lie on one log.
+   */
+  public boolean beginImport(String digest) throws IOException {
+    byte[] claim = digest.getBytes(StandardCharsets.UTF_8);
+    return vault.list(folder).isEmpty()
+        ? vault.put(folder + "/import", claim)
+        : Arrays.equals(vault.find(folder + "/import"), claim);
+  }
+
+  public boolean isImported() throws IOException {
+    return vault.find(folder + "/import") != null;
   }
 
   /** Whether {@link #seal} has begun. */

@@ -1,5 +1,6 @@
 package dev.semel.backup.layout;
 
+import dev.semel.backup.store.BadArchive;
 import dev.semel.base.ByteWriter;
 import java.io.IOException;
 import java.util.List;
@@ -17,6 +18,9 @@ public final class StreamWriter {
     }
   }
 
+  /** The number of an import's stream, which no node has. */
+  public static final int IMPORT = 0;
+
   private final Series<StreamSegment> stream;
   private final Map<Integer, Mark> marks = new TreeMap<>();
   private final ByteWriter buffer = new ByteWriter();
@@ -27,6 +31,10 @@ public final class StreamWriter {
    * and {@link ArchivedHistory#seal} works in the other order, so one of the two sees the other.
    */
   public StreamWriter(ArchivedHistory history, int node) throws IOException {
+    if (node != IMPORT && history.isImported()) {
+      throw new BadArchive(
+          "the archive has an import of this cluster's folders, to which the cluster cannot add; set backup.url to another place");
+    }
     stream = history.stream(node);
     if (stream.last() == 0) {
       stream.put(1, StreamSegment.EMPTY.encode(new ByteWriter()));

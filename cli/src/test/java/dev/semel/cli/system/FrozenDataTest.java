@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** This version opens the files of every release. {@code bin/freeze} adds a release's. */
 @Timeout(300)
-class FrozenDataTest {
+public class FrozenDataTest {
   private static final Path RELEASES = Path.of("src/test/frozen");
 
   /** Where {@code bin/freeze} finds what this version writes. */
@@ -108,7 +108,7 @@ class FrozenDataTest {
     }
   }
 
-  static void unpack(Path archive, Path to) throws IOException {
+  public static void unpack(Path archive, Path to) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copy(zip.getPath("/"), to);
     }

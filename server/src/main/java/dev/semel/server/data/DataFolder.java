@@ -82,9 +82,14 @@ public final class DataFolder implements Closeable {
     return new DataFolder(root, lock);
   }
 
+  /** Whether a node has used this folder. */
+  public static boolean isAt(Path root) {
+    return Stream.of(LOCK, MAP, CURRENT).map(root::resolve).anyMatch(Files::exists);
+  }
+
   /** Opens a folder that a node has used, for reading only. No node can start on it meanwhile. */
   public static DataFolder openExisting(Path root) throws IOException {
-    if (Stream.of(LOCK, MAP, CURRENT).map(root::resolve).noneMatch(Files::exists)) {
+    if (!isAt(root)) {
       throw new IOException(root + " is not a node's data folder");
     }
     Path lock = root.resolve(LOCK);
@@ -118,7 +123,7 @@ public final class DataFolder implements Closeable {
    */
   public void bindTo(String cluster) throws IOException, DamagedDisk {
     Path file = root.resolve(CURRENT).resolve(CLUSTER);
-    Optional<String> owner = ChecksummedFile.read(file, CLUSTER_FORMAT, ByteReader::text);
+    Optional<String> owner = boundCluster();
     if (owner.isEmpty()) {
       Folders.create(root.resolve(CURRENT));
       Folders.makePrivate(root.resolve(CURRENT));
@@ -128,6 +133,12 @@ public final class DataFolder implements Closeable {
           "the files in %s belong to cluster %s, not %s; move them away, or put the right ones back"
               .formatted(root.resolve(CURRENT), owner.get(), cluster));
     }
+  }
+
+  /** Empty if an early release wrote the log and the store, or if there are none. */
+  Optional<String> boundCluster() throws IOException, DamagedDisk {
+    return ChecksummedFile.read(
+        root.resolve(CURRENT).resolve(CLUSTER), CLUSTER_FORMAT, ByteReader::text);
   }
 
   public Path log() {

@@ -71,7 +71,7 @@ public record Inspection(
         damage);
   }
 
-  private static Replay replay(DataFolder folder) throws DamagedDisk, IOException {
+  static Replay replay(DataFolder folder) throws DamagedDisk, IOException {
     // A node makes its log only once its store is whole.
     if (!Files.exists(folder.log()) && StoreFolder.isUnfinished(folder.store())) {
       return new Replay(Map.of());

@@ -113,6 +113,7 @@ class ArchitectureTest {
             "dev.semel.engine..",
             "dev.semel.host..",
             "dev.semel.storage.wal..",
+            "dev.semel.backup.folders..",
             "dev.semel.backup.layout..",
             "dev.semel.backup.read..",
             "dev.semel.base..",

@@ -16,6 +16,7 @@ import dev.semel.simulator.check.ExactlyOnce;
 import dev.semel.simulator.check.Expiry;
 import dev.semel.simulator.check.FeatureLevels;
 import dev.semel.simulator.check.Idempotency;
+import dev.semel.simulator.check.ImportedLogs;
 import dev.semel.simulator.check.Linearizability;
 import dev.semel.simulator.check.LogBeforeStore;
 import dev.semel.simulator.check.NothingInvented;
@@ -107,6 +108,7 @@ public final class Simulation {
             new LogBeforeStore(world, cluster),
             new AcknowledgementsKept(world, logs),
             new Durability(),
+            new ImportedLogs(world, cluster, logs),
             new Linearizability(),
             new PromptRefusal(world),
             new ExactlyOnce(),

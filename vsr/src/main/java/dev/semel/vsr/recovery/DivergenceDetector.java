@@ -54,11 +54,7 @@ public final class DivergenceDetector {
     if (point.entryView() < log.lowestCommittedViewAt(point.op())) {
       return new Divergence(op, from.node(), self);
     }
-    // A reconfiguration shows in the sender's epoch before any entry of that epoch has committed.
-    boolean tookOtherEpoch = point.op() <= log.commit() && epoch > log.members().epoch();
-    if (tookOtherEpoch
-        || forksCommitted(point.op(), point.entryView(), point.hash())
-        || point.entryView() > log.highestCommittedViewAt(point.op())) {
+    if (log.wasReplacedBy(point.op(), point.entryView(), point.hash(), epoch)) {
       return new Divergence(op, self, from.node());
     }
     if (point.op() > log.commit() && log.commit() > 0) {

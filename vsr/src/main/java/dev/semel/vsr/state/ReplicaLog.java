@@ -10,6 +10,7 @@ import dev.semel.vsr.message.Message.LogEnd;
 import dev.semel.vsr.port.ReplicaEvent;
 import dev.semel.vsr.port.ReplicaHost;
 import dev.semel.vsr.port.StoredReplica;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -34,7 +35,12 @@ public final class ReplicaLog {
 
   private record TailEntry(Entry entry, long ticket, long bytesThrough) {}
 
-  private final ReplicaHost host;
+  /** See {@link ReplicaHost#store}. */
+  interface EntryStore {
+    long store(Entry entry, long commit);
+  }
+
+  private final EntryStore host;
   private final Queue<ReplicaEvent> events;
 
   /** The entries from {@code baseOp + 1} through {@code packedOp}: committed and durable. */
@@ -67,7 +73,7 @@ public final class ReplicaLog {
   private final List<ViewStart> riskyViewStarts;
 
   ReplicaLog(
-      ReplicaHost host,
+      EntryStore host,
       Queue<ReplicaEvent> events,
       StoredReplica stored,
       List<ViewStart> riskyViewStarts) {
@@ -86,6 +92,15 @@ public final class ReplicaLog {
     }
     durableOp = lastOp();
     commitTo(stored.commit());
+  }
+
+  /** A stored log, to compare with others. Nothing may be added to it. */
+  public static ReplicaLog forReading(StoredReplica stored, List<ViewStart> riskyViewStarts) {
+    EntryStore none =
+        (_, _) -> {
+          throw new IllegalStateException("this log is only for reading");
+        };
+    return new ReplicaLog(none, new ArrayDeque<>(), stored, riskyViewStarts);
   }
 
   public Checkpoint checkpoint() {
@@ -233,6 +248,16 @@ public final class ReplicaLog {
         .filter(start -> start.op() >= op)
         .mapToLong(ViewStart::view)
         .reduce(baseView, Math::min);
+  }
+
+  /**
+   * Whether another replica's last committed entry, and the epoch that it has reached, show that it
+   * has replaced entries that are committed here.
+   */
+  public boolean wasReplacedBy(long op, long entryView, long hash, int epoch) {
+    // A reconfiguration shows in the epoch before any entry of that epoch has committed.
+    return entryView > highestCommittedViewAt(op)
+        || (op <= commit && (epoch > members.epoch() || forksAt(op, entryView, hash)));
   }
 
   public LogEnd end(long agreedOp) {

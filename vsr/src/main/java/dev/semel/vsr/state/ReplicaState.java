@@ -58,7 +58,7 @@ public final class ReplicaState {
     this.host = host;
     this.settings = settings;
     cutOffs = new CutOffDetector(self, host);
-    log = new ReplicaLog(host, events, stored, provenance.riskyViewStarts());
+    log = new ReplicaLog(host::store, events, stored, provenance.riskyViewStarts());
     members = log.members();
     view = stored.view();
     if (Members.epochOf(view) > members.epoch()) {
