@@ -605,7 +605,7 @@ components:
         op: { type: integer, format: int64, description: Only in a refusal. }
     Effect:
       type: object
-      required: [id, destination, app, key, path, state, ageSeconds, attempts, repeats, mayHaveActed, detail]
+      required: [id, destination, app, key, path, idempotencyKey, state, ageSeconds, attempts, repeats, mayHaveActed, detail]
       additionalProperties: false
       properties:
         id: { $ref: "#/components/schemas/EffectId" }
@@ -613,6 +613,7 @@ components:
         app: { type: string }
         key: { type: string }
         path: { type: string }
+        idempotencyKey: { type: string, description: As it is sent. Empty unless the destination takes keys. }
         state: { type: string, enum: [waiting, in-flight, backing-off, in-doubt, unknown, outcome-pending, refused, closed] }
         ageSeconds: { type: integer }
         attempts: { type: integer, description: "Those made by the present primary, and an estimate of earlier ones that the log shows." }

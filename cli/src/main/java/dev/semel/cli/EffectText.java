@@ -41,7 +41,9 @@ final class EffectText {
 
   /** One effect, and in a sentence whether its service may have acted on it. */
   static String describe(JsonNode effect) {
+    String key = effect.path("idempotencyKey").asText();
     return table(List.of(effect))
+        + (key.isEmpty() ? "" : "\nIts idempotency key is " + key)
         + (mayHaveActed(effect)
             ? "\nThe service MAY HAVE ACTED on it."
             : "\nThe service has not acted on it.");

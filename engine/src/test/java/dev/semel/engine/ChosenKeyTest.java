@@ -71,7 +71,7 @@ class ChosenKeyTest {
         .filteredOn(call -> call.sequence() == 2)
         .hasSizeGreaterThan(3)
         .allMatch(call -> ((EffectCall.ThirdParty) call).idempotencyKey().equals("order%207"));
-    assertThat(keys().getFirst()).startsWith("000000c0ffee-0-1-1-");
+    assertThat(keys().getFirst()).hasSize(36);
     assertThat(group.read("7")).isEqualTo("\"paid\"");
   }
 

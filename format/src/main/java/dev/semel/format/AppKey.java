@@ -34,6 +34,12 @@ public record AppKey(String app, String key, byte[] prefix) {
     return record("");
   }
 
+  /** A record that no handler can name, since UTF-8 has no byte 255. It counts a chain's calls. */
+  public byte[] callCount(long hash) {
+    ByteWriter out = new ByteWriter(prefix.length + 16).raw(prefix, 0, prefix.length);
+    return out.int8(RECORD).int8(0xFF).int64(hash).toArray();
+  }
+
   public byte[] idempotencyRecord(String idempotencyKey) {
     return row(IDEMPOTENCY_RECORD, idempotencyKey);
   }

@@ -2,6 +2,8 @@ package dev.semel.format;
 
 /** The optional fields of an {@link EffectRow}. */
 public enum EffectField implements Fields.Field {
+  /** An {@link Action}. */
+  ACTION(1),
   /**
    * How many {@link RestoreDoubts} there were when an operator had this effect or an ancestor sent.
    */

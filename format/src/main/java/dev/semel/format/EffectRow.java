@@ -33,6 +33,17 @@ public record EffectRow(
     return new EffectRow(commandId, appKey, intent, progress, drawn, repeats, fields);
   }
 
+  /** The key that a third party gets. An effect of older data keeps the one that it had. */
+  public String idempotencyKey(EffectId id) {
+    if (intent.hasChosenKey()) {
+      return intent.idempotencyKey();
+    }
+    Action action = Action.of(this);
+    return action == null || action.call() == Action.NO_CALL
+        ? Nonce.idempotencyKey(id, nonce)
+        : action.idempotencyKey();
+  }
+
   /** The row of an unknown effect that an operator wants sent once more. */
   public EffectRow repeated() {
     return new EffectRow(
@@ -47,7 +58,7 @@ public record EffectRow(
   /** The row that is kept of a refused effect with no handler. It holds neither body. */
   public EffectRow refused(int status) {
     byte[] none = new byte[0];
-    Intent call = new Intent("", "", intent.path(), none);
+    Intent call = new Intent("", "", intent.path(), none, intent.idempotencyKey());
     EffectProgress refusal = new EffectProgress.Answered(new ServiceAnswer(false, status, none));
     return new EffectRow(commandId, appKey, call, refusal, nonce, repeats, fields);
   }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 
 /**
  * The optional fields of a stored value, so that a new feature needs a tag and no new layout. They
@@ -32,6 +34,13 @@ public final class Fields<F extends Fields.Field> {
   @SuppressWarnings("unchecked")
   public static <F extends Field> Fields<F> none() {
     return (Fields<F>) NONE;
+  }
+
+  /** Costs less than adding a field to none. The tag and the length must each be below 128. */
+  static <F extends Field> Fields<F> of(F field, int length, Consumer<ByteBuffer> value) {
+    ByteBuffer out = ByteBuffer.allocate(2 + length).put((byte) field.tag()).put((byte) length);
+    value.accept(out);
+    return new Fields<>(out.array());
   }
 
   public boolean isEmpty() {

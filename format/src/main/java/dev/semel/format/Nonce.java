@@ -1,13 +1,10 @@
 package dev.semel.format;
 
 import java.util.HexFormat;
-import java.util.random.RandomGenerator;
 
 /**
- * What makes a third party's idempotency key unique. An effect's ID alone would not do: a cluster
- * that is restored from a copy issues the same IDs again, for other actions.
- *
- * <p>The high half is the wall time of the emission in seconds, and the low half is random.
+ * When a third party's effect was emitted. The high half is the wall time in seconds. Below {@link
+ * FeatureLevel#TAGGED_FIELDS} the low half was random, and the whole was part of the effect's key.
  */
 public final class Nonce {
   /** The nonce of a fenced effect, and of any that format 1 stored. Its key is its ID. */
@@ -15,8 +12,8 @@ public final class Nonce {
 
   private Nonce() {}
 
-  public static long draw(long wallMillis, RandomGenerator random) {
-    return (wallMillis / 1000) << Integer.SIZE | random.nextLong(1, 1L << Integer.SIZE);
+  public static long at(long wallMillis) {
+    return (wallMillis / 1000) << Integer.SIZE;
   }
 
   /** No call for the effect was made before this wall time. */
@@ -24,12 +21,8 @@ public final class Nonce {
     return (nonce >>> Integer.SIZE) * 1000;
   }
 
-  /**
-   * The effect's ID, which is a {@linkplain EffectId#prefix prefix} and a sequence, and the nonce.
-   */
-  public static String idempotencyKey(String idPrefix, long sequence, long nonce) {
-    return nonce == NONE
-        ? idPrefix + sequence
-        : idPrefix + sequence + "-" + HexFormat.of().toHexDigits(nonce);
+  /** The key of an effect that has no {@link Action}. */
+  static String idempotencyKey(EffectId id, long nonce) {
+    return nonce == NONE ? id.toString() : id + "-" + HexFormat.of().toHexDigits(nonce);
   }
 }

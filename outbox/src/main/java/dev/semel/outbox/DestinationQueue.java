@@ -61,6 +61,10 @@ public final class DestinationQueue extends QueueParts {
     return driver.isDraining();
   }
 
+  public DestinationKind kind() {
+    return declared.kind();
+  }
+
   public String name() {
     return declared.name();
   }
@@ -82,7 +86,7 @@ public final class DestinationQueue extends QueueParts {
     if (fence == null) {
       // A mark in the row itself saves a third party's effect a second entry, and its commit.
       mark = !begun && driver.maySend(nowNanos) ? dispatcher.markAtOnce(nowNanos) : null;
-      row = row.withNonce(Nonce.draw(ports.wallMillis(), ports.random()));
+      row = row.withNonce(Nonce.at(ports.wallMillis()));
       row = mark == null ? row : row.with(mark);
     }
     log.entry().emit(number, row);

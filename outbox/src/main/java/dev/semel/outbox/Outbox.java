@@ -28,8 +28,10 @@ import dev.semel.primary.state.MemoryBudget;
 import dev.semel.primary.state.PendingState;
 import dev.semel.rows.Rows;
 import dev.semel.vsr.port.PrimaryLog;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +83,8 @@ public final class Outbox {
 
   /** Whether the last turn left outcomes waiting. */
   private boolean behind;
+
+  private Duration keyMemory = Duration.ZERO;
 
   public Outbox(
       GroupId group,
@@ -148,6 +152,7 @@ public final class Outbox {
     queuesByNumber = new DestinationQueue[1 + logged.size() + declared.size()];
     for (RateLimiter limiter : declared) {
       Destination destination = limiter.destination();
+      keyMemory = Collections.max(List.of(keyMemory, destination.keyMemory()));
       int number = DestinationMatching.numberOf(destination, logged);
       AppliedDestination inherited =
           number == 0
@@ -242,6 +247,11 @@ public final class Outbox {
     }
     int index = Arrays.asList(names).indexOf(destination);
     return index < 0 ? null : queues[index];
+  }
+
+  /** The longest {@link Destination#keyMemory} of the declared destinations. */
+  public Duration keyMemory() {
+    return keyMemory;
   }
 
   public ExpiryWatermark watermark() {

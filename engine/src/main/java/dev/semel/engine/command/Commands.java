@@ -20,6 +20,7 @@ import dev.semel.primary.state.GroupClock;
 import dev.semel.primary.state.PendingState;
 import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Waiter;
+import dev.semel.rows.Row;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,9 @@ final class Commands {
     private final List<String> spellings;
     private final Restarts restarts = new Restarts();
 
+    /** The command that last ran under this idempotency key, if only its keys are still in use. */
+    private long earlierCommandId;
+
     Attempt(GroupRequest.Command request, @Nullable Handlers app, Consumer<GroupReply> then) {
       this.request = request;
       this.app = app;
@@ -137,10 +141,16 @@ final class Commands {
           idempotencyRecord = found;
         }
       }
-      if (idempotencyRecord != null) {
-        repeat(IdempotencyRecord.decode(idempotencyRecord, outbox::effectId));
+      IdempotencyRecord stored =
+          idempotencyRecord == null
+              ? null
+              : IdempotencyRecord.decode(idempotencyRecord, outbox::effectId);
+      if (stored != null && !clock.hasExpired(stored.answerBucket())) {
+        repeat(stored);
         return;
       }
+      earlierCommandId = stored == null ? CommandId.NONE : stored.commandId();
+
       // Only now, since the command may have run under a jar that this node does not have.
       Handlers.Command<?> declared = app == null ? null : app.command(request.name());
       if (declared == null) {
@@ -176,6 +186,7 @@ final class Commands {
 
     private void execute(Handlers.Command<?> declared, List<RowRef> recordRefs) {
       RowRef recordRef = recordRefs.getFirst();
+      Fingerprint fingerprint = Fingerprint.of(request.name(), body);
       HandlerRun run = runs.begin(appKey, body, declared.destinations(), restarts);
       switch (run.run(declared::run, this::failRun)) {
         case HandlerRun.NeedsRow(RowRef ref) ->
@@ -187,12 +198,17 @@ final class Commands {
         case HandlerRun.Returned _ when ports.shortOfRoom() && lacksRoom(run.makesRoom()) ->
             answers.refuse(SHORT_OF_ROOM, then);
         case HandlerRun.Refused(var refusal, byte[] reply) ->
-            decide(recordRef, CommandId.NONE, refusal.status(), List.of(), reply);
+            decide(
+                recordRef, fingerprint, nextCommandId(false), refusal.status(), List.of(), reply);
         case HandlerRun.Returned(byte[] reply) -> {
-          long commandId = run.hasEffects() ? clock.nextCommandId() : CommandId.NONE;
+          long commandId = nextCommandId(run.hasEffects());
+          if (run.hasEffects()) {
+            run.belongsTo(
+                ActionKeys.rootOf(log.secret(), recordRef.key, fingerprint, earlierCommandId));
+          }
           List<EffectId> ids = new ArrayList<>();
           run.commit(commandId, null).forEach(effect -> ids.add(effect.id()));
-          decide(recordRef, commandId, OK, ids, reply);
+          decide(recordRef, fingerprint, commandId, OK, ids, reply);
         }
       }
     }
@@ -203,13 +219,39 @@ final class Commands {
       return ports.shortOfRoom() && !(mayUseReserve && log.hasRoomForFreeing());
     }
 
+    /**
+     * A later run of a command gets an ID even with no effects, to keep the next one's keys new.
+     */
+    private long nextCommandId(boolean hasEffects) {
+      return hasEffects || earlierCommandId != CommandId.NONE
+          ? clock.nextCommandId()
+          : CommandId.NONE;
+    }
+
     private void decide(
-        RowRef recordRef, long commandId, int status, List<EffectId> effects, byte[] reply) {
+        RowRef recordRef,
+        Fingerprint fingerprint,
+        long commandId,
+        int status,
+        List<EffectId> effects,
+        byte[] reply) {
       long op = primaryLog.lastOp() + 1;
-      Fingerprint fingerprint = Fingerprint.of(request.name(), body);
+      long answerBucket = clock.bucketFor(limits.idempotencyRetention());
+      // The command may run again after its retention. If a provider still knew its keys, it would
+      // take the new calls for repeats. So the record stays for that long, to give them other keys.
+      boolean outlasts =
+          commandId != CommandId.NONE
+              && outbox.keyMemory().compareTo(limits.idempotencyRetention()) > 0;
+      long bucket = outlasts ? clock.bucketFor(outbox.keyMemory()) : answerBucket;
       IdempotencyRecord stored =
-          new IdempotencyRecord(fingerprint, op, commandId, status, effects, reply);
-      long bucket = clock.bucketFor(limits.idempotencyRetention());
+          new IdempotencyRecord(
+              fingerprint,
+              op,
+              commandId,
+              status,
+              effects,
+              reply,
+              outlasts ? answerBucket : Row.PERMANENT);
       pending.write(recordRef, stored.encode(), bucket);
       count++;
       counters.count(Event.COMMAND);

@@ -2,9 +2,9 @@ package dev.semel.engine.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.semel.base.ByteWriter;
 import dev.semel.base.Digests;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.OptionalLong;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -19,9 +19,8 @@ import java.util.zip.Checksum;
  */
 record Fingerprint(long first, OptionalLong second) {
   static Fingerprint of(String name, byte[] body) {
-    MessageDigest digest = Digests.sha256();
-    digest.update(head(name));
-    ByteBuffer hash = ByteBuffer.wrap(digest.digest(body));
+    byte[] head = head(name);
+    ByteBuffer hash = Digests.sha256(new ByteWriter(head.length).raw(head, 0, head.length), body);
     return new Fingerprint(hash.getLong(), OptionalLong.of(hash.getLong()));
   }
 

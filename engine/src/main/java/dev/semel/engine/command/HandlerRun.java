@@ -7,10 +7,13 @@ import dev.semel.app.OverLimit;
 import dev.semel.app.WriteSet;
 import dev.semel.app.json.MalformedInput;
 import dev.semel.base.ThreadAbandoned;
+import dev.semel.format.Action;
 import dev.semel.format.AppKey;
 import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectField;
 import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
+import dev.semel.format.Fields;
 import dev.semel.format.LedgerCall;
 import dev.semel.outbox.DestinationQueue;
 import dev.semel.outbox.Outbox;
@@ -92,6 +95,12 @@ final class HandlerRun extends WriteSet<RowRef> {
   /** How long earlier runs of this tick had waited for the disk. No tick comes during a run. */
   private final long waitedBeforeNanos;
 
+  /** The effect whose outcome the run handles, or null if the run begins a chain. */
+  private @Nullable EffectRow parent;
+
+  /** Null until the chain of the run's effects is known. */
+  private @Nullable ActionKeys keys;
+
   private int rowsReadInPlace;
   private boolean wasAbandoned;
   private @Nullable RuntimeException storeFailure;
@@ -129,6 +138,9 @@ final class HandlerRun extends WriteSet<RowRef> {
                   + primary.pending.mostRunBytes()
                   + " bytes"));
     }
+    if (parent != null && end instanceof Returned && hasEffects()) {
+      belongsTo(ActionKeys.chainOf(primary.log.secret(), parent));
+    }
     RowRef missing = missingRow();
     if (missing != null) {
       return restarts.tryAnother(missing, rowsWith(List.of()))
@@ -142,10 +154,26 @@ final class HandlerRun extends WriteSet<RowRef> {
     return end;
   }
 
+  /** Makes this the run of an effect's outcome handler. Call it before {@link #run}. */
+  void follows(EffectRow effect) {
+    parent = effect;
+  }
+
+  /**
+   * Names the chain of the run's effects. A run that begins one needs it before {@link #commit}.
+   */
+  void belongsTo(Action chain) {
+    keys =
+        new ActionKeys(primary.pending, primary.outbox, appKey, chain, parent != null, emitted());
+  }
+
   /** The rows that this run has touched, after some others. */
   List<RowRef> rowsWith(List<RowRef> others) {
     List<RowRef> rows = new ArrayList<>(others);
     records().forEach(record -> rows.add(record.row()));
+    if (keys != null) {
+      keys.addRowsTo(rows);
+    }
     return rows;
   }
 
@@ -200,10 +228,14 @@ final class HandlerRun extends WriteSet<RowRef> {
     for (int i = 0; i < rowHashes.length; i++) {
       rowHashes[i] = primary.pending.expect(records().get(i).row());
     }
+    List<Fields<EffectField>> fields =
+        Objects.requireNonNull(keys).commit(primary.outbox.watermark().bucketOfRetention(appKey));
     List<OpenEffect> effects = new ArrayList<>(emitted().size());
     for (Emitted effect : emitted()) {
       DestinationQueue queue = Objects.requireNonNull(primary.outbox.queue(effect.destination()));
-      EffectRow row = new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN);
+      EffectRow row =
+          new EffectRow(commandId, appKey, effect.intent(), EffectProgress.PLAIN)
+              .withFields(fields.get(effects.size()));
       effects.add(queue.emit(followOns == null ? row : followOns.begin(effect.destination(), row)));
       effects.getLast().rowHashes = rowHashes;
       primary.outbox.watermark().onEmitted(effects.getLast().row);
@@ -245,6 +277,10 @@ final class HandlerRun extends WriteSet<RowRef> {
       if (!record.row().isLoaded()) {
         missing.add(record.row());
       }
+    }
+    if (keys != null) {
+      keys.addRowsTo(missing);
+      missing.removeIf(RowRef::isLoaded);
     }
     // In a run that was not abandoned, these were written or deleted without being read.
     int rows = rowsReadInPlace + missing.size();

@@ -6,6 +6,7 @@ import dev.semel.base.ByteReader;
 import dev.semel.base.ByteWriter;
 import dev.semel.format.CommandId;
 import dev.semel.format.EffectId;
+import dev.semel.rows.Row;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
@@ -14,6 +15,8 @@ import java.util.function.BiFunction;
  * A command's answer, kept under its idempotency key.
  *
  * @param fingerprint of the command's name and body
+ * @param answerBucket when it stops answering repeats, or {@link Row#PERMANENT} if it does so for
+ *     as long as its row lasts
  */
 public record IdempotencyRecord(
     Fingerprint fingerprint,
@@ -21,7 +24,8 @@ public record IdempotencyRecord(
     long commandId,
     int status,
     List<EffectId> effects,
-    byte[] body) {
+    byte[] body,
+    long answerBucket) {
   private static final byte[] DROPPED =
       "{\"detail\":\"a restore to an earlier time dropped this command, whose effects may have acted\"}"
           .getBytes(UTF_8);
@@ -33,6 +37,9 @@ public record IdempotencyRecord(
     out.varint(status).bytes(body);
     // Every earlier release stops reading before this, so it needs no feature level.
     fingerprint.second().ifPresent(out::int64);
+    if (answerBucket != Row.PERMANENT) {
+      out.varint(answerBucket);
+    }
     return out.toArray();
   }
 
@@ -40,7 +47,9 @@ public record IdempotencyRecord(
   public static byte[] asDropped(byte[] value) {
     Fingerprint fingerprint =
         decode(value, (number, sequence) -> new EffectId(0, 0, number, sequence)).fingerprint;
-    return new IdempotencyRecord(fingerprint, 0, CommandId.NONE, 409, List.of(), DROPPED).encode();
+    return new IdempotencyRecord(
+            fingerprint, 0, CommandId.NONE, 409, List.of(), DROPPED, Row.PERMANENT)
+        .encode();
   }
 
   /** {@code ids} makes an effect's ID from its destination and sequence. */
@@ -54,6 +63,12 @@ public record IdempotencyRecord(
     byte[] body = in.bytes();
     OptionalLong second = in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty();
     return new IdempotencyRecord(
-        new Fingerprint(first, second), op, commandId, status, effects, body);
+        new Fingerprint(first, second),
+        op,
+        commandId,
+        status,
+        effects,
+        body,
+        in.hasMore() ? in.varint() : Row.PERMANENT);
   }
 }

@@ -3,6 +3,7 @@ package dev.semel.engine.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.semel.format.CommandId;
+import dev.semel.format.DestinationKind;
 import dev.semel.format.EffectId;
 import dev.semel.format.EffectProgress;
 import dev.semel.format.EffectRow;
@@ -205,6 +206,9 @@ final class EffectReports {
         row.appKey().app(),
         row.appKey().key(),
         row.intent().path(),
+        channel.destination().kind() == DestinationKind.IDEMPOTENCY_KEY
+            ? row.idempotencyKey(channel.effectId(sequence))
+            : "",
         status.state(),
         Math.max(0, nowSeconds - CommandId.seconds(row.commandId())),
         status.attempts(),

@@ -3,6 +3,7 @@ package dev.semel.engine.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.semel.rows.Row;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.zip.CRC32;
@@ -37,7 +38,8 @@ class FingerprintTest {
   }
 
   private static Fingerprint stored(Fingerprint fingerprint) {
-    byte[] row = new IdempotencyRecord(fingerprint, 1, 0, 200, List.of(), BODY).encode();
+    byte[] row =
+        new IdempotencyRecord(fingerprint, 1, 0, 200, List.of(), BODY, Row.PERMANENT).encode();
     return IdempotencyRecord.decode(row, (_, _) -> null).fingerprint();
   }
 

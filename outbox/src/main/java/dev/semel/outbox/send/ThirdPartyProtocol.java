@@ -1,10 +1,8 @@
 package dev.semel.outbox.send;
 
 import dev.semel.format.DestinationKind;
-import dev.semel.format.EffectId;
 import dev.semel.format.EffectProgress;
 import dev.semel.format.Intent;
-import dev.semel.format.Nonce;
 import dev.semel.format.ServiceAnswer;
 import dev.semel.outbox.effect.DestinationState;
 import dev.semel.outbox.effect.OpenEffect;
@@ -55,7 +53,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
   private final GroupClock clock;
   private final DestinationState destinationState;
   private final Destination destination;
-  private final String idPrefix;
+
   private final UnansweredCalls unanswered;
   private final long earlierCallsEndNanos;
 
@@ -82,7 +80,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
     this.destinationState = destinationState;
     DestinationChannel channel = destinationState.channel();
     this.destination = channel.destination();
-    this.idPrefix = EffectId.prefix(channel.cluster(), channel.group(), channel.number());
+
     this.earlierCallsEndNanos =
         ports.nanos() + Lease.outlastNanos(destinationState.record().leaseMillis());
   }
@@ -162,9 +160,7 @@ public final class ThirdPartyProtocol implements CallProtocol {
         // The mark decides, so that a repeat goes exactly where the first attempt went.
         intent.path().isEmpty() && markOf(effect).address().endsWith("/") ? "/" : intent.path(),
         intent.body(),
-        intent.hasChosenKey()
-            ? intent.idempotencyKey()
-            : Nonce.idempotencyKey(idPrefix, effect.sequence, effect.row.nonce()),
+        effect.row.idempotencyKey(effect.id()),
         deadline);
   }
 

@@ -145,6 +145,14 @@ public final class ExpiryWatermark {
     return Math.max(clock.bucketFor(lifetime), held.untilSeconds(appKey));
   }
 
+  /**
+   * The same for a record that need only outlast its key's open effects. It shares a bucket that
+   * entries have anyway.
+   */
+  public long bucketOfRetention(AppKey appKey) {
+    return bucketFor(appKey, Duration.ofSeconds(retentionSeconds));
+  }
+
   /** Call it once the effect is in the open entry. */
   public void onEmitted(EffectRow effect) {
     if (effect.intent().hasHandler()) {

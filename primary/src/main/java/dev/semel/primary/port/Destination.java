@@ -77,6 +77,13 @@ public record Destination(
     return of(name, DestinationKind.FENCED, Duration.ZERO);
   }
 
+  /**
+   * For how long a key counts as used. A service keeps one for at least its lifetime, not at most.
+   */
+  public Duration keyMemory() {
+    return keyLifetime.multipliedBy(2);
+  }
+
   /** The wait after a probe. A third party that answers is left alone for longer. */
   public Duration probeGap(boolean served) {
     return Duration.ofSeconds(served && kind != DestinationKind.FENCED ? 5 : 1);

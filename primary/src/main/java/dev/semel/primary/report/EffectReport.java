@@ -8,6 +8,8 @@ import java.util.Locale;
  * An open effect, a pending outcome or a kept refusal. It leaves out the body, which may be
  * personal. Its components are the fields of the HTTP API's JSON.
  *
+ * @param idempotencyKey as it is sent, by which the service can look the effect up; empty unless
+ *     the destination takes keys
  * @param attempts those made in this view, and an estimate of earlier ones that the log shows
  * @param repeats how often an operator has had it sent again while it was unknown
  * @param mayHaveActed false only if the service has certainly not done what it asks
@@ -19,6 +21,7 @@ public record EffectReport(
     String app,
     String key,
     String path,
+    String idempotencyKey,
     State state,
     long ageSeconds,
     int attempts,
@@ -31,7 +34,18 @@ public record EffectReport(
 
   public EffectReport withMayHaveActed(boolean may) {
     return new EffectReport(
-        id, destination, app, key, path, state, ageSeconds, attempts, repeats, may, detail);
+        id,
+        destination,
+        app,
+        key,
+        path,
+        idempotencyKey,
+        state,
+        ageSeconds,
+        attempts,
+        repeats,
+        may,
+        detail);
   }
 
   /** Where an effect stands. */

@@ -59,6 +59,7 @@ public final class DecisionLog {
   private final MemoryBudget memory;
   private final GroupClock clock;
   private final EntryWriter writer;
+  private final long secret;
   private final Dictionaries dictionaries;
   private final ArrayDeque<Sealed> sealed = new ArrayDeque<>();
 
@@ -110,7 +111,9 @@ public final class DecisionLog {
     this.memory = memory;
     this.clock = clock;
     this.featureLevel = metadata.featureLevel();
-    this.writer = new EntryWriter(metadata, rowHash(metadata));
+    RowHash rowHash = rowHash(metadata);
+    this.secret = rowHash.secret();
+    this.writer = new EntryWriter(metadata, rowHash);
     this.dictionaries = new Dictionaries(ports, compressor, metadata.dictionary());
     this.groupFields = metadata.fields();
     raiseFeatureLevel(FeatureLevel.LOWEST_WRITTEN);
@@ -121,6 +124,11 @@ public final class DecisionLog {
     return metadata.rowHash().equals(RowHash.UNKEYED)
         ? new RowHash(ports.random().nextLong(), limits.hashMask())
         : metadata.rowHash();
+  }
+
+  /** A random number that the group keeps for ever, through restores too. It salts hashes. */
+  public long secret() {
+    return secret;
   }
 
   /** The open entry, to add to. Unless somebody waits for it, it is sealed lazily. */

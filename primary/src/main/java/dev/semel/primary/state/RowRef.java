@@ -13,7 +13,9 @@ public final class RowRef {
   /** The page ID of a row that the index does not hold. */
   static final int NO_PAGE = 0;
 
-  final byte[] key;
+  /** Never modified. */
+  public final byte[] key;
+
   final long hash;
 
   /** The bucket that holds the row, expired or not; {@link Change#NOTHING} if none does. */

@@ -1,0 +1,182 @@
+package dev.semel.engine.command;
+
+import dev.semel.app.WriteSet.Emitted;
+import dev.semel.base.ByteReader;
+import dev.semel.base.ByteWriter;
+import dev.semel.base.Digests;
+import dev.semel.format.Action;
+import dev.semel.format.AppKey;
+import dev.semel.format.DestinationKind;
+import dev.semel.format.EffectField;
+import dev.semel.format.EffectRow;
+import dev.semel.format.Fields;
+import dev.semel.format.Intent;
+import dev.semel.outbox.Outbox;
+import dev.semel.primary.state.PendingState;
+import dev.semel.primary.state.RowRef;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws the idempotency keys of one run's effects. A key is a hash of the chain's root, the
+ * destination and the path, plus a count of the chain's earlier calls with that hash. No parent
+ * effect goes into it, since whichever outcome comes last may emit a call. What is hashed must
+ * never change, or a history that is restored under a later release would act again.
+ *
+ * <p>The options are weighed in journal/action-keys.md.
+ */
+final class ActionKeys {
+  // The kinds of root.
+  private static final int COMMAND = 1;
+  private static final int COMMAND_OF_OLDER_DATA = 2;
+
+  private static final byte[] NOTHING = new byte[0];
+
+  /** The calls of a chain that have one hash. */
+  private static final class Count {
+    final long hash;
+
+    /** Null for a command's own calls, which no other run shares a count with. */
+    final @Nullable RowRef row;
+
+    long inThisRun;
+    long next;
+
+    Count(long hash, @Nullable RowRef row) {
+      this.hash = hash;
+      this.row = row;
+    }
+  }
+
+  private final PendingState pending;
+  private final List<Emitted> effects;
+  private final Action inherited;
+  private final List<Count> counts = new ArrayList<>(1);
+
+  /** For each effect; null for one that has no drawn key. */
+  private final @Nullable Count[] countOf;
+
+  /**
+   * Finds the rows that the keys need, and changes nothing yet.
+   *
+   * @param followsOutcome false for the run that begins the chain
+   */
+  ActionKeys(
+      PendingState pending,
+      Outbox outbox,
+      AppKey appKey,
+      Action chain,
+      boolean followsOutcome,
+      List<Emitted> effects) {
+    this.pending = pending;
+    this.effects = effects;
+    countOf = new Count[effects.size()];
+    int handlers = 0;
+    for (int i = 0; i < countOf.length; i++) {
+      Emitted effect = effects.get(i);
+      handlers += effect.intent().hasHandler() ? 1 : 0;
+      if (!effect.intent().hasChosenKey()
+          && Objects.requireNonNull(outbox.queue(effect.destination())).kind()
+              == DestinationKind.IDEMPOTENCY_KEY) {
+        long hash = hashOfCall(chain, followsOutcome, effect);
+        Count count = find(hash);
+        if (count == null) {
+          count = new Count(hash, followsOutcome ? pending.find(appKey.callCount(hash)) : null);
+          counts.add(count);
+        }
+        count.inThisRun++;
+        countOf[i] = count;
+      }
+    }
+    inherited = (handlers > 1 ? chain.asForked() : chain).withCall(Action.NO_CALL);
+  }
+
+  /**
+   * The root of a command's chain.
+   *
+   * @param secret the group's, which keeps two clusters on one provider account apart
+   * @param recordKey of its idempotency record, which holds the application and both keys
+   * @param earlierCommandId that of the same command's last run, whose retention has ended; or 0
+   */
+  static Action rootOf(
+      long secret, byte[] recordKey, Fingerprint fingerprint, long earlierCommandId) {
+    ByteWriter out = new ByteWriter(64 + recordKey.length).int8(COMMAND).int64(secret);
+    out.int64(fingerprint.first()).varint(earlierCommandId);
+    return root(out.bytes(recordKey));
+  }
+
+  /** The chain that an outcome goes on with. */
+  static Action chainOf(long secret, EffectRow parent) {
+    Action action = Action.of(parent);
+    return action != null
+        ? action
+        : root(new ByteWriter()
+                .int8(COMMAND_OF_OLDER_DATA)
+                .int64(secret)
+                .varint(parent.commandId()))
+            .asForked();
+  }
+
+  /** The rows that must be loaded before {@link #commit}. */
+  void addRowsTo(List<RowRef> rows) {
+    for (Count count : counts) {
+      if (count.row != null) {
+        rows.add(count.row);
+      }
+    }
+  }
+
+  /**
+   * Writes the counts, and returns each effect's fields. A count is stored as a record is, so it
+   * outlasts its bucket for as long as a handler of its chain is waiting.
+   */
+  List<Fields<EffectField>> commit(long bucket) {
+    for (Count count : counts) {
+      if (count.row != null) {
+        byte[] stored = pending.read(count.row);
+        count.next = stored == null ? 0 : new ByteReader(stored).varint();
+        pending.write(
+            count.row, new ByteWriter(16).varint(count.next + count.inThisRun).toArray(), bucket);
+      }
+    }
+    List<Fields<EffectField>> fields = new ArrayList<>(countOf.length);
+    for (int i = 0; i < countOf.length; i++) {
+      Count count = countOf[i];
+      if (count != null) {
+        fields.add(inherited.withCall((count.hash + count.next++) | Long.MIN_VALUE).toFields());
+      } else {
+        fields.add(effects.get(i).intent().hasHandler() ? inherited.toFields() : Fields.none());
+      }
+    }
+    return fields;
+  }
+
+  private @Nullable Count find(long hash) {
+    for (int i = 0; i < counts.size(); i++) {
+      if (counts.get(i).hash == hash) {
+        return counts.get(i);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The body is left out where it can be, since it may hold a time or a random number. But the
+   * handlers of a forked chain may run in another order, and a count alone would then swap the keys
+   * of their calls. With the body in the hash, only equal calls can swap.
+   */
+  private static long hashOfCall(Action chain, boolean followsOutcome, Emitted effect) {
+    Intent intent = effect.intent();
+    ByteWriter out = new ByteWriter(64).int64(chain.rootHigh()).int32(chain.rootLow());
+    out.bool(followsOutcome).text(effect.destination()).text(intent.path());
+    return Digests.sha256(out, chain.forked() ? intent.body() : NOTHING).getLong();
+  }
+
+  private static Action root(ByteWriter identity) {
+    ByteBuffer hash = Digests.sha256(identity, NOTHING);
+    return new Action(hash.getLong(), hash.getInt(), false, Action.NO_CALL);
+  }
+}
