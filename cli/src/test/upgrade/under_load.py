@@ -72,12 +72,12 @@ class Run:
     def address(self, offset: int) -> str:
         return f"127.0.0.1:{self.port + offset}"
 
-    def configure(self, settings: str) -> None:
+    def configure(self, name: str, settings: str) -> None:
         for index, name in enumerate(SERVICES):
             settings += f'destinations.{name} = {{ kind = "fenced", url = "http://{self.address(index)}" }}\n'
         for n in NODES:
             settings += f'[[nodes]]\nid = {n}\nhttp = "{self.address(HTTP + n)}"\npeer = "{self.address(PEER + n)}"\n'
-        (self.folder / "cluster.toml").write_text(settings)
+        (self.folder / name).write_text(settings)
 
     def start(self, name: str, program: str, arguments: str) -> subprocess.Popen[bytes]:
         process = subprocess.Popen(
@@ -91,8 +91,8 @@ class Run:
         self.stack.callback(kill, process)
         return process
 
-    def start_node(self, n: int, program: str) -> subprocess.Popen[bytes]:
-        return self.start(f"node-{n}", program, f"node --config cluster.toml --id {n} --data {n}")
+    def start_node(self, n: int, program: str, config: str) -> subprocess.Popen[bytes]:
+        return self.start(f"node-{n}", program, f"node --config {config} --id {n} --data {n}")
 
     def log(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()
@@ -158,10 +158,10 @@ def check_third_party(run: Run, ids: dict[str, str]) -> None:
 
 def check_old_node_is_refused(run: Run, old: str, new: str) -> None:
     def status_names_it() -> bool:
-        run.start("status", str(pathlib.Path(new).with_name("semel")), "status --config cluster.toml").wait()
+        run.start("status", str(pathlib.Path(new).with_name("semel")), "status --config new.toml").wait()
         return f"Nodes [{NODES[-1]}] run an older build" in run.log("status")
 
-    node = run.start_node(NODES[-1], old)
+    node = run.start_node(NODES[-1], old, "old.toml")
     wait_until("the old node was told the cure", lambda: "stop every node of the older" in run.log(f"node-{NODES[-1]}"))
     wait_until("semel status named the old node", status_names_it)
     kill(node)
@@ -172,7 +172,7 @@ def check_upgraded_folder_is_refused(run: Run, old: str) -> None:
         return {path: zlib.crc32(path.read_bytes()) for path in (run.folder / "1").rglob("*") if path.is_file()}
 
     before = checksums()
-    assert run.start_node(1, old).wait(60) != 0 and "with the newer release" in run.log("node-1")
+    assert run.start_node(1, old, "old.toml").wait(60) != 0 and "with the newer release" in run.log("node-1")
     assert checksums() == before, "the earlier release changed an upgraded folder"
 
 
@@ -180,10 +180,10 @@ def upgrade(old: str, new: str, run: Run) -> int:
     service = http.server.ThreadingHTTPServer(("127.0.0.1", 0), ThirdParty)
     threading.Thread(target=service.serve_forever, daemon=True).start()
     settings = SETTINGS.replace("URL", f"http://127.0.0.1:{service.server_port}")
-    run.configure(settings)
+    run.configure("old.toml", settings)
     run.start("services", new, f"services --port {run.port} --data services")
-    nodes = [run.start_node(n, old) for n in NODES]
-    assert run.start("init", str(pathlib.Path(old).with_name("semel")), "init --config cluster.toml").wait() == 0
+    nodes = [run.start_node(n, old, "old.toml") for n in NODES]
+    assert run.start("init", str(pathlib.Path(old).with_name("semel")), "init --config old.toml").wait() == 0
 
     urls = ",".join(f"http://{run.address(HTTP + n)}" for n in NODES)
     load = f"--nodes {urls} --records {run.address(LOAD_RECORDS)} --data load --groups 16 --customers 20000"
@@ -201,10 +201,10 @@ def upgrade(old: str, new: str, run: Run) -> int:
     upgraded.set()
     # Earlier releases had this application built in.
     jar = pathlib.Path(new).parents[1] / "examples/larkfield/target/larkfield.jar"
-    run.configure(f"applications = ['{jar}']{settings}")
-    nodes = [run.start_node(n, new) for n in NODES[:-1]]
+    run.configure("new.toml", f"applications = ['{jar}']{settings}")
+    nodes = [run.start_node(n, new, "new.toml") for n in NODES[:-1]]
     check_old_node_is_refused(run, old, new)
-    run.start_node(NODES[-1], new)
+    run.start_node(NODES[-1], new, "new.toml")
     check_third_party(run, ids)
     print(f"{len(ids)} third-party effects kept their keys or stayed unknown, and no command ran again")
     records = ",".join(run.address(SERVICE_RECORDS + index) for index in range(len(SERVICES)))
