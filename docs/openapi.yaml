@@ -386,6 +386,85 @@ paths:
         content:
           application/json: { schema: { type: object } }
       responses: *object
+  /v1/deployment:
+    get:
+      operationId: getDeployment
+      tags: [Node]
+      summary: The latest deployment that this node knows to be committed
+      security: [{ monitorToken: [] }]
+      responses:
+        "200":
+          description: Its number is 0 if there is none.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cluster: { type: string }
+                  deployment: { $ref: "#/components/schemas/Deployment" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: proposeDeployment
+      tags: [Node]
+      summary: Commit the next deployment, at the primary of the map's group
+      description: The last step of `semel deploy`, once the nodes have stored and checked the jars.
+      security: [{ operatorToken: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Deployment" }
+      responses:
+        "200": { description: "It is committed, and every group will switch." }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/deployment/check:
+    post:
+      operationId: checkJars
+      tags: [Node]
+      summary: Have this node load jars that it has stored
+      security: [{ operatorToken: [] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, properties: { jars: { $ref: "#/components/schemas/Jars" } } }
+      responses:
+        "200":
+          description: The applications and outcome handlers that run now, and that these jars lack.
+          content:
+            application/json:
+              schema: { type: object, properties: { dropped: { type: array, items: { type: string } } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/jars/{sha256}:
+    parameters:
+      - { name: sha256, in: path, required: true, schema: { type: string } }
+      - { name: offset, in: query, required: true, schema: { type: integer } }
+    get:
+      operationId: getJarPart
+      tags: [Node]
+      summary: Up to 256 KiB of a jar
+      security: [{ operatorToken: [] }, { nodeToken: [] }]
+      responses:
+        "200": { description: The bytes from that offset on., content: { application/octet-stream: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      operationId: putJarPart
+      tags: [Node]
+      summary: Give this node the next 256 KiB of a jar
+      security: [{ operatorToken: [] }]
+      parameters:
+        - { name: bytes, in: query, required: true, description: The whole jar's size., schema: { type: integer } }
+      requestBody: { content: { application/octet-stream: {} } }
+      responses:
+        "200":
+          description: Whether the node now has the whole jar.
+          content:
+            application/json:
+              schema: { type: object, properties: { stored: { type: boolean } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/cluster/refresh:
     post:
       operationId: refreshClusterMap
@@ -483,6 +562,20 @@ components:
       content:
         application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
   schemas:
+    Jars:
+      type: array
+      items:
+        type: object
+        required: [name, sha256, bytes]
+        properties: { name: { type: string }, sha256: { type: string }, bytes: { type: integer } }
+    Deployment:
+      type: object
+      required: [number, jars, previous, first]
+      properties:
+        number: { type: integer, format: int64 }
+        jars: { $ref: "#/components/schemas/Jars" }
+        previous: { $ref: "#/components/schemas/Jars" }
+        first: { $ref: "#/components/schemas/Jars" }
     EffectId:
       type: string
       pattern: "^[0-9a-f]{12}-[0-9]+-[0-9]+-[0-9]+$"
@@ -655,6 +748,7 @@ components:
         cluster: { type: string }
         disk: { type: string, description: The identity of its data folder. }
         listens: { $ref: "#/components/schemas/Node" }
+        deployment: { $ref: "#/components/schemas/Deployment" }
         mapVersion: { type: integer, format: int64 }
         groupCount: { type: integer }
         nodeCount: { type: integer }
@@ -729,6 +823,7 @@ components:
         opened: { type: boolean }
         commands: { type: integer, format: int64, description: Those run in this view. }
         waitingRequests: { type: integer }
+        deployment: { type: integer, format: int64, description: "The deployment whose jars it runs, or 0." }
         pendingOutcomes: { type: integer, format: int64, description: Answers whose outcome handlers keep failing. }
         destinations: { type: array, items: { $ref: "#/components/schemas/Backlog" } }
     Backlog:

@@ -23,6 +23,11 @@ Two things cannot be known from a class, and are still checked for each value:
 - **A constructor that changes its arguments,** such as `amount *= 100`, spoils a record at every read. `put` calls the constructor once more with the fields, and compares. That needs no JSON.
 - **`@JsonFormat`** keeps some values and not others: `yy` keeps 2027, and turns 1985 into 2085. Refusing the annotation would strand every record that was stored under a pattern, so that one field is read back.
 
+## What it gains
+
+A primary's work for a plain order fell to 0.64 of what it was, and its allocation from 144 KB to 40. [Binding directly](binding-directly.md) has the figures.
+The shared factory was not measured apart. Each thread replaces its factory after 64 KiB of documents, so that clients' field names still cannot fill the heap.
+
 ## What failed, and wrong guesses
 
 - Jackson drops a stored field that has the same name as a record's `@JsonAnySetter` component. That is the very map that is to carry unknown fields, so it now gets a name that no JSON holds.

@@ -14,6 +14,7 @@ import dev.semel.app.json.ValueJson;
 import dev.semel.format.AppKey;
 import dev.semel.format.Intent;
 import dev.semel.format.ServiceAnswer;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,6 +157,10 @@ public final class Handlers {
       handler.handle(transaction, new GivenOutcome(answer, effect.context()));
       return NO_REPLY;
     };
+  }
+
+  public Set<String> outcomeNames() {
+    return Collections.unmodifiableSet(outcomes.keySet());
   }
 
   public static String noneNamed(String app) {

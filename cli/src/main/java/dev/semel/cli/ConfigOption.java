@@ -18,6 +18,10 @@ public final class ConfigOption {
       description = "The cluster file. SEMEL_CONFIG sets the default.")
   private Path path;
 
+  Path path() {
+    return path;
+  }
+
   public ClusterFile read() throws IOException {
     if (Files.notExists(path)) {
       throw new BadSetting(

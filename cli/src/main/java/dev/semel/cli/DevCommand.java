@@ -9,6 +9,7 @@ import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.OperatorClient;
 import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
+import dev.semel.server.deploy.Deployer;
 import dev.semel.server.map.NodeEntry;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -65,6 +66,7 @@ final class DevCommand implements Callable<Integer> {
         nodes.put(node.id(), start(config, node.id()));
       }
       String cluster = awaitWhole(file).map().cluster();
+      deploy(file);
       List<URI> urls =
           file.nodes().stream()
               .map(node -> OperatorClient.origin(node, file.credentials()))
@@ -118,6 +120,16 @@ final class DevCommand implements Callable<Integer> {
             throw notYet;
           }
         }
+      }
+    }
+  }
+
+  /** Unlike a real cluster, this one runs whatever its file names at each start. */
+  private void deploy(ClusterFile file) throws Exception {
+    if (!file.applications().isEmpty()) {
+      try (ClusterAdmin admin = new ClusterAdmin(file)) {
+        Deployer deployer = new Deployer(admin, _ -> {});
+        deployer.await(deployer.deploy(file.applications(), true), PATIENCE);
       }
     }
   }

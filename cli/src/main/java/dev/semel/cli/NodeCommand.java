@@ -46,7 +46,9 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Node node = Node.start(new NodeOptions(config.read(), id, data, bind, insecure), ports.get());
+    Node node =
+        Node.start(
+            new NodeOptions(config.path(), config.read(), id, data, bind, insecure), ports.get());
     StopHook.beforeExit(node::stop);
     Thread.sleep(Long.MAX_VALUE);
     return 0;

@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       InitCommand.class,
       StatusCommand.class,
+      DeployCommand.class,
       NodesCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

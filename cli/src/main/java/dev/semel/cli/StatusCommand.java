@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.semel.cli.terminal.Columns;
 import dev.semel.cli.terminal.Output;
+import dev.semel.format.Deployment;
 import dev.semel.server.admin.ClusterAdmin;
 import dev.semel.server.admin.ClusterStatus;
 import dev.semel.server.admin.NodeStatus;
@@ -49,6 +50,7 @@ final class StatusCommand implements Callable<Integer> {
   private record Result(
       String cluster,
       long mapVersion,
+      Deployment deployment,
       boolean serving,
       boolean healthy,
       boolean ready,
@@ -66,6 +68,7 @@ final class StatusCommand implements Callable<Integer> {
           new Result(
               clusterStatus.map().cluster(),
               clusterStatus.map().version(),
+              clusterStatus.deployment(),
               clusterStatus.serving(),
               clusterStatus.healthy(),
               clusterStatus.ready(),
@@ -75,10 +78,11 @@ final class StatusCommand implements Callable<Integer> {
               clusterStatus.unreachable());
       output.result(
           result,
-          "Cluster %s, map version %d\n%s%s%s\n%s%s"
+          "Cluster %s, map version %d%s\n%s%s%s\n%s%s"
               .formatted(
                   result.cluster(),
                   result.mapVersion(),
+                  jars(clusterStatus),
                   nodes(clusterStatus),
                   DestinationText.backlogs(clusterStatus),
                   groups(result.groups()),
@@ -95,6 +99,16 @@ final class StatusCommand implements Callable<Integer> {
           ? 0
           : result.serving() ? DEGRADED : 1;
     }
+  }
+
+  private static String jars(ClusterStatus clusterStatus) {
+    Deployment newest = clusterStatus.deployment();
+    List<Integer> behind = clusterStatus.groupsBefore(newest);
+    return newest.number() == 0
+        ? ""
+        : ", "
+            + newest
+            + (behind.isEmpty() ? "" : "; " + behind.size() + " groups do not run it now");
   }
 
   private static List<String> advice(ClusterStatus clusterStatus, List<Integer> crowded) {

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.semel.api.Application;
 import dev.semel.api.Settings;
-import dev.semel.app.Handlers;
+import dev.semel.app.NodeApplications;
+import dev.semel.engine.command.GroupApplications;
 import dev.semel.engine.command.HandlerRunner;
 import dev.semel.engine.operator.Operations;
 import dev.semel.format.Applier;
@@ -31,7 +32,6 @@ import dev.semel.vsr.log.Entry;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +52,7 @@ public final class Engine {
   /** What the first {@code count} entries of a run do to the store. */
   public record Applied(int count, GroupChanges changes) {}
 
-  private final Map<String, Handlers> apps = new HashMap<>();
+  private final NodeApplications applications;
 
   /** By name, which is the order in which new destinations get their numbers. */
   private final SortedMap<String, RateLimiter> destinations = new TreeMap<>();
@@ -69,7 +69,7 @@ public final class Engine {
       new AtomicReference<>(BlockCompressor.PLAIN);
 
   /**
-   * Registers the applications' handlers.
+   * Registers the built-in applications' handlers.
    *
    * @param settings by application name; an application may have none
    * @throws IllegalArgumentException naming what is wrong with an application or a destination
@@ -87,14 +87,16 @@ public final class Engine {
       }
     }
     Set<String> names = Collections.unmodifiableSet(this.destinations.keySet());
-    for (Application application : applications) {
-      String name = application.name();
-      if (apps.put(
-              name, new Handlers(application, settings.getOrDefault(name, Settings.NONE), names))
-          != null) {
-        throw new IllegalArgumentException("two applications are named " + name);
-      }
-    }
+    this.applications = new NodeApplications(applications, settings, names);
+  }
+
+  /** Whether some group may name jars that this node has not loaded. */
+  public boolean lacksJars() {
+    return applications.isBehind();
+  }
+
+  public NodeApplications applications() {
+    return applications;
   }
 
   /**
@@ -212,7 +214,7 @@ public final class Engine {
             pending,
             outbox,
             turn,
-            apps);
+            new GroupApplications(applications, log));
     Operations operations =
         new Operations(group, primaryLog, ports, log, gate, clock, outbox, runner);
     outbox.watermark().inherit(applier.heldKeys());

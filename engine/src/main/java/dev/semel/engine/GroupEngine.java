@@ -332,6 +332,7 @@ public final class GroupEngine {
         group.group(),
         primaryLog.view(),
         opened,
+        parts == null ? 0 : parts.runner.deployment(),
         parts == null ? 0 : parts.runner.commandCount(),
         requests.size() + begun(),
         parts == null ? 0 : parts.outbox.pendingOutcomes(),

@@ -2,6 +2,8 @@ package dev.semel.format;
 
 /** The optional fields of the {@link GroupMetadata}, which every checkpoint rewrites. */
 public enum GroupField implements Fields.Field {
+  /** The {@link Deployment} whose jars the group runs. */
+  DEPLOYMENT(3),
   /** See {@link Attachment}. */
   ATTACHMENT(12),
   /** The {@link RestoreDoubts}. */

@@ -2,10 +2,13 @@ package dev.semel.server;
 
 import dev.semel.backup.layout.ArchivedHistory;
 import dev.semel.backup.layout.HistoryManifest;
+import dev.semel.host.Host;
 import dev.semel.host.port.ArchivePorts;
+import dev.semel.host.status.ArchiveStatus;
 import dev.semel.primary.port.Destination;
 import dev.semel.server.config.BackupSettings;
-import dev.semel.server.config.ClusterFile;
+import dev.semel.server.deploy.JarFiles;
+import dev.semel.server.map.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,8 +27,8 @@ final class ArchiveSetup {
   private ArchiveSetup() {}
 
   /** Null if the file names no archive. */
-  static @Nullable ArchivePorts portsFor(ClusterFile file, List<Destination> declared) {
-    BackupSettings backup = file.backup();
+  static @Nullable ArchivePorts portsFor(NodeOptions options, List<Destination> declared) {
+    BackupSettings backup = options.file().backup();
     return backup == null
         ? null
         : new ArchivePorts(
@@ -36,9 +39,34 @@ final class ArchiveSetup {
             CHECKPOINT_BYTES,
             (history, groups) ->
                 new HistoryManifest.Description(
-                    backup.url(), groups, addresses(declared), jars(file, history)),
+                    backup.url(), groups, addresses(declared), jars(options.data(), history)),
             Executors.newFixedThreadPool(
                 ArchivePorts.WORKERS, Thread.ofPlatform().name("archive-", 1).daemon().factory()));
+  }
+
+  /**
+   * Publishes a manifest with this node's jars. A deployment waits for that wherever effects would.
+   */
+  static void storeJars(
+      @Nullable ArchivePorts archive, @Nullable ClusterMap map, @Nullable Host host)
+      throws IOException {
+    if (archive == null || map == null || map.drill() || host == null) {
+      return;
+    }
+    try {
+      ArchivedHistory history = archive.archive().history(map.cluster());
+      history.publish(
+          archive.describer().describe(history, map.groups()), System.currentTimeMillis());
+    } catch (IOException e) {
+      if (archive.effectsWait()
+          && !host.archiveStatus().groups().containsKey(ArchiveStatus.State.DETACHED)) {
+        throw new IOException(
+            "the archive did not take the jars ("
+                + e.getMessage()
+                + "); mend it, or run `semel backup detach`",
+            e);
+      }
+    }
   }
 
   private static Map<String, String> addresses(List<Destination> declared) {
@@ -46,13 +74,11 @@ final class ArchiveSetup {
         .collect(Collectors.toMap(Destination::name, it -> String.join(" ", it.addresses())));
   }
 
-  private static Map<String, String> jars(ClusterFile file, ArchivedHistory history)
+  private static Map<String, String> jars(Path dataFolder, ArchivedHistory history)
       throws IOException {
     Map<String, String> digests = new TreeMap<>();
-    for (Path jar : file.applications()) {
-      if (Files.isRegularFile(jar)) {
-        digests.put(jar.getFileName().toString(), history.putJar(Files.readAllBytes(jar)));
-      }
+    for (Path jar : new JarFiles(dataFolder).all()) {
+      digests.put(jar.getFileName().toString(), history.putJar(Files.readAllBytes(jar)));
     }
     return digests;
   }

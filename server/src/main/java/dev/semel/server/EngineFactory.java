@@ -1,6 +1,7 @@
 package dev.semel.server;
 
 import dev.semel.api.Application;
+import dev.semel.api.Settings;
 import dev.semel.engine.Engine;
 import dev.semel.primary.port.Sender;
 import dev.semel.server.admin.MapAuthority;
@@ -10,8 +11,12 @@ import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.destinations.Destinations;
 import dev.semel.server.destinations.Spool;
+import dev.semel.server.settings.BadSetting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -21,20 +26,29 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * @param senders one for each worker loop
  * @param startProbes begins to probe the destinations. It may be run again.
  */
-record EngineFactory(Engine engine, List<Sender> senders, Runnable startProbes) {
+record EngineFactory(
+    Engine engine, Applications applications, List<Sender> senders, Runnable startProbes) {
   static EngineFactory open(
       NodeOptions options, Budget budget, Threads threads, Ports ports, Bars bars) {
     ClusterFile file = options.file();
     Destinations destinations =
         new Destinations(file.destinations(), file.folder(), System.getenv());
     options.checkExposures(destinations.exposures());
-    Applications applications =
-        new Applications(file.applications(), file.settings(), bars, threads::replace);
-    List<Application> all = new ArrayList<>(applications.all());
+    Applications applications = new Applications(bars, threads::replace);
+    List<Application> all = new ArrayList<>(applications.builtIn());
+    Map<String, Settings> settings = new TreeMap<>();
+    for (Application app : all) {
+      settings.put(app.name(), new Settings(file.settings().getOrDefault(app.name(), Map.of())));
+    }
     all.add(new MapAuthority());
-    Engine engine =
-        new Engine(
-            all, applications.settings(), destinations.declared(), budget.fit(file.limits()));
+    Engine engine = new Engine(all, settings, destinations.declared(), budget.fit(file.limits()));
+    settings.forEach(
+        (app, its) -> {
+          if (!its.unread().isEmpty()) {
+            throw new BadSetting(
+                Applications.notASetting(app, its.unread().getFirst(), Set.of(app)));
+          }
+        });
     Spool spool = new Spool(DataFolder.spoolOf(options.data()));
     List<Sender> senders =
         threads.loops().stream()
@@ -50,6 +64,6 @@ record EngineFactory(Engine engine, List<Sender> senders, Runnable startProbes) 
                     engine.onProbe(name, address, ports.reaches(name, served), System.nanoTime()));
           }
         };
-    return new EngineFactory(engine, senders, startProbes);
+    return new EngineFactory(engine, applications, senders, startProbes);
   }
 }

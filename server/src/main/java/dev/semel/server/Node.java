@@ -2,6 +2,7 @@ package dev.semel.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.semel.app.NodeApplications;
 import dev.semel.host.Host;
 import dev.semel.host.port.ArchivePorts;
 import dev.semel.http.server.HttpServer;
@@ -19,8 +20,13 @@ import dev.semel.server.api.Tokens;
 import dev.semel.server.apps.bars.BarKeeper;
 import dev.semel.server.apps.bars.BarRoutes;
 import dev.semel.server.apps.bars.Bars;
+import dev.semel.server.config.ClusterFile;
 import dev.semel.server.data.DataFolder;
 import dev.semel.server.data.DataFolder.MapFile;
+import dev.semel.server.deploy.DeploymentCalls;
+import dev.semel.server.deploy.DeploymentKeeper;
+import dev.semel.server.deploy.DeploymentRoutes;
+import dev.semel.server.deploy.NodeJars;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.server.monitor.Monitor;
@@ -38,6 +44,7 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
@@ -76,6 +83,8 @@ public final class Node {
   private final PeerNetwork network;
   private final HostSupervisor supervisor;
   private final MapKeeper maps;
+  private final NodeJars jars;
+  private final DeploymentKeeper deployments;
   private final Bars bars;
   private final BarKeeper barKeeper;
   private final StatusReporter reporter;
@@ -95,8 +104,7 @@ public final class Node {
     loops = threads.loops();
     bars = new Bars(self.id(), ports::wallMillis);
     EngineFactory engineFactory = EngineFactory.open(options, budget, threads, ports, bars);
-    ArchivePorts archive =
-        ArchiveSetup.portsFor(options.file(), engineFactory.engine().destinations());
+    ArchivePorts archive = ArchiveSetup.portsFor(options, engineFactory.engine().destinations());
     folder = DataFolder.open(options.data());
     if (Files.exists(folder.unfinishedRestore())) {
       throw new BadSetting(
@@ -134,6 +142,25 @@ public final class Node {
             .iterator();
     supervisor =
         new HostSupervisor(self.id(), hostFolder, threads.maintenance(), identities::nextLong);
+    NodeApplications applications = engineFactory.engine().applications();
+    OperatorClient jarCalls = new OperatorClient(threads.bulk(), credentials, tokens::forPeers);
+    jars =
+        new NodeJars(
+            options.data(),
+            engineFactory.applications(),
+            applications,
+            () -> ClusterFile.settingsIn(options.config()),
+            () -> ArchiveSetup.storeJars(archive, maps.map(), supervisor.host()));
+    jars.start(options.file(), startedBlank, () -> DeploymentCalls.anyIsKnown(jarCalls, listed));
+    deployments =
+        new DeploymentKeeper(
+            applications,
+            jars,
+            maps,
+            jarCalls,
+            supervisor::submit,
+            Threads.blocking("jars"),
+            random);
     Instant expiry = credentials == null ? Instant.MAX : credentials.expiry(self.id());
     reporter = new StatusReporter(self, expiry, supervisor, network, bars);
     monitor = new Monitor(this::status, engineFactory.engine().counters(), threads.bulk());
@@ -164,6 +191,7 @@ public final class Node {
     }
     node.threads.maintenance().execute(() -> node.maps.start(stored));
     node.threads.maintenance().execute(node::reloadTokens);
+    node.deployments.start();
     return node;
   }
 
@@ -218,6 +246,7 @@ public final class Node {
       throws IOException {
     Router router = new Router(tokens, servedNames);
     new Api(hostAccess, credentials == null ? null : credentials.clientTls()).addTo(router);
+    new DeploymentRoutes(deployments, jars, maps).addTo(router);
     new AdminRoutes(maps, this::status, threads.bulk()).addTo(router);
 
     new BarRoutes(bars, maps::map, threads.bulk()).addTo(router);
@@ -241,7 +270,9 @@ public final class Node {
     } else {
       state = supervisor.host() == null ? NodeStatus.State.STARTING : NodeStatus.State.SERVING;
     }
-    return reporter.status(state, map);
+    List<String> warnings = new ArrayList<>(jars.warnings());
+    deployments.warning().ifPresent(warnings::add);
+    return reporter.status(state, map, deployments.newest(), warnings);
   }
 
   /**

@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node is started with.
  *
+ * @param config where the cluster file is; a deployment reads its settings again
  * @param bind the host to listen on, if not those of the cluster file
  * @param insecure whether the operator accepts unprotected traffic beyond this machine
  */
 public record NodeOptions(
-    ClusterFile file, int id, Path data, @Nullable String bind, boolean insecure) {
+    Path config, ClusterFile file, int id, Path data, @Nullable String bind, boolean insecure) {
 
   NodeEntry self() {
     return file.node(id);

@@ -1,6 +1,7 @@
 package dev.semel.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.semel.format.Deployment;
 import dev.semel.host.Host;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.status.GroupStatus;
@@ -51,7 +52,11 @@ final class StatusReporter {
     this.bars = bars;
   }
 
-  NodeStatus status(NodeStatus.State state, @Nullable ClusterMap map) {
+  NodeStatus status(
+      NodeStatus.State state,
+      @Nullable ClusterMap map,
+      Deployment deployment,
+      List<String> ofJars) {
     Host host = supervisor.host();
     HostStatus now =
         host == null
@@ -81,7 +86,8 @@ final class StatusReporter {
             now.viewChanges(),
             now.handOvers()),
         archive,
-        Stream.concat(archive.warnings().stream(), warnings(now, map).stream()).toList(),
+        deployment,
+        Stream.concat(archive.warnings().stream(), warnings(now, ofJars, map).stream()).toList(),
         bars.barredHandlers(),
         bars.handlersBarredOnEveryKey());
   }
@@ -105,8 +111,9 @@ final class StatusReporter {
         replica.divergence());
   }
 
-  private List<String> warnings(HostStatus now, @Nullable ClusterMap map) {
+  private List<String> warnings(HostStatus now, List<String> ofJars, @Nullable ClusterMap map) {
     List<String> warnings = new ArrayList<>(bars.warnings());
+    warnings.addAll(ofJars);
     if (now.nodeHealth().hasSlowDisk()) {
       warnings.add("its disk is slow");
     }

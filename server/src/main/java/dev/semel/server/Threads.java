@@ -35,7 +35,12 @@ record Threads(EventLoopGroup workers, EventLoop control, EventLoop bulk, Loop m
         Transport.loops("loop", workers, TURN_INTERVAL),
         Transport.loops("control", 1).next(),
         Transport.loops("bulk", 1).next(),
-        asLoop(new DefaultEventExecutor(new DefaultThreadFactory("maintenance", true))));
+        blocking("maintenance"));
+  }
+
+  /** A new thread whose tasks may wait for the disk. */
+  static Loop blocking(String name) {
+    return asLoop(new DefaultEventExecutor(new DefaultThreadFactory(name, true)));
   }
 
   /** Wraps an executor so that a task's failure halts the node. Netty would log it and carry on. */

@@ -41,6 +41,6 @@ class NodeOptionsTest {
     Path file = folder.resolve("cluster.toml");
     String node = "\n[[nodes]]\nid = 1\nhttp = '127.0.0.1:7001'\npeer = '127.0.0.1:7101'\n";
     Files.writeString(file, settings + node);
-    return new NodeOptions(ClusterFile.read(file), 1, folder, bind, insecure);
+    return new NodeOptions(file, ClusterFile.read(file), 1, folder, bind, insecure);
   }
 }

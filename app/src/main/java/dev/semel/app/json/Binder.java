@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Binder {
   private final ObjectMapper rules;
+
+  /** Their writers outlive a jar, and keep the class of each element that they have written. */
+  private final Set<Class<?>> jdkTypesWritten = ConcurrentHashMap.newKeySet();
 
   private final ClassValue<ObjectReader> readers =
       new ClassValue<>() {
@@ -30,6 +35,9 @@ final class Binder {
       new ClassValue<>() {
         @Override
         protected ObjectWriter computeValue(Class<?> type) {
+          if (type.getClassLoader() == null) {
+            jdkTypesWritten.add(type);
+          }
           // A writer for the type would write an array's elements as their declared class.
           return newMapper().writer();
         }
@@ -37,6 +45,10 @@ final class Binder {
 
   Binder(ObjectMapper rules) {
     this.rules = rules;
+  }
+
+  void forgetElementClasses() {
+    jdkTypesWritten.forEach(writers::remove);
   }
 
   ObjectMapper newMapper() {

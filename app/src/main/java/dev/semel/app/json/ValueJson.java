@@ -3,6 +3,7 @@ package dev.semel.app.json;
 import com.fasterxml.jackson.annotation.JsonRootName;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -58,6 +59,12 @@ public final class ValueJson {
   /** Builds the readers for an input type now, so that the first command need not wait for that. */
   public static void expectInput(Class<?> type) {
     var _ = Mappers.INPUTS.reader(type);
+  }
+
+  /** Empties the caches that would keep a jar's classes loaded after it has been replaced. */
+  public static void forgetApplicationClasses() {
+    Mappers.MESSAGES.forgetElementClasses();
+    TypeFactory.defaultInstance().clearCache();
   }
 
   /** Binds an outcome's body, ignoring the fields that {@code type} lacks. */

@@ -84,9 +84,8 @@ final class Commands {
     return count;
   }
 
-  /** A null {@code app} is one that this node does not have. */
-  void submit(GroupRequest.Command request, @Nullable Handlers app, Consumer<GroupReply> then) {
-    new Attempt(request, app, then).run();
+  void submit(GroupRequest.Command request, GroupApplications apps, Consumer<GroupReply> then) {
+    new Attempt(request, apps, then).run();
   }
 
   /**
@@ -94,7 +93,7 @@ final class Commands {
    */
   private final class Attempt implements Runnable {
     private final GroupRequest.Command request;
-    private final @Nullable Handlers app;
+    private final GroupApplications apps;
     private final Consumer<GroupReply> then;
     private final AppKey appKey;
     private final byte[] body;
@@ -104,9 +103,10 @@ final class Commands {
     /** The command that last ran under this idempotency key, if only its keys are still in use. */
     private long earlierCommandId;
 
-    Attempt(GroupRequest.Command request, @Nullable Handlers app, Consumer<GroupReply> then) {
+    Attempt(GroupRequest.Command request, GroupApplications apps, Consumer<GroupReply> then) {
       this.request = request;
-      this.app = app;
+      this.apps = apps;
+      Handlers app = apps.get(request.app());
       this.then = then;
       this.appKey =
           app == null ? AppKey.of(request.app(), request.key()) : app.appKey(request.key());
@@ -151,12 +151,12 @@ final class Commands {
       }
       earlierCommandId = stored == null ? CommandId.NONE : stored.commandId();
 
-      // Only now, since the command may have run under a jar that this node does not have.
+      // Only now, since the command may have run under an earlier jar.
+      Handlers app = apps.get(request.app());
       Handlers.Command<?> declared = app == null ? null : app.command(request.name());
       if (declared == null) {
-        fail(
-            Problem.NOT_FOUND,
-            app == null ? Handlers.noneNamed(request.app()) : app.lacks("command", request.name()));
+        GroupReply.Failure lack = apps.lacks(request.app(), "command", request.name());
+        fail(lack.problem(), lack.detail());
         return;
       }
       String overload = overload(declared);

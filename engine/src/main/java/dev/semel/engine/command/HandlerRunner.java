@@ -23,7 +23,6 @@ import dev.semel.primary.state.Turn;
 import dev.semel.primary.state.Waiter;
 import dev.semel.vsr.port.PrimaryLog;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,7 +34,7 @@ public final class HandlerRunner {
   private final DecisionLog log;
   private final PendingState pending;
   private final Outbox outbox;
-  private final Map<String, Handlers> apps;
+  private final GroupApplications apps;
   private final HandlerRun.Factory runs;
   private final SettlementWaits settlements;
   private final HandlerFailures failures;
@@ -55,7 +54,7 @@ public final class HandlerRunner {
       PendingState pending,
       Outbox outbox,
       Turn turn,
-      Map<String, Handlers> apps) {
+      GroupApplications apps) {
     this.counters = counters;
     this.log = log;
     this.pending = pending;
@@ -86,7 +85,7 @@ public final class HandlerRunner {
   public void command(GroupRequest.Command request, Consumer<GroupReply> then) {
     GroupReply.Failure malformed = check(request.key(), request.body().length);
     if (malformed == null) {
-      commands.submit(request, apps.get(request.app()), then);
+      commands.submit(request, apps, then);
     } else {
       then.accept(malformed);
     }
@@ -94,20 +93,11 @@ public final class HandlerRunner {
 
   public void query(GroupRequest.Query request, Consumer<GroupReply> then) {
     GroupReply.Failure malformed = check(request.key(), 0);
-    if (malformed != null) {
-      then.accept(malformed);
-      return;
-    }
-    Handlers app = apps.get(request.app());
-    Function<Transaction, Object> handler =
-        app == null ? null : app.query(request.name(), request.parameters());
-    if (handler == null) {
-      String detail =
-          app == null ? Handlers.noneNamed(request.app()) : app.lacks("query", request.name());
-      then.accept(new GroupReply.Failure(Problem.NOT_FOUND, detail));
-    } else {
+    if (malformed == null) {
       counters.count(Event.QUERY);
-      run(request, handler, new Restarts(), then);
+      run(request, new Restarts(), then);
+    } else {
+      then.accept(malformed);
     }
   }
 
@@ -126,7 +116,13 @@ public final class HandlerRunner {
   }
 
   public void tick() {
+    apps.follow();
     settlements.tick();
+  }
+
+  /** See {@link GroupApplications#running}. */
+  public long deployment() {
+    return apps.running();
   }
 
   /** Replies at once to clients that wait for effects: their commands have committed, unsettled. */
@@ -138,11 +134,14 @@ public final class HandlerRunner {
     return commands.count();
   }
 
-  private void run(
-      GroupRequest.Query request,
-      Function<Transaction, Object> handler,
-      Restarts restarts,
-      Consumer<GroupReply> then) {
+  private void run(GroupRequest.Query request, Restarts restarts, Consumer<GroupReply> then) {
+    Handlers app = apps.get(request.app());
+    Function<Transaction, Object> handler =
+        app == null ? null : app.query(request.name(), request.parameters());
+    if (handler == null) {
+      log.await(Waiter.ofRead(apps.lacks(request.app(), "query", request.name()), then));
+      return;
+    }
     HandlerRun run =
         runs.begin(AppKey.of(request.app(), request.key()), WriteSet.NO_INPUT, List.of(), restarts);
     Consumer<Throwable> fail =
@@ -151,7 +150,7 @@ public final class HandlerRunner {
     switch (run.run(handler, fail)) {
       case HandlerRun.NeedsRow(RowRef ref) ->
           pending.whenLoaded(
-              ref, run.rowsWith(List.of()), () -> run(request, handler, restarts, then), then);
+              ref, run.rowsWith(List.of()), () -> run(request, restarts, then), then);
       case HandlerRun.Threw(Throwable cause) -> fail.accept(cause);
       case HandlerRun.Refused(var refusal, byte[] reply) ->
           answers.toQuery(refusal.status(), reply, then);

@@ -16,7 +16,6 @@ import dev.semel.primary.state.RowRef;
 import dev.semel.primary.state.Turn;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -32,7 +31,7 @@ final class Outcomes {
   private final PendingState pending;
   private final Outbox outbox;
   private final Turn turn;
-  private final Map<String, Handlers> apps;
+  private final GroupApplications apps;
   private final HandlerRun.Factory runs;
   private final SettlementWaits settlements;
   private final HandlerFailures failures;
@@ -45,7 +44,7 @@ final class Outcomes {
       PendingState pending,
       Outbox outbox,
       Turn turn,
-      Map<String, Handlers> apps,
+      GroupApplications apps,
       HandlerRun.Factory runs,
       SettlementWaits settlements,
       HandlerFailures failures) {
@@ -113,7 +112,9 @@ final class Outcomes {
     Handlers app = apps.get(row.appKey().app());
     Function<Transaction, Object> handler = app == null ? null : app.outcome(row.intent(), answer);
     if (handler == null) {
-      fail(effect, new IllegalStateException("this node has no such outcome handler"));
+      String why =
+          apps.lacks(row.appKey().app(), "outcome handler", row.intent().handler()).detail();
+      fail(effect, new IllegalStateException(why));
       return;
     }
     FollowOns followOns = runs.followOnsOf(row);

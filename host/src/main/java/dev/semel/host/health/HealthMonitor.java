@@ -277,6 +277,9 @@ public final class HealthMonitor {
     if (cluster.assignment().draining().contains(cluster.self.node())) {
       return new Exit("this node is being drained", false);
     }
+    if (engine.lacksJars()) {
+      return new Exit("this node has yet to load the deployed jars", false);
+    }
     if (clock.nanos() < restUntilNanos) {
       return new Exit("this node's entries do not reach others; check its network's MTU", false);
     }

@@ -6,12 +6,14 @@ import java.util.List;
  * A primary at one moment.
  *
  * @param opened whether the view is open; until it is, no status may show it
+ * @param deployment the number of the deployment whose jars it runs, or 0
  * @param commands those run in this view, by which load can be compared
  */
 public record PrimaryReport(
     int group,
     long view,
     boolean opened,
+    long deployment,
     long commands,
     int waitingRequests,
     long pendingOutcomes,

@@ -88,7 +88,7 @@ public final class AdminRoutes {
     if (current == null || !current.canBecome(next)) {
       throw Problem.CONFLICT.raise("this is not a later map of this node's cluster");
     }
-    maps.propose(next, reply -> out.respond(verdict(reply)));
+    maps.propose(next, reply -> out.respond(verdict(reply, "the map")));
   }
 
   private void found(ClusterMap first, Responder out) {
@@ -102,11 +102,12 @@ public final class AdminRoutes {
                             "this node is in another cluster, or listens at another address")));
   }
 
-  private static HttpResponse verdict(GroupReply reply) {
+  /** The response to a proposal for the authority, which would change {@code what}. */
+  public static HttpResponse verdict(GroupReply reply, String what) {
     return switch (reply) {
       case GroupReply.Done done when done.status() == 200 -> HttpResponse.json(200, done.body());
       case GroupReply.Done _ ->
-          Problem.CONFLICT.response("the map has changed meanwhile; try again");
+          Problem.CONFLICT.response(what + " has changed meanwhile; try again");
       case GroupReply.Failure failure ->
           Problem.NO_MAJORITY.response(failure.detail() + "; try again", failure.maybeApplied());
       case GroupReply.NotPrimary _, GroupReply.Effects _ ->

@@ -1,8 +1,10 @@
 package dev.semel.server.admin;
 
+import dev.semel.format.Deployment;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.NodeEntry;
 import dev.semel.vsr.log.Divergence;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -135,6 +137,23 @@ public record ClusterStatus(
   private boolean listensElsewhere(NodeEntry node) {
     NodeStatus answer = answers.get(node.id());
     return answer != null && answer.listens() != null && !answer.listens().hasAddressesOf(node);
+  }
+
+  /** The latest deployment that any node knows of. */
+  public Deployment deployment() {
+    return answers.values().stream()
+        .flatMap(node -> Stream.ofNullable(node.deployment()))
+        .reduce(Deployment.NONE, (one, other) -> other.comesAfter(one) ? other : one);
+  }
+
+  /** The groups that have no primary which runs this deployment, or a later one. */
+  public List<Integer> groupsBefore(Deployment deployment) {
+    BitSet running = new BitSet();
+    answers.values().stream()
+        .flatMap(node -> node.groups().stream())
+        .filter(it -> it.report() != null && it.report().deployment() >= deployment.number())
+        .forEach(it -> running.set(it.group()));
+    return IntStream.range(0, map.groups()).filter(it -> !running.get(it)).boxed().toList();
   }
 
   /** Whether every group has a primary. */

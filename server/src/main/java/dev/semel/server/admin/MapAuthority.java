@@ -8,6 +8,7 @@ import dev.semel.api.Settings;
 import dev.semel.api.Transaction;
 import dev.semel.client.Keys;
 import dev.semel.format.AppKey;
+import dev.semel.format.Deployment;
 import dev.semel.primary.request.GroupRequest;
 import dev.semel.server.map.ClusterMap;
 import dev.semel.server.map.StatusJson;
@@ -16,9 +17,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The application that decides which map comes next, so that no version ever has two meanings. It
- * keeps one key in one ordinary group. Nodes serve from their own copies, so only changes need that
- * group to be up.
+ * The application that decides which map and which deployment come next, so that no version ever
+ * has two meanings. It keeps one key in one ordinary group. Nodes serve from their own copies, so
+ * only changes need that group to be up.
  */
 public final class MapAuthority implements Application {
   private static final String APP = GroupRequest.MAP_APP;
@@ -26,6 +27,7 @@ public final class MapAuthority implements Application {
   private static final String KEY = "cluster";
   private static final String MAP = "map";
   private static final String VERSION = "version";
+  private static final String DEPLOYMENT = "deployment";
 
   /** The group that holds the map. */
   public static int groupIn(ClusterMap map) {
@@ -57,6 +59,17 @@ public final class MapAuthority implements Application {
     return new GroupRequest.Query(APP, KEY, MAP, Map.of("after", Long.toString(version)));
   }
 
+  /** Answered with the deployment, or with 409 if another has taken its number. */
+  public static GroupRequest deployment(Deployment next, long nonce) {
+    byte[] body = StatusJson.write(next);
+    return new GroupRequest.Command(APP, KEY, "deploy", Long.toHexString(nonce), body, 0);
+  }
+
+  /** Answered with the last deployment that an operator made, or with 404. */
+  public static GroupRequest lastDeployment() {
+    return new GroupRequest.Query(APP, KEY, DEPLOYMENT, Map.of());
+  }
+
   @Override
   public String name() {
     return APP;
@@ -66,6 +79,23 @@ public final class MapAuthority implements Application {
   public void register(Registry registry, Settings settings) {
     registry.command("change", byte[].class, Set.of(), MapAuthority::change);
     registry.query(MAP, MapAuthority::read);
+    registry.command("deploy", byte[].class, Set.of(), MapAuthority::deploy);
+    registry.query(
+        DEPLOYMENT,
+        (records, _) ->
+            records
+                .get(DEPLOYMENT, byte[].class)
+                .orElseThrow(() -> Refusal.notFound("there is none")));
+  }
+
+  private static Object deploy(Transaction transaction, byte[] json) {
+    Deployment next = StatusJson.read(json, Deployment.class);
+    Deployment last = transaction.get(DEPLOYMENT, Deployment.class).orElse(Deployment.NONE);
+    if (next.number() <= last.number() && !next.equals(last)) {
+      throw Refusal.conflict("another deployment came first");
+    }
+    transaction.put(DEPLOYMENT, json);
+    return json;
   }
 
   private static Object change(Transaction transaction, byte[] json) {

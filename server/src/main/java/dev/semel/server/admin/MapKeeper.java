@@ -218,7 +218,8 @@ public final class MapKeeper {
     owner.follow(next);
   }
 
-  private Stream<NodeEntry> others() {
+  /** The other nodes of the map and of the cluster file. */
+  public Stream<NodeEntry> others() {
     ClusterMap current = map;
     return Stream.concat(
             current == null ? Stream.empty() : current.seenFrom(self, seeds).nodes().stream(),

@@ -3,6 +3,7 @@ package dev.semel.server.admin;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.semel.format.Deployment;
 import dev.semel.format.FeatureLevel;
 import dev.semel.host.status.ArchiveStatus;
 import dev.semel.host.wire.NodeHealth;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes this node, unless it has been removed, and those that the map puts in its groups
  * @param groups those of which it holds a replica
  * @param condition the health of the node
+ * @param deployment the latest that it knows of; absent at an earlier release
  * @param warnings what an operator should know about the node as a whole
  * @param barredHandlers how many are barred on at least one key
  */
@@ -46,6 +48,7 @@ public record NodeStatus(
     NodeHealth condition,
     Counters counters,
     ArchiveStatus archive,
+    @Nullable Deployment deployment,
     List<String> warnings,
     int barredHandlers,
     int handlersBarredOnEveryKey) {

@@ -112,6 +112,13 @@ public final class OperatorClient {
         .thenApply(HttpResponse::body);
   }
 
+  /** Asks a route that may take a while, and completes with the body of a success. */
+  public CompletableFuture<byte[]> ask(NodeEntry node, String method, String target, byte[] body) {
+    HttpRequest request = new HttpRequest(method, target, authorization(), body);
+    return call(node, request, method.equals("GET") ? READ_MILLIS : CHANGE_MILLIS)
+        .thenApply(HttpResponse::body);
+  }
+
   /** Sends a request once, and completes with the response whatever its status. */
   public CompletableFuture<HttpResponse> send(
       NodeEntry node, String method, String target, byte[] body) {

@@ -100,7 +100,7 @@ public enum Problem {
       this.problem = problem;
     }
 
-    HttpResponse response() {
+    public HttpResponse response() {
       return problem.response(String.valueOf(getMessage()));
     }
   }

@@ -1,59 +1,62 @@
 package dev.semel.server.apps;
 
 import dev.semel.api.Application;
-import dev.semel.api.Settings;
 import dev.semel.server.apps.bars.Bars;
 import dev.semel.server.settings.BadSetting;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** The applications that a node runs: those on its class path and those in the given jars. */
+/** The applications that a node runs: those on its class path and those in jars. */
 public final class Applications implements AutoCloseable {
-  private final Map<String, Application> byName = new TreeMap<>();
-  private final Map<String, Settings> settings = new HashMap<>();
   private final HandlerThreads threads = new HandlerThreads();
   private final Bars bars;
   private final Consumer<Thread> replaceThread;
 
   /**
-   * Finds the applications.
+   * Loads nothing yet.
    *
-   * @param settings the cluster file's {@code [settings.APPLICATION]} tables
    * @param replaceThread has the loop of a thread that is stuck in a handler go on in a new one
-   * @throws BadSetting naming the jar or the setting at fault
    */
-  public Applications(
-      List<Path> jars,
-      Map<String, Map<String, String>> settings,
-      Bars bars,
-      Consumer<Thread> replaceThread) {
+  public Applications(Bars bars, Consumer<Thread> replaceThread) {
     this.bars = bars;
     this.replaceThread = replaceThread;
+  }
+
+  public List<Application> builtIn() {
+    return find(Applications.class.getClassLoader());
+  }
+
+  /**
+   * Loads a jar, which must never change, with a class loader of its own.
+   *
+   * @throws BadSetting if it has no application that can be constructed
+   */
+  public List<Application> load(String name, Path jar) {
     try {
-      addAll(Applications.class.getClassLoader());
-      jars.forEach(this::addJar);
-      settings.forEach(this::addSettings);
-    } catch (RuntimeException e) {
-      close();
-      throw e;
+      JarLoader loader = new JarLoader(name, jar);
+      List<Application> found = ContextLoader.with(loader, () -> find(loader));
+      if (found.isEmpty()) {
+        throw new IOException("it has no META-INF/services/" + Application.class.getName());
+      }
+      return found;
+    } catch (IOException | IllegalArgumentException | ServiceConfigurationError | LinkageError e) {
+      String cause = e.getCause() == null ? "" : " (" + e.getCause() + ")";
+      throw new BadSetting(name + " cannot be loaded: " + e.getMessage() + cause);
     }
   }
 
-  public List<Application> all() {
-    return List.copyOf(byName.values());
-  }
-
-  /** By application name. */
-  public Map<String, Settings> settings() {
-    return Map.copyOf(settings);
+  /** Words the refusal of a setting that none of these applications has read. */
+  public static String notASetting(String app, String setting, Set<String> apps) {
+    return apps.contains(app)
+        ? "settings." + app + "." + setting + " is not a setting of " + app
+        : "settings." + app + " names no application; there are " + new TreeSet<>(apps);
   }
 
   @Override
@@ -61,40 +64,13 @@ public final class Applications implements AutoCloseable {
     threads.close();
   }
 
-  private void addJar(Path jar) {
-    String which = "applications names " + jar + ", which ";
-    if (!Files.isRegularFile(jar)) {
-      throw new BadSetting(which + "is not a file");
-    }
-    try {
-      JarLoader loader = new JarLoader(jar);
-      if (ContextLoader.with(loader, () -> addAll(loader)) == 0) {
-        throw new IOException("it has no META-INF/services/" + Application.class.getName());
-      }
-    } catch (IOException | IllegalArgumentException | ServiceConfigurationError | LinkageError e) {
-      String cause = e.getCause() == null ? "" : " (" + e.getCause() + ")";
-      throw new BadSetting(which + "cannot be loaded: " + e.getMessage() + cause);
-    }
-  }
-
-  private int addAll(ClassLoader loader) {
-    int before = byName.size();
+  private List<Application> find(ClassLoader loader) {
+    List<Application> all = new ArrayList<>();
     for (Application found : ServiceLoader.load(Application.class, loader)) {
-      Application guarded =
+      all.add(
           new GuardedApplication(
-              found, loader, handler -> new Guard(handler, loader, threads, bars, replaceThread));
-      if (byName.putIfAbsent(guarded.name(), guarded) != null) {
-        throw new BadSetting("two applications are named " + guarded.name());
-      }
+              found, loader, handler -> new Guard(handler, loader, threads, bars, replaceThread)));
     }
-    return byName.size() - before;
-  }
-
-  private void addSettings(String application, Map<String, String> values) {
-    if (!byName.containsKey(application)) {
-      throw new BadSetting(
-          "settings." + application + " names no application; there are " + byName.keySet());
-    }
-    settings.put(application, new Settings(values));
+    return all;
   }
 }

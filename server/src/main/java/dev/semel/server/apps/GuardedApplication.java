@@ -51,10 +51,6 @@ final class GuardedApplication implements Application {
     } catch (IllegalArgumentException e) {
       throw new BadSetting("the application " + name + " cannot start: " + e.getMessage());
     }
-    if (!settings.unread().isEmpty()) {
-      String setting = settings.unread().getFirst();
-      throw new BadSetting("settings." + name + "." + setting + " is not a setting of " + name);
-    }
   }
 
   private Guard guard(String kind, String handler) {

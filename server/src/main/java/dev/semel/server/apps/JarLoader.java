@@ -3,6 +3,8 @@ package dev.semel.server.apps;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.classfile.Annotation;
@@ -22,18 +24,18 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads one application jar, adding {@link StopPoints} to its classes. The jar is read once, whole,
- * so that the next version can be copied over it while the node runs. Its classes see the JDK and
- * the few packages that they share with the node, so their libraries never clash with the node's.
+ * Loads one application jar, adding {@link StopPoints} to its classes. The file stays open until
+ * the loader is collected. Its classes see the JDK and the few packages that they share with the
+ * node, so their libraries never clash with the node's.
  */
 final class JarLoader extends ClassLoader {
   private static final List<String> SHARED =
@@ -53,17 +55,29 @@ final class JarLoader extends ClassLoader {
     registerAsParallelCapable();
   }
 
-  private final Map<String, byte[]> files = new TreeMap<>();
+  private final JarFile jar;
   private final StopPointInserter inserter = new StopPointInserter(this);
 
-  JarLoader(Path path) throws IOException {
-    super(String.valueOf(path.getFileName()), ClassLoader.getPlatformClassLoader());
-    try (JarFile jar = new JarFile(path.toFile(), true, ZipFile.OPEN_READ, Runtime.version())) {
-      for (JarEntry entry : jar.versionedStream().toList()) {
-        try (InputStream in = jar.getInputStream(entry)) {
-          files.put(entry.getName(), in.readAllBytes());
+  JarLoader(String name, Path path) throws IOException {
+    super(name, ClassLoader.getPlatformClassLoader());
+    jar = new JarFile(path.toFile(), true, ZipFile.OPEN_READ, Runtime.version());
+    // Classes load only when they are first used, which is too late to refuse a damaged jar.
+    for (JarEntry entry : jar.versionedStream().toList()) {
+      try (var in = new CheckedInputStream(jar.getInputStream(entry), new CRC32())) {
+        in.transferTo(OutputStream.nullOutputStream());
+        if (in.getChecksum().getValue() != entry.getCrc()) {
+          throw new IOException(entry.getName() + " is damaged");
         }
       }
+    }
+  }
+
+  private byte @Nullable [] read(String name) {
+    JarEntry entry = jar.getJarEntry(name);
+    try (InputStream in = entry == null ? null : jar.getInputStream(entry)) {
+      return in == null ? null : in.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -72,7 +86,7 @@ final class JarLoader extends ClassLoader {
     if (isShared(name)) {
       return JarLoader.class.getClassLoader().loadClass(name);
     }
-    byte[] original = files.get(name.replace('.', '/') + ".class");
+    byte[] original = read(name.replace('.', '/') + ".class");
     if (original == null && name.matches(DATABIND_ANNOTATION)) {
       original = emptyAnnotation(name);
     } else if (original == null) {
@@ -84,7 +98,7 @@ final class JarLoader extends ClassLoader {
 
   @Override
   protected @Nullable URL findResource(String name) {
-    byte[] content = files.get(name);
+    byte[] content = read(name);
     try {
       return content == null
           ? null

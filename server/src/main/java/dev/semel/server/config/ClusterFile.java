@@ -70,6 +70,12 @@ public record ClusterFile(
     }
   }
 
+  /** Reads only the applications' settings, which a deployment takes with no restart. */
+  public static Map<String, Map<String, String>> settingsIn(Path file) throws IOException {
+    return settings(
+        new SettingsTable(parse(file), file.toAbsolutePath().resolveSibling("")).table("settings"));
+  }
+
   /** The node with this number, which must be listed. */
   public NodeEntry node(int id) {
     return nodes.stream()

@@ -184,6 +184,7 @@ class ClusterStatusTest {
             health,
             null,
             ArchiveStatus.NONE,
+            null,
             List.of(),
             0,
             0));

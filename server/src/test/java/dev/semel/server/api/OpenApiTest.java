@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.semel.primary.report.Counters;
 import dev.semel.server.admin.AdminRoutes;
 import dev.semel.server.apps.bars.BarRoutes;
+import dev.semel.server.deploy.DeploymentRoutes;
 import dev.semel.server.monitor.Monitor;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.io.IOException;
@@ -38,6 +39,7 @@ class OpenApiTest {
   void describesExactlyTheRoutesAndWhoMayUseThem() {
     Router router = new Router(Tokens.NONE);
     new Api(null, null).addTo(router);
+    new DeploymentRoutes(null, null, null).addTo(router);
     new AdminRoutes(null, null, null).addTo(router);
 
     new BarRoutes(null, null, null).addTo(router);

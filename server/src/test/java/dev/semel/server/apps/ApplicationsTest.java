@@ -5,11 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.semel.api.Application;
-import dev.semel.api.Refusal;
-import dev.semel.api.Settings;
-import dev.semel.app.Handlers;
 import dev.semel.server.apps.bars.Bars;
-import dev.semel.server.apps.outbox.OutboxApplication;
 import dev.semel.server.fixtures.Backtracker;
 import dev.semel.server.fixtures.Blocker;
 import dev.semel.server.fixtures.Jars;
@@ -18,7 +14,6 @@ import dev.semel.server.fixtures.Payees;
 import dev.semel.server.fixtures.SlowStarter;
 import dev.semel.server.fixtures.Spinner;
 import dev.semel.server.fixtures.Thrower;
-import dev.semel.server.settings.BadSetting;
 import dev.semel.testkit.Sandbox;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,11 +23,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -70,17 +61,6 @@ class ApplicationsTest {
 
     assertThatThrownBy(() -> semel.command("key", "change", account))
         .hasStackTraceContaining("Payees$Account does not declare its field verified");
-  }
-
-  @Test
-  void aJarCanBeReplacedWhileItsCodeRuns() throws IOException {
-    Application spinner = load(Spinner.class, "spinner");
-    Files.writeString(folder.resolve("Spinner.jar"), "the next version, half copied");
-
-    Sandbox semel = new Sandbox(spinner, Map.of("greeting", "hi"));
-
-    assertThat(semel.command("key", "greet", CALM).as(String.class)).isEqualTo("hi");
-    assertThatThrownBy(() -> semel.command("key", "greet", "{}")).isInstanceOf(Refusal.class);
   }
 
   @ParameterizedTest
@@ -271,32 +251,6 @@ class ApplicationsTest {
         .hasMessageContaining("ran for too long");
   }
 
-  @Test
-  void aMistakeNamesTheJarOrTheSetting() throws IOException {
-    Path text = Files.writeString(folder.resolve("text.jar"), "not a jar");
-    Path empty = folder.resolve("empty.jar");
-    new JarOutputStream(Files.newOutputStream(empty), new Manifest()).close();
-    Path spinner = Jars.of(folder, Spinner.class);
-
-    assertRefused("absent.jar, which is not a file", folder.resolve("absent.jar"));
-    assertRefused("text.jar, which cannot be loaded", text);
-    assertRefused("has no META-INF/services/dev.semel.api.Application", empty);
-    assertRefused("two applications are named spinner", spinner, spinner);
-    assertThatThrownBy(() -> open(List.of(), Map.of("outbux", Map.of())))
-        .hasMessageContainingAll("settings.outbux names no application", "outbox");
-    assertThatThrownBy(() -> new Sandbox(load(Spinner.class, "spinner"), Map.of("greting", "")))
-        .hasMessage("settings.spinner.greting is not a setting of spinner");
-  }
-
-  @Test
-  void besideAJarTheOutboxGetsOnlyTheDestinationsListedForIt() throws IOException {
-    List<Path> jar = List.of(Jars.of(folder, Spinner.class));
-    assertThat(outboxDestinations(List.of(), Map.of())).isEmpty();
-    assertThat(outboxDestinations(jar, Map.of())).isEmpty();
-    assertThat(outboxDestinations(jar, Map.of("outcome-retention", "1d"))).isEmpty();
-    assertThat(outboxDestinations(jar, Map.of("destinations", "mail"))).containsExactly("mail");
-  }
-
   private Sandbox blockerAfter(String command, int runs) throws IOException {
     Sandbox semel = new Sandbox(load(Blocker.class, "blocker"), "mail");
     for (int run = 0; run < runs; run++) {
@@ -310,29 +264,11 @@ class ApplicationsTest {
     Awaitility.await().forever().until(() -> bars.warnings().isEmpty());
   }
 
-  private List<String> outboxDestinations(List<Path> jars, Map<String, String> settings) {
-    try (Applications loaded =
-        open(jars, settings.isEmpty() ? Map.of() : Map.of("outbox", settings))) {
-      Settings given = loaded.settings().getOrDefault("outbox", Settings.NONE);
-      return new Handlers(new OutboxApplication(), given, Set.of("bank", "mail"))
-          .command("transact")
-          .destinations();
-    }
-  }
-
-  private void assertRefused(String why, Path... jars) {
-    assertThatThrownBy(() -> open(List.of(jars), Map.of()))
-        .isInstanceOf(BadSetting.class)
-        .hasMessageContaining(why);
-  }
-
-  private Applications open(List<Path> jars, Map<String, Map<String, String>> settings) {
-    return new Applications(jars, settings, bars, replaced::complete);
-  }
-
   private Application load(Class<? extends Application> type, String name) throws IOException {
     close();
-    applications = open(List.of(Jars.of(folder, type)), Map.of());
-    return applications.all().stream().filter(it -> it.name().equals(name)).findAny().orElseThrow();
+    applications = new Applications(bars, replaced::complete);
+    return applications
+        .load(name, Jars.of(Files.createTempDirectory(folder, name), type))
+        .getFirst();
   }
 }

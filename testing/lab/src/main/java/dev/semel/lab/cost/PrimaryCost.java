@@ -87,13 +87,14 @@ final class PrimaryCost {
 
   public static void main(String[] arguments) throws IOException {
     List<Path> jars = Stream.of(arguments).map(Path::of).toList();
-    try (Applications apps = new Applications(jars, Map.of(), new Bars(1, () -> 0), _ -> {})) {
+    try (Applications apps = new Applications(new Bars(1, () -> 0), _ -> {})) {
       List<Destination> destinations =
           Stream.of("payment", "stock", "courier", "store", "notification")
               .map(PrimaryCost::destination)
               .toList();
       PrimaryCost cost = new PrimaryCost();
-      Engine engine = new Engine(apps.all(), apps.settings(), destinations, Limits.DEFAULT);
+      var all = jars.stream().flatMap(jar -> apps.load(jar.toString(), jar).stream()).toList();
+      Engine engine = new Engine(all, Map.of(), destinations, Limits.DEFAULT);
       for (int number = 0; number < GROUPS; number++) {
         cost.groups.add(cost.new Group(engine, number));
       }

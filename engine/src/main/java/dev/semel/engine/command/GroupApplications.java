@@ -1,0 +1,70 @@
+package dev.semel.engine.command;
+
+import dev.semel.app.Handlers;
+import dev.semel.app.NodeApplications;
+import dev.semel.format.Deployment;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.state.DecisionLog;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The handlers that a primary may run: the built-in ones, and those of the jars that its log names.
+ */
+public final class GroupApplications {
+  private final NodeApplications node;
+  private final DecisionLog log;
+
+  /** As of the last decision, and an op that covers it. */
+  private Deployment named;
+
+  private long namedOp;
+  private boolean hasJars;
+  private Map<String, Handlers> apps = Map.of();
+
+  public GroupApplications(NodeApplications node, DecisionLog log) {
+    this.node = node;
+    this.log = log;
+    named = Deployment.of(log.groupFields());
+    namedOp = log.tipOp();
+    follow();
+  }
+
+  /** Logs the switch to the node's jars if they are later ones. Call it between two decisions. */
+  public void follow() {
+    NodeApplications.Installed installed = node.installed();
+    Deployment offered = installed.deployment();
+    if (offered.comesAfter(named) && (installed.isCommitted() || named.number() == 0)) {
+      named = offered;
+      log.setGroupFields(named.addedTo(log.groupFields()));
+      log.requestFlush();
+      namedOp = log.tipOp();
+    }
+    hasJars = Deployment.same(offered.jars(), named.jars());
+    apps = hasJars ? installed.apps() : node.builtIn();
+    if (log.isCommitted(namedOp)) {
+      node.onCommitted(named);
+    }
+  }
+
+  /** The number of the deployment that the group has committed and runs, or 0. */
+  public long running() {
+    return hasJars && log.isCommitted(namedOp) ? named.number() : 0;
+  }
+
+  @Nullable Handlers get(String app) {
+    return apps.get(app);
+  }
+
+  /** The reply to a request for a handler of some kind, such as "query", that is not here. */
+  GroupReply.Failure lacks(String app, String kind, String name) {
+    Handlers handlers = apps.get(app);
+    if (handlers == null && !hasJars) {
+      return new GroupReply.Failure(
+          GroupReply.Problem.OVERLOADED, "the primary has yet to load " + named);
+    }
+    return new GroupReply.Failure(
+        GroupReply.Problem.NOT_FOUND,
+        handlers == null ? Handlers.noneNamed(app) : handlers.lacks(kind, name));
+  }
+}

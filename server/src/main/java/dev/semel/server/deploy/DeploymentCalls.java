@@ -1,0 +1,82 @@
+package dev.semel.server.deploy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.semel.format.Deployment;
+import dev.semel.format.Deployment.Jar;
+import dev.semel.http.HttpResponse;
+import dev.semel.server.admin.OperatorClient;
+import dev.semel.server.map.NodeEntry;
+import dev.semel.server.map.StatusJson;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls to a node's {@link DeploymentRoutes}, and their documents. */
+public final class DeploymentCalls {
+  static final String JARS = "/v1/jars/";
+  static final String DEPLOYMENT = "/v1/deployment";
+  static final String CHECK = DEPLOYMENT + "/check";
+
+  /** The latest deployment that a node of this cluster knows to be committed. */
+  public record Known(String cluster, Deployment deployment) {}
+
+  record Candidate(List<Jar> jars) {
+    Candidate {
+      jars = List.copyOf(jars);
+    }
+  }
+
+  /** What the node runs now, and the candidate lacks. */
+  record Dropped(List<String> dropped) {}
+
+  private DeploymentCalls() {}
+
+  public static CompletableFuture<Known> newest(OperatorClient calls, NodeEntry node) {
+    return calls
+        .ask(node, "GET", DEPLOYMENT, new byte[0])
+        .thenApply(it -> StatusJson.read(it, Known.class));
+  }
+
+  /** Whether any of these nodes answers that something has been deployed. It blocks. */
+  public static boolean anyIsKnown(OperatorClient calls, List<NodeEntry> nodes) {
+    return nodes.stream()
+        .map(
+            node -> newest(calls, node).handle((it, _) -> it != null && it.deployment.number() > 0))
+        .toList()
+        .stream()
+        .anyMatch(CompletableFuture::join);
+  }
+
+  static CompletableFuture<byte[]> download(
+      OperatorClient calls, NodeEntry node, Jar jar, long offset) {
+    return calls.ask(node, "GET", JARS + jar.sha256() + "?offset=" + offset, new byte[0]);
+  }
+
+  /** Sends a jar from this offset on. It ends early if the node has the jar. */
+  public static CompletableFuture<?> upload(
+      OperatorClient calls, NodeEntry node, Jar jar, byte[] content, int offset) {
+    int end = Math.min(content.length, offset + JarStore.PART_BYTES);
+    String target = JARS + jar.sha256() + "?offset=" + offset + "&bytes=" + content.length;
+    return calls
+        .ask(node, "PUT", target, Arrays.copyOfRange(content, offset, end))
+        .thenCompose(
+            answer ->
+                StatusJson.read(answer, JsonNode.class).path("stored").asBoolean()
+                    ? CompletableFuture.completedFuture(jar)
+                    : upload(calls, node, jar, content, end).thenApply(_ -> jar));
+  }
+
+  /** Has a node load jars, and completes with what it runs now and they lack. */
+  public static CompletableFuture<List<String>> check(
+      OperatorClient calls, NodeEntry node, List<Jar> jars) {
+    return calls
+        .ask(node, "POST", CHECK, StatusJson.write(new Candidate(jars)))
+        .thenApply(it -> StatusJson.read(it, Dropped.class).dropped);
+  }
+
+  /** The node must lead the map's group. */
+  public static CompletableFuture<HttpResponse> propose(
+      OperatorClient calls, NodeEntry node, Deployment next) {
+    return calls.send(node, "POST", DEPLOYMENT, StatusJson.write(next));
+  }
+}

@@ -1,0 +1,106 @@
+package dev.semel.server.deploy;
+
+import dev.semel.format.Deployment;
+import dev.semel.format.Deployment.Jar;
+import dev.semel.http.Headers;
+import dev.semel.http.HttpResponse;
+import dev.semel.http.server.Responder;
+import dev.semel.server.admin.AdminRoutes;
+import dev.semel.server.admin.MapKeeper;
+import dev.semel.server.api.Access;
+import dev.semel.server.api.Problem;
+import dev.semel.server.api.RouteRequest;
+import dev.semel.server.api.Router;
+import dev.semel.server.map.ClusterMap;
+import dev.semel.server.map.StatusJson;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * The HTTP routes for jars and deployments. Nodes only read them, so a node's token deploys
+ * nothing.
+ */
+public final class DeploymentRoutes {
+  private interface Blocking {
+    void handle(RouteRequest request, Responder out) throws IOException;
+  }
+
+  private final DeploymentKeeper keeper;
+  private final JarStore store;
+  private final MapKeeper maps;
+
+  public DeploymentRoutes(DeploymentKeeper keeper, JarStore store, MapKeeper maps) {
+    this.keeper = keeper;
+    this.store = store;
+    this.maps = maps;
+  }
+
+  public void addTo(Router router) {
+    router.add("GET", DeploymentCalls.DEPLOYMENT, Access.MONITOR, this::newest);
+    router.add("POST", DeploymentCalls.DEPLOYMENT, Access.OPERATOR, onLoop(this::propose));
+    router.add("POST", DeploymentCalls.CHECK, Access.OPERATOR, onLoop(this::check));
+    router.add("GET", DeploymentCalls.JARS + "{sha256}", Access.NODE, onLoop(this::download));
+    router.add("PUT", DeploymentCalls.JARS + "{sha256}", Access.OPERATOR, onLoop(this::upload));
+  }
+
+  private void newest(RouteRequest request, Responder out) {
+    out.respond(ok(new DeploymentCalls.Known(map().cluster(), keeper.newest())));
+  }
+
+  private void propose(RouteRequest request, Responder out) throws IOException {
+    Deployment next = StatusJson.read(request.body(), Deployment.class);
+    keeper.propose(next, map(), reply -> out.respond(AdminRoutes.verdict(reply, "the deployment")));
+  }
+
+  private void check(RouteRequest request, Responder out) throws IOException {
+    var candidate = StatusJson.read(request.body(), DeploymentCalls.Candidate.class);
+    out.respond(ok(new DeploymentCalls.Dropped(keeper.check(candidate.jars()))));
+  }
+
+  private void download(RouteRequest request, Responder out) throws IOException {
+    String sha256 = new Jar("", request.variable(0), 0).sha256();
+    if (!store.has(sha256)) {
+      throw Problem.NOT_FOUND.raise("this node has no such jar");
+    }
+    Headers headers = Headers.of("content-type", "application/octet-stream");
+    out.respond(new HttpResponse(200, headers, store.read(sha256, size(request, "offset"))));
+  }
+
+  private void upload(RouteRequest request, Responder out) throws IOException {
+    Jar jar = new Jar("the jar", request.variable(0), size(request, "bytes"));
+    out.respond(ok(Map.of("stored", store.write(jar, size(request, "offset"), request.body()))));
+  }
+
+  private Router.Handler onLoop(Blocking handler) {
+    return (request, out) ->
+        keeper.execute(
+            () -> {
+              try {
+                handler.handle(request, out);
+              } catch (Problem.Raised problem) {
+                out.respond(problem.response());
+              } catch (IllegalArgumentException e) {
+                out.respond(Problem.MALFORMED.response(String.valueOf(e.getMessage())));
+              } catch (IOException e) {
+                out.respond(Problem.INTERNAL.response(String.valueOf(e.getMessage())));
+              }
+            });
+  }
+
+  private ClusterMap map() {
+    ClusterMap map = maps.map();
+    if (map == null) {
+      throw Problem.NOT_READY.raise("this node is in no cluster yet; run `semel init`");
+    }
+    return map;
+  }
+
+  private static int size(RouteRequest request, String name) {
+    return RouteRequest.number(
+        name, request.parameters().getOrDefault(name, ""), 0, JarStore.MOST_BYTES);
+  }
+
+  private static HttpResponse ok(Object document) {
+    return HttpResponse.json(200, StatusJson.write(document));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.semel.server.deploy;
+
+import dev.semel.base.Digests;
+import dev.semel.format.Deployment;
+import dev.semel.format.Deployment.Jar;
+import dev.semel.server.map.StatusJson;
+import dev.semel.server.settings.BadSetting;
+import dev.semel.storage.ChecksummedFile;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The folder of a node's jars. A file there is named by its SHA-256, and never changes. */
+public final class JarFiles {
+  private static final String DEPLOYMENT = "deployment";
+  private static final int FORMAT = 1;
+
+  /** A file that is this new may belong to a deployment which is yet to be committed. */
+  private static final Duration KEPT_UNUSED = Duration.ofHours(1);
+
+  private final Path folder;
+
+  public JarFiles(Path dataFolder) {
+    folder = dataFolder.resolve("jars");
+  }
+
+  /** Each jar's file. */
+  public List<Path> all() throws IOException {
+    try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.empty()) {
+      return files.filter(file -> file.toString().endsWith(".jar")).toList();
+    }
+  }
+
+  /** Describes any jar, wherever it lies. */
+  static Jar describe(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new BadSetting(file + " is not a file");
+    }
+    MessageDigest digest = Digests.sha256();
+    try (InputStream in = new DigestInputStream(Files.newInputStream(file), digest)) {
+      long bytes = in.transferTo(OutputStream.nullOutputStream());
+      return new Jar(
+          String.valueOf(file.getFileName()), HexFormat.of().formatHex(digest.digest()), bytes);
+    }
+  }
+
+  Path pathOf(String sha256) {
+    return folder.resolve(sha256 + ".jar");
+  }
+
+  /** Whether the jar is here and undamaged. A damaged one is deleted, to be fetched again. */
+  boolean isWhole(Jar jar) throws IOException {
+    return Files.exists(pathOf(jar.sha256())) && matches(pathOf(jar.sha256()), jar);
+  }
+
+  void copy(Path source, Jar jar) throws IOException {
+    if (!isWhole(jar)) {
+      var _ = write(jar, 0, Files.readAllBytes(source));
+    }
+  }
+
+  boolean write(Jar jar, long offset, byte[] part) throws IOException {
+    Path whole = pathOf(jar.sha256());
+    if (isWhole(jar)) {
+      Files.setLastModifiedTime(whole, FileTime.from(Instant.now()));
+      return true;
+    }
+    Folders.create(folder);
+    Path partial = folder.resolve(jar.sha256() + ".part");
+    try (RandomAccessFile file = new RandomAccessFile(partial.toFile(), "rw")) {
+      file.seek(offset);
+      file.write(part);
+      if (offset + part.length < jar.bytes()) {
+        return false;
+      }
+      file.setLength(jar.bytes());
+      file.getFD().sync();
+    }
+    if (!matches(partial, jar)) {
+      throw new IllegalArgumentException("what arrived of " + jar + " has another SHA-256");
+    }
+    Files.move(partial, whole, StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(folder);
+    return true;
+  }
+
+  byte[] read(String sha256, long offset) throws IOException {
+    try (FileChannel file = FileChannel.open(pathOf(sha256))) {
+      return Channels.newInputStream(file.position(offset)).readNBytes(JarStore.PART_BYTES);
+    }
+  }
+
+  /** The last deployment that the node ran. Its groups and its peers know it too. */
+  Deployment deployment() throws IOException {
+    try {
+      return ChecksummedFile.read(
+              folder.resolve(DEPLOYMENT),
+              FORMAT,
+              in -> StatusJson.read(in.bytes(), Deployment.class))
+          .orElse(Deployment.NONE);
+    } catch (DamagedDisk toBeAskedFor) {
+      return Deployment.NONE;
+    }
+  }
+
+  void forgetDeployment() throws IOException {
+    Files.deleteIfExists(folder.resolve(DEPLOYMENT));
+  }
+
+  void keep(Deployment deployment) throws IOException {
+    Folders.replace(
+        folder.resolve(DEPLOYMENT),
+        ChecksummedFile.wrap(FORMAT, out -> out.bytes(StatusJson.write(deployment))));
+    Set<Path> needed = new HashSet<>(Set.of(folder.resolve(DEPLOYMENT)));
+    Stream.concat(deployment.jars().stream(), deployment.previous().stream())
+        .forEach(jar -> needed.add(pathOf(jar.sha256())));
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.filter(it -> !needed.contains(it)).toList()) {
+        if (Files.getLastModifiedTime(file).toInstant().plus(KEPT_UNUSED).isBefore(Instant.now())) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private static boolean matches(Path file, Jar jar) throws IOException {
+    boolean matches = describe(file).sha256().equals(jar.sha256());
+    if (!matches) {
+      Files.delete(file);
+    }
+    return matches;
+  }
+}

@@ -1,0 +1,225 @@
+package dev.semel.server.deploy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.api.Application;
+import dev.semel.api.Settings;
+import dev.semel.app.Handlers;
+import dev.semel.app.NodeApplications;
+import dev.semel.app.NodeApplications.Installed;
+import dev.semel.format.Deployment;
+import dev.semel.format.Deployment.Jar;
+import dev.semel.server.apps.Applications;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.settings.BadSetting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A real node's jars: its files, and how they are loaded with the cluster file's settings. */
+public final class NodeJars implements JarStore {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeJars.class);
+
+  /** It is below the time for which the command line waits for a node. */
+  private static final Duration LONGEST_LOAD = Duration.ofSeconds(25);
+
+  /** Reads the {@code [settings.APPLICATION]} tables as the cluster file has them now. */
+  public interface SettingsSource {
+    Map<String, Map<String, String>> read() throws IOException;
+  }
+
+  /** See {@link JarStore#archive}. */
+  public interface Archiver {
+    void storeJars() throws IOException;
+  }
+
+  private final Archiver archiver;
+  private final JarFiles files;
+  private final Applications loader;
+  private final NodeApplications applications;
+  private final SettingsSource source;
+
+  /** The settings that any jar has read since the node started, as "APPLICATION.NAME". */
+  private final Set<String> knownSettings = ConcurrentHashMap.newKeySet();
+
+  private volatile List<String> unreadSettings = List.of();
+
+  /** The cluster file's jars, for as long as no deployment is known to have had them. */
+  private volatile List<Jar> undeployed = List.of();
+
+  public NodeJars(
+      Path dataFolder,
+      Applications loader,
+      NodeApplications applications,
+      SettingsSource source,
+      Archiver archiver) {
+    this.archiver = archiver;
+    this.files = new JarFiles(dataFolder);
+    this.loader = loader;
+    this.applications = applications;
+    this.source = source;
+  }
+
+  /**
+   * Loads the cluster file's jars, unless others are known to be deployed. The keeper loads those.
+   *
+   * @param peersHaveJars asks the other nodes whether anything has been deployed
+   * @throws BadSetting naming the jar or the setting at fault
+   */
+  public void start(ClusterFile file, boolean isBlank, BooleanSupplier peersHaveJars)
+      throws IOException {
+    if (isBlank) {
+      files.forgetDeployment();
+    }
+    Deployment last = files.deployment();
+    try {
+      start(file, last);
+    } catch (IllegalArgumentException e) {
+      // A node with an empty disk may have the cluster's first jar, and the settings for its
+      // latest.
+      if (last.number() > 0 || !peersHaveJars.getAsBoolean()) {
+        throw new BadSetting(String.valueOf(e.getMessage()));
+      }
+      LOG.info("fetching the deployed jars in place of the cluster file's: {}", e.getMessage());
+    }
+    onDeployed(last);
+    applications.onCommitted(last);
+    warnings().forEach(warning -> LOG.warn("this node starts, but {}", warning));
+  }
+
+  private void start(ClusterFile file, Deployment last) throws IOException {
+    boolean isFirst = last.number() == 0;
+    List<Path> listed =
+        file.applications().stream().filter(it -> isFirst || Files.isRegularFile(it)).toList();
+    List<Jar> jars = new ArrayList<>();
+    for (Path path : listed) {
+      jars.add(JarFiles.describe(path));
+    }
+    undeployed = jars;
+    if (isFirst || Deployment.same(jars, last.jars())) {
+      for (int i = 0; i < jars.size(); i++) {
+        files.copy(listed.get(i), jars.get(i));
+      }
+      // After a rollback, the file may have settings that only the later jar reads.
+      Map<String, Handlers> apps = register(jars, file.settings(), last.previous().isEmpty());
+      Deployment own = isFirst && !jars.isEmpty() ? last.next(jars) : last;
+      applications.install(new Installed(own, !isFirst, apps));
+    }
+  }
+
+  /** What the cluster file says that the node does not obey. */
+  public List<String> warnings() {
+    List<String> all = new ArrayList<>(unreadSettings);
+    if (!undeployed.isEmpty()
+        && applications.newest().number() > 0
+        && !Deployment.same(undeployed, applications.newest().jars())) {
+      all.add("its cluster file names " + undeployed + ", which only `semel deploy` rolls out");
+    }
+    return all;
+  }
+
+  @Override
+  public boolean has(String sha256) {
+    return Files.exists(files.pathOf(sha256));
+  }
+
+  @Override
+  public boolean write(Jar jar, long offset, byte[] part) throws IOException {
+    return files.write(jar, offset, part);
+  }
+
+  @Override
+  public byte[] read(String sha256, long offset) throws IOException {
+    return files.read(sha256, offset);
+  }
+
+  @Override
+  public void archive() throws IOException {
+    archiver.storeJars();
+  }
+
+  @Override
+  public void keep(Deployment deployment) throws IOException {
+    onDeployed(deployment);
+    files.keep(deployment);
+  }
+
+  /**
+   * A jar's code runs on a thread of its own, so that one which hangs blocks no later deployment.
+   */
+  @Override
+  public Map<String, Handlers> load(List<Jar> jars, boolean isNew) throws IOException {
+    for (Jar jar : jars) {
+      if (!files.isWhole(jar)) {
+        throw new BadSetting(jar + " is missing or damaged on this node");
+      }
+    }
+    FutureTask<Map<String, Handlers>> loading =
+        new FutureTask<>(() -> register(jars, source.read(), isNew));
+    Thread.ofPlatform().daemon().name("jar-loader").start(loading);
+    try {
+      return loading.get(LONGEST_LOAD.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IllegalArgumentException refusal) {
+        throw refusal;
+      }
+      LOG.warn("{} cannot start", jars, e.getCause());
+      throw new BadSetting(jars + " cannot start: " + e.getCause());
+    } catch (TimeoutException | InterruptedException e) {
+      loading.cancel(true);
+      throw new BadSetting(jars + " did not start within " + LONGEST_LOAD.toSeconds() + " s");
+    }
+  }
+
+  private Map<String, Handlers> register(
+      List<Jar> jars, Map<String, Map<String, String>> given, boolean refusesUnread) {
+    Map<String, Map<String, String>> tables = new TreeMap<>(given);
+    tables.keySet().removeAll(applications.builtIn().keySet());
+    Map<String, Settings> settings = new TreeMap<>();
+    tables.forEach((app, table) -> settings.put(app, new Settings(table)));
+    List<Application> found = new ArrayList<>();
+    jars.forEach(jar -> found.addAll(loader.load(jar.name(), files.pathOf(jar.sha256()))));
+    Map<String, Handlers> apps = applications.register(found, settings);
+
+    List<String> misspelt = new ArrayList<>();
+    tables.forEach(
+        (app, table) -> {
+          List<String> unread = requireNonNull(settings.get(app)).unread();
+          for (String name : new TreeSet<>(table.keySet())) {
+            if (!unread.contains(name)) {
+              knownSettings.add(app + "." + name);
+            } else if (!knownSettings.contains(app + "." + name)) {
+              misspelt.add(Applications.notASetting(app, name, apps.keySet()));
+            }
+          }
+        });
+    if (refusesUnread && !misspelt.isEmpty()) {
+      throw new BadSetting(misspelt.getFirst());
+    }
+    unreadSettings = misspelt;
+    return apps;
+  }
+
+  private void onDeployed(Deployment it) {
+    if (Stream.of(it.jars(), it.previous(), it.first())
+        .anyMatch(jars -> Deployment.same(jars, undeployed))) {
+      undeployed = List.of();
+    }
+  }
+}

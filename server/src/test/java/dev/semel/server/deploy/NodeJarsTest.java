@@ -1,0 +1,182 @@
+package dev.semel.server.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.api.Application;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.app.NodeApplications;
+import dev.semel.app.json.ValueJson;
+import dev.semel.format.Deployment;
+import dev.semel.format.Deployment.Jar;
+import dev.semel.server.apps.Applications;
+import dev.semel.server.apps.bars.Bars;
+import dev.semel.server.config.ClusterFile;
+import dev.semel.server.fixtures.Jars;
+import dev.semel.server.fixtures.Spinner;
+import dev.semel.server.settings.BadSetting;
+import dev.semel.testkit.Sandbox;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeJarsTest {
+  @TempDir private Path folder;
+
+  private final Applications loader = new Applications(new Bars(1, () -> 0), _ -> {});
+  private NodeApplications applications;
+
+  @AfterEach
+  void close() {
+    loader.close();
+  }
+
+  @Test
+  void aBadJarOrSettingStopsANodeOfAClusterWithNoDeployment() throws IOException {
+    Files.writeString(folder.resolve("text.jar"), "no jar");
+    new JarOutputStream(Files.newOutputStream(folder.resolve("empty.jar")), new Manifest()).close();
+    byte[] damaged = Files.readAllBytes(Jars.of(folder, Spinner.class));
+    damaged[damaged.length / 3] ^= 1;
+    Files.write(folder.resolve("damaged.jar"), damaged);
+    Map.of(
+            "['absent.jar']", "absent.jar is not a file",
+            "['text.jar']", "text.jar cannot be loaded",
+            "['damaged.jar']", "damaged.jar cannot be loaded",
+            "['empty.jar']", "has no META-INF/services/dev.semel.api.Application",
+            "['Spinner.jar', 'Spinner.jar']", "two applications are named spinner",
+            "[]\nsettings.outbux.a = 'b'", "settings.outbux names no application",
+            "['Spinner.jar']\nsettings.spinner.greting = 'hi'",
+                "greting is not a setting of spinner")
+        .forEach(
+            (file, why) ->
+                assertThatThrownBy(() -> start(file, false))
+                    .isInstanceOf(BadSetting.class)
+                    .hasMessageContaining(why));
+  }
+
+  @Test
+  void aNewNodeStartsThoughItsSettingsAreForTheJarThatItsPeersRun() throws IOException {
+    Jars.of(folder, Spinner.class);
+    start("['Spinner.jar']\nsettings.spinner.later = 'yes'", true);
+    assertThat(applications.installed().apps()).isEmpty();
+  }
+
+  @Test
+  void aNodeDoesNotLoadAJarThatReplacedTheDeployedOneInItsFile() throws IOException {
+    Path listed = Jars.of(folder, Spinner.class);
+    NodeJars jars = start("['Spinner.jar']", false);
+    Deployment first = applications.installed().deployment();
+    jars.keep(first);
+    Files.writeString(listed, "the next version, half copied");
+
+    jars = start("['Spinner.jar']", false);
+    assertThat(jars.warnings()).singleElement().asString().contains("semel deploy");
+    assertThat(applications.newest()).isEqualTo(first);
+    assertThat(jars.load(first.jars(), false)).containsKey("spinner");
+  }
+
+  @Test
+  void aDamagedCopyIsDeletedSoThatItIsFetchedAgain() throws IOException {
+    Jars.of(folder, Spinner.class);
+    NodeJars jars = start("['Spinner.jar']", false);
+    Jar jar = applications.installed().deployment().jars().getFirst();
+    Files.writeString(new JarFiles(folder).pathOf(jar.sha256()), "rot");
+    assertThatThrownBy(() -> jars.load(List.of(jar), false)).hasMessageContaining("damaged");
+    assertThat(jars.has(jar.sha256())).isFalse();
+    assertThatThrownBy(() -> jars.write(jar, 0, new byte[(int) jar.bytes()]))
+        .hasMessageContaining("another SHA-256");
+    assertThat(jars.has(jar.sha256())).isFalse();
+  }
+
+  @Test
+  void onlyTheJarsOfTheLastTwoDeploymentsAndNewOnesStay() throws IOException {
+    JarFiles files = new JarFiles(folder);
+    List<Jar> all = new ArrayList<>();
+    Deployment last = Deployment.NONE;
+    for (String name : List.of("a", "b", "c", "new")) {
+      Path file = Files.writeString(folder.resolve(name), name);
+      all.add(JarFiles.describe(file));
+      files.copy(file, all.getLast());
+      if (!name.equals("new")) {
+        last = last.next(List.of(all.getLast()));
+        Files.setLastModifiedTime(files.pathOf(all.getLast().sha256()), FileTime.fromMillis(0));
+      }
+    }
+    files.keep(last);
+    assertThat(files.all())
+        .containsExactlyInAnyOrderElementsOf(
+            all.stream().skip(1).map(it -> files.pathOf(it.sha256())).toList());
+  }
+
+  /** It binds its own classes in every way, inside the JDK's too. */
+  public static final class Echo implements Application {
+    record Line(String item, Size size) {}
+
+    enum Size {
+      SMALL
+    }
+
+    @Override
+    public String name() {
+      return "echo";
+    }
+
+    @Override
+    public void register(Registry registry, Settings settings) {
+      System.getProperties().put("echo.loader", Echo.class.getClassLoader());
+      registry.command(
+          "echo",
+          Line.class,
+          Set.of(),
+          (tx, line) -> {
+            tx.put("lines", List.of(line));
+            tx.put("sizes", Map.of(line.size(), line));
+            return Map.of("lines", tx.get("lines", Line[].class).orElseThrow());
+          });
+    }
+  }
+
+  @Test
+  void theClassesOfAReplacedJarAreUnloaded() throws IOException {
+    WeakReference<ClassLoader> classes = runEcho();
+    ValueJson.forgetApplicationClasses();
+    for (int collections = 0; collections < 10 && !classes.refersTo(null); collections++) {
+      System.gc();
+    }
+    assertThat(classes.get()).isNull();
+  }
+
+  private WeakReference<ClassLoader> runEcho() throws IOException {
+    Application echo = loader.load("echo", Jars.of(folder, Echo.class)).getFirst();
+    Sandbox semel = new Sandbox(echo);
+    assertThat(semel.command("key", "echo", "{\"item\":\"tea\",\"size\":\"SMALL\"}").json())
+        .contains("tea");
+    return new WeakReference<>((ClassLoader) System.getProperties().remove("echo.loader"));
+  }
+
+  private NodeJars start(String listed, boolean peersHaveJars) throws IOException {
+    Path config = folder.resolve("cluster.toml");
+    Files.writeString(
+        config,
+        "applications = "
+            + listed
+            + "\n[[nodes]]\nid = 1\nhttp = '127.0.0.1:1'\npeer = '127.0.0.1:2'");
+    applications = new NodeApplications(List.of(), Map.of(), Set.of());
+    NodeJars jars =
+        new NodeJars(folder, loader, applications, () -> ClusterFile.settingsIn(config), () -> {});
+    jars.start(ClusterFile.read(config), false, () -> peersHaveJars);
+    return jars;
+  }
+}
