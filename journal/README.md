@@ -99,6 +99,8 @@ README's [known issues](../README.md#known-issues). [The fix for stuck handlers]
 - [Binding plain records without Jackson](binding-without-jackson.md). *Replaced* by [one binder](one-binder.md).
 - [One binder, and one bound on numbers](one-binder.md)
 - [A closed set of types, and no lossy write](closed-set-of-types.md)
+- [Binding records directly, for the second time](binding-directly.md)
+- [One jar at a time](deploying-a-jar.md)
 - [One hot group, and 200,000 effects in doubt](one-hot-group.md)
 - [Closing 200,000 inherited effects](closing-a-large-take-over.md)
 - [Draining a backlog with what is left](drain.md)
