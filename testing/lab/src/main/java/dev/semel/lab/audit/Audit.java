@@ -116,7 +116,7 @@ public final class Audit implements AutoCloseable {
       }
       if (histories.stream().allMatch(cursor -> cursor.failure() == null)) {
         heardMicros = WallClock.micros();
-        loadsDone = shown >= loadSeconds && allLoadsDone();
+        loadsDone = shown >= loadSeconds && allLoadsReached(Phase.DONE);
       } else if (WallClock.micros() - heardMicros > patienceMicros) {
         requireEveryStream();
       }
@@ -283,9 +283,9 @@ public final class Audit implements AutoCloseable {
     }
   }
 
-  private boolean allLoadsDone() {
+  public boolean allLoadsReached(Phase phase) {
     try {
-      return runs().stream().allMatch(run -> run.phase() == Phase.DONE);
+      return runs().stream().allMatch(run -> run.phase().compareTo(phase) >= 0);
     } catch (IOException silent) {
       return false;
     }

@@ -107,6 +107,7 @@ public final class Chaos {
     Setup setup = options.brief ? Setup.small() : new Setup();
     setup.folder = options.folder;
     setup.thirdParty = options.thirdParty;
+    setup.archive = options.archive;
     setup.syncDelay = Duration.ofMillis(2);
     if (options.brief) {
       setup.destinationSettings.add("timeout = \"3s\"");

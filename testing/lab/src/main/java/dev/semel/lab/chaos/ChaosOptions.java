@@ -1,11 +1,13 @@
 package dev.semel.lab.chaos;
 
+import dev.semel.lab.testbed.ArchiveOptions;
 import dev.semel.lab.testbed.Setup;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which scenarios to run, and how hard. */
@@ -35,6 +37,8 @@ public final class ChaosOptions {
 
   @Option(names = "--third-party", description = Setup.THIRD_PARTY)
   public boolean thirdParty;
+
+  @Mixin public ArchiveOptions archive = new ArchiveOptions();
 
   @Option(
       names = "--data",

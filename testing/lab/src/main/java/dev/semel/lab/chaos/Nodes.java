@@ -95,6 +95,13 @@ final class Nodes {
     process(node).kill();
   }
 
+  /** Signals every node before it waits for any, so that none outlives the others. */
+  void killAll() {
+    members.forEach(this::markDown);
+    members.forEach(node -> process(node).process().destroyForcibly());
+    members.forEach(this::kill);
+  }
+
   /** Tells a node to stop, and gives its exit code. */
   int stop(int node) throws InterruptedException {
     markDown(node);

@@ -43,6 +43,7 @@ public final class Scenarios {
     ALL.put("rolling-restart", RollingRestart::new);
     ALL.put("failover", Failover::new);
     ALL.put("zone-loss", ZoneLoss::new);
+    ALL.put("restore", TotalLoss::new);
   }
 
   private Scenarios() {}

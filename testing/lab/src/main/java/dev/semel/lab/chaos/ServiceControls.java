@@ -34,6 +34,12 @@ final class ServiceControls {
     return JSON.readValue(json, RunningService.Counters.class);
   }
 
+  /** Looks a call that had no key up in a third party's records. */
+  boolean hasActedOn(Service service, String effectId) throws IOException {
+    return JSON.readValue(
+        services.records(service).request("GET", "/v1/acted?" + effectId), Boolean.class);
+  }
+
   void crash(Service service) {
     services.process(service).kill();
   }

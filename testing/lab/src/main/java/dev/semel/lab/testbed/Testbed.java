@@ -141,8 +141,8 @@ public final class Testbed implements AutoCloseable {
   }
 
   /** Starts a further process that ends with the rest. */
-  JavaProcess startProcess(String name, List<String> options, Class<?> main, List<String> arguments)
-      throws IOException {
+  public JavaProcess startProcess(
+      String name, List<String> options, Class<?> main, List<String> arguments) throws IOException {
     JavaProcess process =
         new JavaProcess(jvmOptions(options), main, arguments, folder.resolve(name + ".log"));
     others.add(process);

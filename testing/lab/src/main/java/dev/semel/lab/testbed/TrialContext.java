@@ -66,6 +66,11 @@ public final class TrialContext {
     audit.cutShort(run.durationSeconds());
   }
 
+  /** Whether every command of the load has ended. */
+  public boolean hasLoadEnded() {
+    return audit.allLoadsReached(RunDescription.Phase.READING_BACK);
+  }
+
   /** Prints it, marks it in the plot, and reports the longest wait from now to the next mark. */
   public void mark(String what) {
     marks.add(new Mark(WallClock.micros(), what));

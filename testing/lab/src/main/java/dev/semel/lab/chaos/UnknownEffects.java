@@ -1,0 +1,82 @@
+package dev.semel.lab.chaos;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.semel.http.HttpResponse;
+import dev.semel.lab.services.Service;
+import dev.semel.server.map.ClusterMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An operator who looks each unknown notification up at its service, and then resolves or repeats
+ * it. The audit can then demand every action exactly once, so it finds any that Semel neither made
+ * nor listed.
+ */
+final class UnknownEffects {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final ScenarioContext context;
+  private final ClusterMap map;
+  private final Set<String> resolved = new HashSet<>();
+  private final Set<String> repeated = new HashSet<>();
+  private final Set<String> otherDestinations = new TreeSet<>();
+
+  UnknownEffects(ScenarioContext context, ClusterMap map) {
+    this.context = context;
+    this.map = map;
+  }
+
+  /** Goes on until the load has ended and no effect is open. */
+  void settleAll() throws Exception {
+    try {
+      ScenarioContext.until(
+          "every effect closes",
+          () -> {
+            boolean done = context.trial.hasLoadEnded();
+            for (int group = 0; group < map.groups(); group++) {
+              done &= settle(group);
+            }
+            return done;
+          });
+    } finally {
+      context.claims.check(
+          "only at-most-once effects needed an operator",
+          otherDestinations.isEmpty(),
+          "%,d had acted and %,d had not; other destinations: %s"
+              .formatted(resolved.size(), repeated.size(), otherDestinations));
+    }
+  }
+
+  /** Returns whether the group has no open effect. A decision that is refused is made anew. */
+  private boolean settle(int group) throws IOException {
+    HttpResponse page = send("GET", "/v1/groups/" + group + "/effects?limit=1000").join();
+    JsonNode effects = JSON.readTree(page.body()).path("effects");
+    List<CompletableFuture<HttpResponse>> decisions = new ArrayList<>();
+    for (JsonNode effect : effects) {
+      String id = effect.path("id").asText();
+      String destination = effect.path("destination").asText();
+      if (!effect.path("state").asText().equals("unknown")) {
+        continue;
+      } else if (!destination.equals(Service.NOTIFICATION.destination())) {
+        otherDestinations.add(destination);
+        continue;
+      }
+      boolean acted = context.services.hasActedOn(Service.NOTIFICATION, id);
+      (acted ? resolved : repeated).add(id);
+      String decision = acted ? "/resolve?outcome=succeeded&repeats=" : "/repeat?repeats=";
+      decisions.add(send("POST", "/v1/effects/" + id + decision + effect.path("repeats").asInt()));
+    }
+    decisions.forEach(CompletableFuture::join);
+    return page.status() == 200 && effects.isEmpty();
+  }
+
+  private CompletableFuture<HttpResponse> send(String method, String target) {
+    return context.operator().client().send(map.nodes().getFirst(), method, target, new byte[0]);
+  }
+}
