@@ -23,8 +23,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.awaitility.Awaitility;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -209,9 +207,5 @@ class BackupTest extends ProcessTest {
 
   private Run semel(String... arguments) {
     return Run.on(cluster, arguments);
-  }
-
-  private static void eventually(ThrowingRunnable assertion) {
-    Awaitility.await().atMost(LocalCluster.PATIENCE).pollInSameThread().untilAsserted(assertion);
   }
 }

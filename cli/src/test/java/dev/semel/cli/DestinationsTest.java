@@ -39,8 +39,6 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.awaitility.Awaitility;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -408,9 +406,5 @@ class DestinationsTest extends ProcessTest {
 
   private static String url(HttpServer server) {
     return "http://127.0.0.1:" + server.address().getPort();
-  }
-
-  private static void eventually(ThrowingRunnable assertion) {
-    Awaitility.await().atMost(LocalCluster.PATIENCE).pollInSameThread().untilAsserted(assertion);
   }
 }

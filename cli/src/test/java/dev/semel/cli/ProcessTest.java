@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -41,5 +43,9 @@ abstract class ProcessTest {
   /** Takes a stopped node's data away, as if its disk had been swapped for an empty one. */
   void wipe(int node) throws IOException {
     Files.move(cluster.data(node), Files.createTempDirectory(folder, "wiped").resolve("data"));
+  }
+
+  static void eventually(ThrowingRunnable assertion) {
+    Awaitility.await().atMost(LocalCluster.PATIENCE).pollInSameThread().untilAsserted(assertion);
   }
 }

@@ -30,8 +30,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.awaitility.Awaitility;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,9 +217,5 @@ class StuckHandlerTest extends ProcessTest {
 
   private static Call command(String key, String name) {
     return Call.command("sticker", key, name, UUID.randomUUID().toString(), "\"\"".getBytes(UTF_8));
-  }
-
-  private static void eventually(ThrowingRunnable check) {
-    Awaitility.await().atMost(LocalCluster.PATIENCE).untilAsserted(check);
   }
 }

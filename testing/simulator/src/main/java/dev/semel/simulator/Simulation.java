@@ -39,6 +39,7 @@ import dev.semel.simulator.cluster.Machine;
 import dev.semel.simulator.fault.Nemesis;
 import dev.semel.simulator.history.Catalogues;
 import dev.semel.simulator.history.History;
+import dev.semel.simulator.restore.RestoreRun;
 import dev.semel.simulator.service.FakeServices;
 import dev.semel.simulator.workload.ArchiveFaults;
 import dev.semel.simulator.workload.ChainApp;
@@ -144,12 +145,21 @@ public final class Simulation {
     new ArchiveFaults(world, archive, client, nemesis::hasStopped).start();
   }
 
-  /** Runs a seed. The trace, if there is one, gets a line for each thing that happens. */
+  /**
+   * Runs a seed. Every eighth has a {@link RestoreRun} as well. The trace, if there is one, gets a
+   * line for each thing that happens.
+   */
   public static Verdict run(long seed, @Nullable PrintWriter trace) {
     World world = new World(seed, trace);
+    World restores = new World(seed, trace);
     Violation violation = null;
     try {
       new Simulation(world, seed % 3 == 0).play();
+      if (seed % 8 == 1) {
+        new RestoreRun(restores).play();
+        world.absorb(restores.digest());
+        world.coverage().addAll(restores.coverage());
+      }
     } catch (Violation | RuntimeException thrown) {
       violation = Violation.of(thrown);
     }

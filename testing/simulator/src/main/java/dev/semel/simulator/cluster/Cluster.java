@@ -67,36 +67,57 @@ public final class Cluster {
       ClusterShape shape,
       Supplier<Engine> engines,
       FakeServices services) {
+    this(world, history, shape, engines, services, firstMap(world, shape));
+  }
+
+  /** A cluster with this first map, as a restore has planned it. */
+  public Cluster(
+      World world,
+      History history,
+      ClusterShape shape,
+      Supplier<Engine> engines,
+      FakeServices services,
+      ClusterMap first) {
     this.world = world;
     this.history = history;
     this.shape = shape;
     this.engines = engines;
     this.services = services;
     network = new FakeNetwork(world, shape.networkNanos(), this::deliver);
-    List<Member> members =
-        IntStream.rangeClosed(1, shape.nodes())
-            .mapToObj(node -> new Member(node, world.prng().nextLong() | 1))
-            .toList();
-    founders =
-        Stream.generate(() -> world.prng().shuffled(members).subList(0, shape.groupSize()))
-            .limit(shape.groups())
-            .map(slots -> new Members(0, slots))
-            .toList();
-    assignment =
-        new Assignment(1, founders.stream().map(Cluster::nodesOf).toList(), Set.of(), Map.of());
-    nodes = members.stream().map(member -> entryOf(member.node())).toList();
-    HexFormat hex = HexFormat.of();
-    ClusterMap first =
-        new ClusterMap(
-            ClusterMap.FORMAT,
-            hex.toHexDigits(IDENTITY, 12),
-            1,
-            nodes,
-            assignment.groups(),
-            members.stream().collect(toMap(Member::node, it -> hex.toHexDigits(it.disk()))));
-    members.forEach(member -> machines.add(new Machine(this, member, first)));
+    founders = first.firstMembers();
+    assignment = new Assignment(1, first.placement(), Set.of(), Map.of());
+    nodes = first.nodes();
+    first
+        .founders()
+        .forEach(
+            (node, disk) ->
+                machines.add(
+                    new Machine(
+                        this, new Member(node, HexFormat.fromHexDigitsToLong(disk)), first)));
     http = new FakeHttp(this);
     operator = new MapOperator(this, nodes);
+  }
+
+  private static ClusterMap firstMap(World world, ClusterShape shape) {
+    HexFormat hex = HexFormat.of();
+    List<Integer> ids = IntStream.rangeClosed(1, shape.nodes()).boxed().toList();
+    Map<Integer, String> disks =
+        ids.stream().collect(toMap(id -> id, _ -> hex.toHexDigits(world.prng().nextLong() | 1)));
+    List<List<Integer>> placement =
+        Stream.generate(() -> world.prng().shuffled(ids).subList(0, shape.groupSize()))
+            .limit(shape.groups())
+            .toList();
+    return new ClusterMap(
+        ClusterMap.FORMAT,
+        hex.toHexDigits(IDENTITY, 12),
+        1,
+        ids.stream().map(Cluster::entryOf).toList(),
+        placement,
+        disks);
+  }
+
+  public List<NodeEntry> nodes() {
+    return nodes;
   }
 
   public ClusterShape shape() {

@@ -1,0 +1,256 @@
+package dev.semel.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.semel.client.Call;
+import dev.semel.client.SemelClient;
+import dev.semel.http.Transport;
+import dev.semel.http.server.HttpServer;
+import dev.semel.http.server.ServerOptions;
+import dev.semel.processes.JavaProcess;
+import dev.semel.processes.LocalCluster;
+import dev.semel.receiver.Outcome;
+import dev.semel.server.fixtures.FencedService;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Restores of real clusters, each onto new addresses. An order makes two calls, one after the
+ * other.
+ */
+class RestoreCommandTest extends ProcessTest {
+  private final EventLoopGroup loops = Transport.loops("services", 1);
+  private final List<String> actions = new CopyOnWriteArrayList<>();
+  private final AtomicInteger requests = new AtomicInteger();
+  private final List<LocalCluster> restored = new ArrayList<>();
+  private FencedService service;
+  private String settings;
+
+  @BeforeEach
+  void configure() throws IOException {
+    service =
+        new FencedService(
+            folder.resolve("receiver"),
+            request -> {
+              actions.add(request.path());
+              return new Outcome(200, "{}".getBytes(UTF_8));
+            });
+    HttpServer server =
+        HttpServer.start(
+            loops,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new ServerOptions(),
+            (request, responder) -> {
+              requests.incrementAndGet();
+              service.handle(request, responder);
+            });
+    Run.of("backup", "key", folder.resolve("backup.key").toString()).succeeded();
+    settings =
+        """
+        groups = 4
+        loops = 1
+        settings.outbox.destinations = "pay"
+        destinations.pay = { kind = "fenced", url = "http://127.0.0.1:%d", headers.authorization = "Bearer %s" }
+        backup = { url = "%3$s/archive", key = "${file:%3$s/backup.key}" }
+        """
+            .formatted(server.address().getPort(), FencedService.TOKEN, folder);
+    cluster.configure(settings, 3);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    restored.forEach(LocalCluster::close);
+    loops.shutdownGracefully();
+    service.close();
+  }
+
+  @Test
+  void aTakeOverShutsTheOldClusterOutAndGoesOnOnceReleased() throws Exception {
+    String first = cluster.startAll().map().cluster();
+    order(cluster, "a");
+    awaitActions("a");
+    semel(cluster, "nodes", "drain", "3").succeeded();
+    semel(cluster, "destinations", "pause", "pay").succeeded();
+    order(cluster, "b");
+    semel(cluster, "destinations", "pause", "pay").succeeded(); // It ends once "b" is archived.
+
+    LocalCluster next = restore("--take-over");
+    eventually(
+        () -> assertThat(semel(cluster, "status").exitedWith(1).out()).contains("taken over"));
+    cluster.close();
+    assertThat(next.startAll().map().cluster()).isNotEqualTo(first);
+    semel(next, "destinations", "resume", "pay").succeeded();
+    assertThat(semel(next, "status").exitedWith(3).out()).contains("restored");
+    semel(next, "destinations", "release", "--all").succeeded();
+    for (String name : List.of("a", "b", "c")) {
+      order(next, name);
+    }
+
+    awaitActions("a", "b", "c");
+    semel(next, "nodes", "drain", "2").succeeded();
+    semel(next, "backup", "verify").succeeded();
+  }
+
+  @Test
+  void aDrillOfAClusterThatIsStillWritingServesAndCallsNobody() throws Exception {
+    cluster.startAll();
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    LocalCluster drill = newMachines();
+    for (int node = 1; node <= 3; node++) {
+      order(cluster, "n" + node);
+      int expected = 2 * node;
+      eventually(() -> assertThat(actions).hasSize(expected));
+      restoreNode(drill, node).succeeded();
+    }
+    order(cluster, "last");
+    awaitActions("n1", "n2", "n3", "last");
+    cluster.close();
+    drill.startAll();
+    int before = requests.get();
+
+    order(drill, "trial");
+    semel(drill, "destinations", "release", "--all").exitedWith(2);
+    drill.startAll();
+
+    assertThat(semel(drill, "status").exitedWith(3).out()).contains("drill");
+    assertThat(requests).hasValue(before);
+  }
+
+  @Test
+  void aRestoreToBeforeAnotherRefusesTheRetriesOfBothHistoriesAndListsTheirEffects()
+      throws Exception {
+    cluster.startAll();
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    semel(cluster, "destinations", "pause", "pay").succeeded();
+    order(cluster, "open");
+    String time = Instant.now().toString();
+    semel(cluster, "destinations", "resume", "pay").succeeded();
+    order(cluster, "later");
+    awaitActions("open", "later");
+    cluster.close();
+    LocalCluster second = restore("--take-over");
+    second.startAll();
+    semel(second, "destinations", "release", "--all").succeeded();
+    order(second, "latest");
+    awaitActions("open", "later", "latest");
+    second.close();
+
+    LocalCluster third = restore("--take-over", "--at", time);
+    third.startAll();
+    semel(third, "destinations", "release", "--all").succeeded();
+
+    assertThat(List.of(order(third, "later"), order(third, "latest"))).containsOnly(409);
+    assertThat(third.data(1).resolve("restore-findings.jsonl"))
+        .content()
+        .contains("/later-1", "/later-2", "/latest-1", "/latest-2");
+    eventually(() -> assertThat(semel(third, "effects", "list").out()).doesNotContain("/open"));
+    awaitActions("open", "later", "latest");
+  }
+
+  @Test
+  void aDamagedArchiveLeavesAFolderThatNoNodeStartsOnUntilTheRestoreIsRepeated() throws Exception {
+    String name = cluster.startAll().map().cluster();
+    order(cluster, "a");
+    awaitActions("a");
+    eventually(() -> semel(cluster, "backup", "status").succeeded());
+    cluster.close();
+    Path parts = folder.resolve("archive/histories/" + name + "/groups/2/parts");
+    Files.move(parts, folder.resolve("away"));
+    LocalCluster next = newMachines();
+
+    assertThat(restoreNode(next, 1, "--take-over").exitedWith(1).err()).contains("is missing");
+    JavaProcess node = next.start(1);
+    node.process().waitFor();
+    assertThat(node.output()).contains("has not finished");
+    Files.move(folder.resolve("away"), parts);
+    restoreNode(next, 1, "--take-over").succeeded();
+    assertThat(restoreNode(next, 1, "--take-over").exitedWith(2).err()).contains("holds a node's");
+    assertThat(restoreNode(next, 2, "--take-over", "--incomplete").exitedWith(2).err())
+        .contains("other options");
+    restoreNode(next, 2, "--take-over").succeeded();
+
+    next.startAll(); // The third node is empty, and copies from the others.
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-08T14:30:00Z",
+        " 2027-01-08t14:30z ",
+        "2027-01-08 15:30 +01:00",
+        "2027-01-08 15:30:00.000+0100",
+        "2027-01-08 15:30:00+01",
+        "2027-01-08 14:30 UTC",
+        "2027-01-08 15:30 Europe/Paris"
+      })
+  void aTimeIsReadAsPeopleWriteItButNeedsItsZone(String text) {
+    assertThat(Instant.ofEpochMilli(RestoreCommand.millisOf(text)))
+        .isEqualTo("2027-01-08T14:30:00Z");
+    assertThatThrownBy(() -> RestoreCommand.millisOf(text.strip().substring(0, 16)))
+        .hasMessageContaining("zone");
+  }
+
+  private LocalCluster newMachines() throws IOException {
+    Path home = folder.resolve("restored-" + restored.size());
+    restored.add(
+        new LocalCluster(home, Semel.class, JavaProcess.LIGHT_OPTIONS).configure(settings, 3));
+    return restored.getLast();
+  }
+
+  private LocalCluster restore(String... options) throws IOException {
+    LocalCluster next = newMachines();
+    for (int node = 1; node <= 3; node++) {
+      restoreNode(next, node, options).succeeded();
+    }
+    return next;
+  }
+
+  private static Run restoreNode(LocalCluster on, int node, String... options) {
+    Stream<String> command = Stream.of("restore", "--id=" + node, "--data=" + on.data(node));
+    return semel(on, Stream.concat(command, Stream.of(options)).toArray(String[]::new));
+  }
+
+  private static Run semel(LocalCluster on, String... arguments) {
+    return Run.of(
+        Stream.concat(Stream.of(arguments), Stream.of("--config=" + on.config()))
+            .toArray(String[]::new));
+  }
+
+  private static int order(LocalCluster on, String name) throws IOException {
+    String body =
+        """
+        {"effects": [{"destination": "pay", "path": "/%1$s-1", "then": [{"destination": "pay", "path": "/%1$s-2"}]}]}
+        """
+            .formatted(name);
+    try (SemelClient client =
+        SemelClient.builder(on.urls()).threads(1).deadline(LocalCluster.PATIENCE).build()) {
+      return client
+          .send(Call.command("outbox", name, "transact", name, body.getBytes(UTF_8)))
+          .join()
+          .status();
+    }
+  }
+
+  private void awaitActions(String... orders) {
+    List<String> expected =
+        Stream.of(orders).flatMap(it -> Stream.of("/" + it + "-1", "/" + it + "-2")).toList();
+    eventually(() -> assertThat(actions).containsExactlyInAnyOrderElementsOf(expected));
+  }
+}

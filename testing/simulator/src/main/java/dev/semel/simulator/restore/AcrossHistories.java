@@ -1,0 +1,64 @@
+package dev.semel.simulator.restore;
+
+import dev.semel.engine.restore.Finding;
+import dev.semel.simulator.history.Checker;
+import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.ObservedCall;
+import dev.semel.simulator.world.Violation;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * No action is done twice or forgotten, and no outcome is false, whichever histories there were.
+ */
+final class AcrossHistories implements Checker {
+  private final Map<Integer, Event.Acted> actions = new HashMap<>();
+  private final Set<Integer> exported = new HashSet<>();
+
+  @Override
+  public void observe(Event event) {
+    if (event instanceof Event.Acted acted) {
+      ObservedCall call = acted.call();
+      Event.Acted earlier = actions.put(call.intent(), acted);
+      if (earlier != null) {
+        throw new Violation("no action twice across histories", earlier + ", and then " + acted);
+      }
+    }
+  }
+
+  void onFinding(Finding finding) {
+    exported.add(EmittedEffect.numberIn(finding.row().intent().path()));
+  }
+
+  /** Compares what the last history says of each order with what the services did. */
+  void compare(List<Order> orders) {
+    for (Order order : orders) {
+      for (int step = 0; step < order.calls.size(); step++) {
+        int intent = order.calls.get(step).number();
+        Event.Acted acted = actions.get(intent);
+        String what =
+            "order "
+                + order.number
+                + " is "
+                + order.state
+                + " "
+                + order.outcomes
+                + ", and its call "
+                + step
+                + " did "
+                + acted;
+        if (order.state == Order.State.DROPPED && acted != null && !exported.contains(intent)) {
+          throw new Violation("a dropped command's actions are listed", what);
+        } else if (order.state == Order.State.SETTLED
+            && order.outcomes != null
+            && (order.outcomes.charAt(step) == 'Y') != (acted != null && acted.succeeded())) {
+          throw new Violation("true outcomes across histories", what);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.semel.simulator.restore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.api.Application;
+import dev.semel.api.Effect;
+import dev.semel.api.Refusal;
+import dev.semel.api.Registry;
+import dev.semel.api.Settings;
+import dev.semel.api.Transaction;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.EmittedEffect;
+import java.util.List;
+
+/**
+ * Each order makes its calls one after another. They are fixed beforehand, so that an action is the
+ * same one in every history. Its record has a letter for each outcome: Y for a success, or N.
+ */
+record OrderApp(Catalogues catalogues, List<Order> orders) implements Application {
+  static final String NAME = "orders";
+  static final String PLACE = "place";
+  static final String OUTCOMES = "outcomes";
+
+  @Override
+  public String name() {
+    return NAME;
+  }
+
+  @Override
+  public void register(Registry registry, Settings settings) {
+    registry.command(PLACE, Integer.class, registry.destinations(), (tx, _) -> goOn(tx, ""));
+    registry.outcome(
+        OUTCOMES,
+        (tx, outcome) ->
+            goOn(
+                tx,
+                tx.get(OUTCOMES, String.class).orElseThrow() + (outcome.succeeded() ? "Y" : "N")));
+    registry.query(
+        OUTCOMES,
+        (records, _) ->
+            records.get(OUTCOMES, String.class).orElseThrow(() -> Refusal.notFound("none")));
+  }
+
+  private String goOn(Transaction transaction, String outcomes) {
+    transaction.put(OUTCOMES, outcomes);
+    List<EmittedEffect> calls = orders.get(Integer.parseInt(transaction.key())).calls;
+    if (outcomes.length() < calls.size()) {
+      EmittedEffect call = calls.get(outcomes.length());
+      byte[] body = ('"' + catalogues.intents().tag(call.number()) + '"').getBytes(UTF_8);
+      Effect effect = Effect.call(call.provider().destination(), call.path(), body);
+      String key = EmittedEffect.chosenKey(call.provider(), call.number());
+      transaction.emit((key == null ? effect : effect.withIdempotencyKey(key)).then(OUTCOMES, ""));
+    }
+    return outcomes;
+  }
+}

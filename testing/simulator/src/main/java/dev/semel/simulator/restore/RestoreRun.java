@@ -1,0 +1,269 @@
+package dev.semel.simulator.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.semel.backup.store.BadArchive;
+import dev.semel.engine.Engine;
+import dev.semel.engine.restore.Finding;
+import dev.semel.server.admin.MapAuthority;
+import dev.semel.server.restore.Planner;
+import dev.semel.server.restore.RestorePlan;
+import dev.semel.server.restore.RestoreRequest;
+import dev.semel.server.restore.StoreBuilder;
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.ClusterShape;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.history.Catalogues;
+import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.Event;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.restore.Order.State;
+import dev.semel.simulator.service.CallFault;
+import dev.semel.simulator.service.FakeServices;
+import dev.semel.simulator.service.ServiceTrouble;
+import dev.semel.simulator.world.FakeArchive;
+import dev.semel.simulator.world.FakeProcess;
+import dev.semel.simulator.world.Prng;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import dev.semel.storage.DamagedDisk;
+import dev.semel.storage.StateStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes orders under faults, and restores the cluster up to three times: to the archive's end or to
+ * an earlier time, with the old cluster destroyed or still running, and now and then as a drill.
+ */
+public final class RestoreRun {
+  private static final Duration RETENTION = Duration.ofHours(1);
+  private static final long POLL_NANOS = 250 * World.MILLI;
+  private static final int POLLS_TO_SETTLE = 720;
+
+  private final World world;
+  private final Prng prng;
+  private final ClusterShape shape;
+  private final History history;
+  private final Catalogues catalogues = new Catalogues();
+  private final FakeServices services;
+  private final FakeArchive archive;
+  private final AcrossHistories checker = new AcrossHistories();
+  private final List<Order> orders = new ArrayList<>();
+  private final long startMillis;
+  private Cluster cluster;
+  private Users users;
+
+  /** The users of a cluster that has survived its take-over, who still send it orders. */
+  private @Nullable Users stragglers;
+
+  private boolean exact = true;
+
+  public RestoreRun(World world) {
+    this.world = world;
+    prng = world.prng();
+    shape = ClusterShape.draw(prng);
+    history = new History(world);
+    history.add(checker);
+    services = new FakeServices(world, history, catalogues);
+    archive = new FakeArchive(world, prng.chance(0.8), RETENTION);
+    cluster = new Cluster(world, history, shape, this::newEngine, services);
+    cluster.archiveTo(archive);
+    users = new Users(world, history, cluster, services.ledger(), orders, exact);
+    startMillis = nowMillis();
+  }
+
+  public void play() {
+    cluster.machines().forEach(Machine::start);
+    for (int left = prng.between(1, 3); left > 0; left--) {
+      load(prng.between(8, 40));
+      if (prng.chance(0.2)) {
+        drill();
+      }
+      takeOver();
+    }
+    load(prng.between(0, 20));
+    for (int poll = 0; unfinished().findAny().isPresent(); poll++) {
+      if (poll == POLLS_TO_SETTLE) {
+        cluster.machines().forEach(it -> world.trace(() -> it + " " + Cluster.statusOf(it)));
+        throw new Violation(
+            "a restored cluster settles", "orders " + unfinished().map(it -> it.number).toList());
+      }
+      poll();
+    }
+    checker.compare(orders);
+  }
+
+  private Stream<Order> unfinished() {
+    return orders.stream().filter(it -> it.state == State.SENDING || it.state == State.READING);
+  }
+
+  private void load(int polls) {
+    for (int poll = 0; poll < polls; poll++) {
+      for (int count = prng.between(0, 4); count > 0; count--) {
+        orders.add(
+            new Order(
+                orders.size(), Stream.generate(this::newCall).limit(prng.between(1, 3)).toList()));
+      }
+      if (prng.chance(0.15)) {
+        world.after(prng.millis(100, 3_000), beginFault());
+      }
+      poll();
+    }
+  }
+
+  private EmittedEffect newCall() {
+    return catalogues
+        .intents()
+        .add(
+            number -> new EmittedEffect(number, orders.size(), prng.pick(shape.providers()), true));
+  }
+
+  /** Returns what ends the fault. */
+  private Runnable beginFault() {
+    Machine machine = prng.pick(cluster.machines());
+    if (prng.chance(0.3)) {
+      machine.cutPower();
+      return machine::start;
+    } else if (prng.chance(0.3)) {
+      return archive.suffer(
+          prng.oneOf(FakeArchive.Trouble.values()), node -> node <= machine.node());
+    }
+    CallFault fault =
+        prng.oneOf(CallFault.REFUSED_CONNECTION, CallFault.LOST_REPLY, CallFault.LOST_REQUEST);
+    ServiceTrouble trouble =
+        new ServiceTrouble(
+            prng.pick(shape.providers()), ServiceTrouble.ANY_NODE, fault, prng.oneOf(0.3, 1.0));
+    services.begin(trouble);
+    return () -> services.end(trouble);
+  }
+
+  private void poll() {
+    users.pollOrders();
+    if (stragglers != null) {
+      stragglers.pollOrders();
+    }
+    if (prng.chance(0.3)) {
+      users.operate();
+    }
+    // An uneven length lets a cluster be lost at any stage of its latest orders.
+    for (long until = world.now() + prng.nextLong(2 * POLL_NANOS); world.now() < until; ) {
+      world.step();
+      history.throwIfViolated();
+    }
+  }
+
+  private void drill() {
+    History own = new History(world);
+    own.add(
+        event -> {
+          if (event instanceof Event.Sent || event instanceof Event.Admitted) {
+            throw new Violation("a drill calls nobody", event.toString());
+          }
+        });
+    Cluster drill = restore(false, null, own, new FakeServices(world, own, catalogues), _ -> {});
+    if (drill != null) {
+      world.reached(Rare.DRILL_RUN);
+      drill.machines().forEach(Machine::start);
+      Users testers = new Users(world, own, drill, services.ledger(), List.of(), false);
+      for (int poll = 0; poll < 12; poll++) {
+        testers.operate();
+        load(1);
+        own.throwIfViolated();
+      }
+      drill.machines().forEach(Machine::destroy);
+    }
+  }
+
+  private void takeOver() {
+    Long atMillis = prng.chance(0.5) ? null : prng.nextLong(startMillis, nowMillis());
+    // An operator tries the restore out first, and so learns if the archive lacks that time.
+    if (restore(false, atMillis, new History(world), services, _ -> {}) == null) {
+      return;
+    }
+    boolean survives = archive.effectsWait() && prng.nextBoolean();
+    if (!survives) {
+      cluster.machines().forEach(Machine::destroy);
+    }
+    users.supersede();
+    stragglers = survives ? users : null;
+    cluster = requireNonNull(restore(true, atMillis, history, services, checker::onFinding));
+    cluster.archiveTo(archive);
+    cluster.machines().forEach(Machine::start);
+    exact &= atMillis == null;
+    orders.forEach(order -> order.mayBeLost = !archive.effectsWait());
+    users = new Users(world, history, cluster, services.ledger(), orders, exact);
+    world.reached(survives ? Rare.RUNNING_CLUSTER_TAKEN_OVER : Rare.DESTROYED_CLUSTER_RESTORED);
+  }
+
+  /**
+   * Does what {@code semel restore} does on each machine. A drill gives null if that is refused.
+   */
+  private @Nullable Cluster restore(
+      boolean takeOver,
+      @Nullable Long atMillis,
+      History events,
+      FakeServices called,
+      Consumer<Finding> findings) {
+    RestoreRequest request =
+        new RestoreRequest(
+            cluster.nodes(),
+            takeOver,
+            null,
+            atMillis,
+            RestoreRequest.Trust.AS_FOUND,
+            archive.effectsWait(),
+            RETENTION.toSeconds());
+    Planner planner = new Planner(archive.direct(), "simulated", archive.direct().vault(), request);
+    Cluster next = null;
+    try {
+      for (int node = 1; node <= shape.nodes(); node++) {
+        RestorePlan plan = planner.planFor(node, node == 1, nowMillis(), prng);
+        next =
+            next != null
+                ? next
+                : new Cluster(world, events, shape, this::newEngine, called, plan.map());
+        FakeProcess process = new FakeProcess(world, cause -> history.fail(Violation.of(cause)));
+        try (StateStore store =
+            next.machine(node).data().store().open(process, shape.store(), (_, _, _, _) -> {})) {
+          new StoreBuilder(archive.direct(), plan, node, store, Runnable::run, findings).build();
+        } finally {
+          process.end();
+        }
+        planner.claim(plan, node, new byte[0]);
+        if (takeOver && plan.whyIncomplete() != null) {
+          // That is so even with effects that wait, if a group had yet to archive that they do.
+          world.trace(() -> "the archive is incomplete: " + plan.groups());
+          exact = false;
+        }
+      }
+      return next;
+    } catch (BadArchive | IllegalArgumentException refusal) {
+      world.trace(() -> "the restore is refused: " + refusal);
+      if (takeOver) {
+        throw Violation.of(refusal);
+      }
+      return null;
+    } catch (IOException | DamagedDisk failure) {
+      throw Violation.of(failure);
+    }
+  }
+
+  private Engine newEngine() {
+    return new Engine(
+        List.of(new OrderApp(catalogues, orders), new MapAuthority()),
+        Map.of(),
+        services.configure(shape.destinations()),
+        shape.limits().withIdempotencyRetention(RETENTION));
+  }
+
+  private long nowMillis() {
+    return cluster.machine(1).wallMillis();
+  }
+}

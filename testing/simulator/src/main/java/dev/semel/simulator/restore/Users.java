@@ -1,0 +1,155 @@
+package dev.semel.simulator.restore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.semel.format.ServiceAnswer;
+import dev.semel.primary.report.EffectReport;
+import dev.semel.primary.request.GroupReply;
+import dev.semel.primary.request.GroupRequest;
+import dev.semel.simulator.cluster.Cluster;
+import dev.semel.simulator.cluster.Machine;
+import dev.semel.simulator.history.EmittedEffect;
+import dev.semel.simulator.history.History;
+import dev.semel.simulator.history.Provider;
+import dev.semel.simulator.restore.Order.State;
+import dev.semel.simulator.service.ProviderLedger;
+import dev.semel.simulator.world.Rare;
+import dev.semel.simulator.world.Violation;
+import dev.semel.simulator.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The clients and the operator of one history. They act on no answer once it has a successor. */
+final class Users {
+  private final World world;
+  private final History history;
+  private final Cluster cluster;
+  private final ProviderLedger ledger;
+  private final List<Order> orders;
+
+  /** Whether every restore so far was to the end of a complete archive. */
+  private final boolean exact;
+
+  private boolean superseded;
+
+  Users(
+      World world,
+      History history,
+      Cluster cluster,
+      ProviderLedger ledger,
+      List<Order> orders,
+      boolean exact) {
+    this.world = world;
+    this.history = history;
+    this.cluster = cluster;
+    this.ledger = ledger;
+    this.orders = orders;
+    this.exact = exact;
+    orders.forEach(order -> order.state = order.mayBeLost ? State.READING : State.SENDING);
+  }
+
+  void supersede() {
+    superseded = true;
+  }
+
+  /** Sends each unfinished order's next request. */
+  void pollOrders() {
+    for (Order order : orders) {
+      String key = Integer.toString(order.number);
+      int group = order.number % cluster.shape().groups();
+      if (order.state == State.SENDING) {
+        byte[] body = key.getBytes(UTF_8);
+        ask(
+            group,
+            new GroupRequest.Command(OrderApp.NAME, key, OrderApp.PLACE, key, body, 0),
+            reply -> onPlaced(order, reply));
+      } else if (order.state == State.READING) {
+        ask(
+            group,
+            new GroupRequest.Query(OrderApp.NAME, key, OrderApp.OUTCOMES, Map.of()),
+            reply -> onRead(order, reply));
+      }
+    }
+  }
+
+  /** Releases every destination, and settles unknown effects from the services' records. */
+  void operate() {
+    for (int each = 0; each < cluster.shape().groups(); each++) {
+      ask(each, new GroupRequest.Release(null), _ -> {});
+      ask(
+          each,
+          new GroupRequest.ListEffects(null, true, null, 1000),
+          reply -> {
+            if (reply instanceof GroupReply.Effects listed) {
+              listed.effects().stream()
+                  .filter(it -> it.state() == EffectReport.State.UNKNOWN)
+                  .forEach(this::settle);
+            }
+          });
+    }
+  }
+
+  private void onPlaced(Order order, GroupReply reply) {
+    if (reply instanceof GroupReply.Done done && order.state == State.SENDING) {
+      order.state = done.status() == 200 ? State.READING : State.DROPPED;
+      if (order.state == State.DROPPED) {
+        world.reached(Rare.DROPPED_COMMAND_REFUSED);
+        require(!exact, "order " + order.number + " got " + done.status());
+      }
+    }
+  }
+
+  private void onRead(Order order, GroupReply reply) {
+    if (reply instanceof GroupReply.Done done && order.state == State.READING) {
+      order.outcomes = new String(done.body(), UTF_8).replace("\"", "");
+      if (done.status() != 200 && order.mayBeLost) {
+        order.state = State.LOST;
+      } else if (done.status() == 200 && order.outcomes.length() == order.calls.size()) {
+        order.state = State.SETTLED;
+      }
+    }
+  }
+
+  private void settle(EffectReport effect) {
+    require(!exact || !Provider.named(effect.destination()).isFenced(), effect.toString());
+    ProviderLedger.Finding found = ledger.lookUp(EmittedEffect.numberIn(effect.path()));
+    boolean done = found == ProviderLedger.Finding.DONE;
+    if (found != ProviderLedger.Finding.UNDER_WAY) {
+      ServiceAnswer answer = new ServiceAnswer(done, done ? 200 : 402, new byte[0]);
+      ask(
+          effect.id().group(),
+          found == ProviderLedger.Finding.NOTHING
+              ? new GroupRequest.RepeatEffect(effect.id(), effect.repeats())
+              : new GroupRequest.ResolveEffect(
+                  effect.id(), answer, effect.state(), effect.repeats()),
+          _ -> {});
+    }
+  }
+
+  private void require(boolean holds, String otherwise) {
+    if (!holds) {
+      history.fail(
+          new Violation("a restore to a complete archive's end is a fail-over", otherwise));
+    }
+  }
+
+  /** Asks every node that takes itself for the group's primary. */
+  private void ask(int group, GroupRequest request, Consumer<GroupReply> then) {
+    for (Machine machine : cluster.machines()) {
+      var host = machine.process() == null ? null : machine.process().host();
+      if (host != null && host.primary(group) == machine.node()) {
+        machine.withHandler(
+            handler ->
+                handler.submit(
+                    group,
+                    request,
+                    reply -> {
+                      if (!superseded) {
+                        then.accept(reply);
+                      }
+                    }));
+      }
+    }
+  }
+}
